@@ -12,6 +12,7 @@ from urllib.parse import quote
 from machine import Machine, RunError
 
 NAME = "scale"
+WORK = "scale-work"
 PATIENCE_SECONDS = 3600
 Figures = dict[str, float]
 T = TypeVar("T")
@@ -32,6 +33,7 @@ def until(what: str, attempt: Callable[[], T | None], seconds: float = PATIENCE_
 class Bucket:
     endpoint: str
     secret: str
+    name: str = NAME
 
     def curl(self, options: list[str], config: str = "", seconds: float = 30) -> subprocess.CompletedProcess[str]:
         """The secret goes through standard input, where other users cannot see it."""
@@ -57,7 +59,7 @@ class Bucket:
         )
 
     def url(self, key: str) -> str:
-        return f"{self.endpoint}/{NAME}/{quote(key)}".removesuffix("/")
+        return f"{self.endpoint}/{self.name}/{quote(key)}".removesuffix("/")
 
     def get(self, key: str) -> str | None:
         return self._ask([self.url(key)])
@@ -66,6 +68,12 @@ class Bucket:
         return self._ask(
             ["--request", "PUT", "--header", "Content-Type: text/plain", "--data-raw", text, self.url(key)]
         )
+
+    def empty(self) -> str | None:
+        """SeaweedFS deletes a bucket with all that it holds, and only then frees its disk at once."""
+        self._ask(["--request", "DELETE", self.url("")])
+        self.put("", "")
+        return self.put("ready", "ready")
 
     def keys(self, prefix: str) -> list[str] | None:
         found: list[str] = []

@@ -20,7 +20,7 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from bucket import NAME, Bucket, Figures, Meetings, until
+from bucket import NAME, WORK, Bucket, Figures, Meetings, until
 from machine import TOOLS, Machine, RunError, core_ticks
 from observer import Observation, Observer, wrong_shards
 
@@ -92,12 +92,16 @@ class Run:
         if self.machine.conducts:
             print(line, flush=True)
 
+    def own_bucket(self, name: str) -> Bucket:
+        """This machine's part of a bucket."""
+        return Bucket(f"http://{self.machine.me}:{self.machine.port(self.machine.me)}", self.bucket.secret, name)
+
     def start_store(self) -> None:
         machine = self.machine
         machine.start_router()
         if machine.me in machine.stores:
             machine.start_store()
-            own = Bucket(f"http://{machine.me}:{machine.port(machine.me)}", self.bucket.secret)
+            own = self.own_bucket(NAME)
 
             # SeaweedFS answers before it has a volume to write to, so only a write shows that it is ready.
             def write() -> str | None:
@@ -156,8 +160,11 @@ class Run:
     def verify(self, name: str, swap_after: float | None) -> None:
         machine = self.machine
         observer = Observer(machine)
+        if machine.me in machine.stores and name == self.meetings.run:
+            until("an empty work store", self.own_bucket(WORK).empty, 300)
+        self.meetings.meet("cleared")
         if machine.me in machine.controls:
-            machine.start_control(f"s3://{NAME}/work")
+            machine.start_control(f"s3://{WORK}/work")
         if machine.me in self.active:
             machine.start_worker()
         else:

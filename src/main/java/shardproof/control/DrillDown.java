@@ -4,6 +4,7 @@ import static shardproof.scan.RowBatch.BUCKETS;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,11 +20,22 @@ import shardproof.task.Task;
  * them is read again only once.
  */
 record DrillDown(Session session, Troubles troubles, Sides.Scans archive) {
-    /** A shard's records are shared among this many tasks, within the two bounds below. */
-    private static final int JOINS = 16;
+    /**
+     * A side's second read is shared among about this many tasks, if it lies in fewer chunks. The number does not follow
+     * the fleet's size, or a resumed run would not find its finished tasks.
+     */
+    private static final int READS = 128;
 
+    private static final long LEAST_READ_BYTES = 4 << 20;
     private static final long LEAST_JOIN_BYTES = 8 << 20;
     private static final long MOST_JOIN_BYTES = 2L << 30;
+
+    private record Hit(Result.Scanned scan, Result.Found found) {
+        /** About how much is read again. */
+        long bytes() {
+            return scan.chunk().bytes() / scan.chunk().span().files() * found.files();
+        }
+    }
 
     private record Extraction(Result.Scanned scan, CompletableFuture<Result.Extracted> records) {}
 
@@ -54,29 +66,34 @@ record DrillDown(Session session, Troubles troubles, Sides.Scans archive) {
 
     /** Starts a second read of each scan that has rows in {@code cells}, and returns these reads by shard. */
     private CompletableFuture<ListMultimap<Integer, Extraction>> extract(Sides.Scans scans, List<Integer> cells) {
-        ListMultimap<Integer, Extraction> byShard =
-                MultimapBuilder.treeKeys().arrayListValues().build();
-        List<Sides.Scans> groups = scans.groups();
-        return troubles.all(groups.stream()
-                        .map(group -> session.run(new Task.Locate(group.digests(), cells)))
+        return troubles.all(scans.groups().stream()
+                        .map(group -> locate(group, cells))
                         .toList())
-                .thenApply(located -> {
-                    for (int group = 0; group < groups.size(); group++) {
-                        List<Result.Scanned> members = groups.get(group).all();
-                        for (int member = 0; member < members.size(); member++) {
-                            extract(
-                                    members.get(member),
-                                    located.get(group).cells().get(member),
-                                    byShard);
-                        }
-                    }
+                .thenApply(groups -> {
+                    List<Hit> hits = groups.stream().flatMap(List::stream).toList();
+                    long partBytes = Math.max(
+                            LEAST_READ_BYTES,
+                            hits.stream().mapToLong(Hit::bytes).sum() / READS);
+                    ListMultimap<Integer, Extraction> byShard =
+                            MultimapBuilder.treeKeys().arrayListValues().build();
+                    hits.forEach(hit -> extract(hit, partBytes, byShard));
                     return byShard;
                 });
     }
 
-    private void extract(Result.Scanned scan, List<Integer> cells, ListMultimap<Integer, Extraction> byShard) {
-        if (!cells.isEmpty()) {
-            Task.Extract task = new Task.Extract(scan.chunk(), scan.page(), scan.digests(), cells);
+    private CompletableFuture<List<Hit>> locate(Sides.Scans group, List<Integer> cells) {
+        return session.run(new Task.Locate(group.digests(), cells))
+                .thenApply(located -> Streams.zip(group.all().stream(), located.scans().stream(), Hit::new)
+                        .filter(hit -> !hit.found().cells().isEmpty())
+                        .toList());
+    }
+
+    private void extract(Hit hit, long partBytes, ListMultimap<Integer, Extraction> byShard) {
+        Result.Scanned scan = hit.scan();
+        List<Integer> cells = hit.found().cells();
+        int parts = Math.clamp(hit.bytes() / partBytes, 1, hit.found().files());
+        for (int part = 0; part < parts; part++) {
+            Task.Extract task = new Task.Extract(scan.chunk(), scan.page(), scan.digests(), cells, part, parts);
             Extraction extraction =
                     new Extraction(scan, session.run(scan.chunk().owner(), task, task));
             cells.stream().map(cell -> cell / BUCKETS).distinct().forEach(shard -> byShard.put(shard, extraction));
@@ -105,10 +122,11 @@ record DrillDown(Session session, Troubles troubles, Sides.Scans archive) {
     private CompletableFuture<List<Result.Joined>> join(int shard, List<Task.Records> inputs, long bytes) {
         int cap = session.job.offenderCap();
         String inputsId = Json.sha256(shard, inputs, cap);
-        return troubles.all(
-                Slice.ALL.split(bytes, Math.clamp(bytes / JOINS, LEAST_JOIN_BYTES, MOST_JOIN_BYTES)).stream()
-                        .map(slice -> session.run(
-                                shard, new Task.Join(shard, bytes, inputs, slice, cap), List.of(inputsId, slice)))
-                        .toList());
+        // As many joins as each has megabytes: every one of them opens every input.
+        long joinBytes = Math.clamp((long) Math.sqrt((double) bytes * (1 << 20)), LEAST_JOIN_BYTES, MOST_JOIN_BYTES);
+        return troubles.all(Slice.ALL.split(bytes, joinBytes).stream()
+                .map(slice ->
+                        session.run(shard, new Task.Join(shard, bytes, inputs, slice, cap), List.of(inputsId, slice)))
+                .toList());
     }
 }

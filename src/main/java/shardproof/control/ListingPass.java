@@ -7,11 +7,13 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import shardproof.job.FileRole;
 import shardproof.job.Layout;
 import shardproof.ledger.Strays;
 import shardproof.reconcile.Digest;
@@ -61,13 +63,18 @@ final class ListingPass {
                 known.stream().mapToLong(chunk -> chunk.span().files()).sum();
         int rangeFiles = Math.clamp(knownFiles / wantedRanges(), LEAST_RANGE_FILES, MOST_RANGE_FILES);
         List<String> folders = new Layout(session.job).roots();
-        return Futures.each(folders, folder -> list(folder, known, rangeFiles)).thenRun(() -> {
-            // Replies come in any order, and tasks built from these lists must not depend on it.
-            for (int owner : chunks.keySet()) {
-                chunks.get(owner)
-                        .sort(Comparator.comparing(each -> each.chunk().span().first()));
-            }
-        });
+        return Futures.each(folders, folder -> list(folder, known, rangeFiles))
+                // The archive is scanned last, so only its chunks can leave workers idle.
+                .thenCompose(listed -> FinerChunks.of(session, chunks.get(FileRole.ARCHIVE), Set.copyOf(known), bytes))
+                .thenAccept(archive -> {
+                    chunks.replaceValues(FileRole.ARCHIVE, archive);
+                    // Replies come in any order, and tasks built from these lists must not depend on it.
+                    for (int owner : chunks.keySet()) {
+                        chunks.get(owner)
+                                .sort(Comparator.comparing(
+                                        each -> each.chunk().span().first()));
+                    }
+                });
     }
 
     /** Tells {@code listener} the chunks of each range that is listed from now on. */

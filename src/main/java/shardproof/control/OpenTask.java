@@ -66,7 +66,8 @@ final class OpenTask {
             default -> null;
         };
         sort = new Sort(assignment.task().getClass(), read != null && read.owner() == FileRole.ARCHIVE);
-        effort = read == null ? 1 : Meter.effort(read.span().files(), read.bytes());
+        int parts = assignment.task() instanceof Task.Extract extract ? extract.parts() : 1;
+        effort = read == null ? 1 : Math.ceilDiv(Meter.effort(read.span().files(), read.bytes()), parts);
     }
 
     String id() {

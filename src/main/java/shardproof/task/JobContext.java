@@ -16,7 +16,7 @@ public record JobContext(String id, Job job, String hashKey) {
     public static final String RESULTS = Json.sha256("tasks 1", RowScanner.ALGORITHMS);
 
     /** Differs between any two builds of which one could not work for the other. */
-    public static final String SOFTWARE = Json.sha256("protocol 2", RESULTS);
+    public static final String SOFTWARE = Json.sha256("protocol 3", RESULTS);
 
     public byte[] hashKeyBytes() {
         return Base64.getDecoder().decode(hashKey);

@@ -37,6 +37,8 @@ public sealed interface Result {
             List<PathRange> rest)
             implements Result {}
 
+    record Parts(List<Task.Files> chunks) implements Result {}
+
     /**
      * A scanned chunk whose files were all sound.
      *
@@ -66,8 +68,11 @@ public sealed interface Result {
 
     record Compared(Comparison comparison) implements Result {}
 
-    /** The cells found in each scan, in the task's order. */
-    record Located(List<List<Integer>> cells) implements Result {}
+    /** What was found in each scan, in the task's order. */
+    record Located(List<Found> scans) implements Result {}
+
+    /** The wanted cells that a scan has rows in, and how many of its files may hold them. */
+    record Found(List<Integer> cells, int files) {}
 
     record Extracted(List<RunWriter.Run> runs) implements Result {
         @Override

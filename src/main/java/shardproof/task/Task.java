@@ -43,6 +43,9 @@ public sealed interface Task<R extends Result> {
 
     record Known(Span span, boolean scanned) {}
 
+    /** Cuts a chunk that is yet to be scanned into chunks of about {@code bytes}. */
+    record Split(Chunk chunk, Ref files, long bytes) implements Task<Result.Parts> {}
+
     /** Reads a chunk's files once: checksums, digests and, for the source, key fingerprints. */
     record Scan(Chunk chunk, Ref files) implements Kept<Result.Scanned> {}
 
@@ -58,11 +61,15 @@ public sealed interface Task<R extends Result> {
     record Compare(int shard, List<Ref> source, List<Ref> archive, List<Integer> suspects, int cap)
             implements Kept<Result.Compared> {}
 
-    /** Finds which of the ascending {@code cells} each scan has rows in. */
+    /** Finds which of the ascending {@code cells} each scan has rows in, and in how many files. */
     record Locate(List<Ref> digests, List<Integer> cells) implements Task<Result.Located> {}
 
-    /** Reads again those files of a scan that touch {@code cells}, and writes those cells' records for the join. */
-    record Extract(Chunk chunk, String page, Ref digests, List<Integer> cells) implements Kept<Result.Extracted> {}
+    /**
+     * Reads again every {@code parts}th of those files of a scan that touch {@code cells}, and writes those cells'
+     * records for the join.
+     */
+    record Extract(Chunk chunk, String page, Ref digests, List<Integer> cells, int part, int parts)
+            implements Kept<Result.Extracted> {}
 
     record Join(int shard, long shardBytes, List<Records> inputs, Slice slice, int cap)
             implements Kept<Result.Joined> {}

@@ -17,11 +17,13 @@ import shardproof.reconcile.DigestTable;
 import shardproof.reconcile.Join;
 import shardproof.reconcile.Offender;
 import shardproof.reconcile.RunWriter;
+import shardproof.reconcile.Touches;
 import shardproof.reconcile.Uniqueness;
 import shardproof.row.Column;
 import shardproof.row.Values;
 import shardproof.task.Result;
 import shardproof.task.Task;
+import shardproof.work.Block;
 import shardproof.work.EvidenceStore;
 import shardproof.work.Ref;
 import shardproof.work.Scratch;
@@ -66,17 +68,29 @@ record Reconciliations(Workshop workshop, Scratch scratch) {
     Result.Located locate(Task.Locate task) throws IOException {
         BitSet wanted = new BitSet();
         task.cells().forEach(wanted::set);
-        List<List<Integer>> found = new ArrayList<>();
-        scratch.forEach(
-                scratch.open(task.digests()),
-                task.cells().getFirst() / BUCKETS,
-                task.cells().getLast() / BUCKETS,
-                (index, blocks) -> found.add(blocks.stream()
-                        .flatMapToInt(DigestTable::cells)
-                        .filter(wanted::get)
-                        .boxed()
-                        .toList()));
+        int first = task.cells().getFirst() / BUCKETS;
+        int last = task.cells().getLast() / BUCKETS;
+        List<Result.Found> found = new ArrayList<>();
+        scratch.readAhead()
+                .forEach(
+                        scratch.open(task.digests()),
+                        scan -> scan.bytes(first, last),
+                        scan -> find(scan, scan.read(first, last), wanted),
+                        (scan, each) -> found.add(each));
         return new Result.Located(found);
+    }
+
+    private static Result.Found find(Scratch.Index scan, List<Block> digests, BitSet wanted) throws IOException {
+        List<Integer> cells = digests.stream()
+                .flatMapToInt(DigestTable::cells)
+                .filter(wanted::get)
+                .boxed()
+                .toList();
+        return new Result.Found(
+                cells,
+                cells.isEmpty()
+                        ? 0
+                        : Touches.files(scan.read(Touches.BLOCK), wanted).cardinality());
     }
 
     Result.Joined join(Task.Join task) throws IOException {

@@ -69,9 +69,14 @@ record Scans(Workshop workshop, Scratch scratch, InputReader reader) {
         BitSet cells = new BitSet();
         task.cells().forEach(cells::set);
         IntPredicate wanted = cells::get;
-        BitSet touching = Touches.files(scratch.open(task.digests()).read(Touches.BLOCK), cells);
+        int[] touching = Touches.files(scratch.open(task.digests()).read(Touches.BLOCK), cells).stream()
+                .toArray();
+        List<Integer> own = IntStream.iterate(
+                        task.part(), index -> index < touching.length, index -> index + task.parts())
+                .mapToObj(index -> touching[index])
+                .toList();
         RunWriter records = new RunWriter(scratch, workshop.budgetBytes);
-        reader.read(files(entries), touching.stream().boxed().toList(), new InputReader.Sink() {
+        reader.read(files(entries), own, new InputReader.Sink() {
             @Override
             public IntPredicate wantedCells() {
                 return wanted;

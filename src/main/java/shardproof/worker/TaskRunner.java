@@ -60,6 +60,7 @@ public final class TaskRunner {
         Manifests manifests = new Manifests(workshop, scratch);
         return switch (any) {
             case Task.ListFiles task -> new Lister(workshop, scratch, task).run();
+            case Task.Split task -> FileLists.split(scratch, task);
             case Task.Scan task -> scans.scan(task);
             case Task.Extract task -> scans.extract(task);
             case Task.ListRuns task -> new Result.RunList(RunLists.put(scratch, task.runs()));

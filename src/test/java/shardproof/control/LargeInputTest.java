@@ -8,12 +8,16 @@ import static shardproof.control.Site.source;
 import static shardproof.reconcile.Verdict.VERIFIED;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import shardproof.api.JobStatus;
+import shardproof.api.Request;
 import shardproof.api.ShardStatus;
+import shardproof.worker.Worker;
 
 /** Input that is large enough to take the paths that small tests never reach. */
 class LargeInputTest extends OnSite {
@@ -38,6 +42,57 @@ class LargeInputTest extends OnSite {
         site.write(archive(1), Row.file(rows).rowGroups(groups).bytes());
 
         assertThat(offenders(site.verify(), 1)).containsExactly("duplicate 1/6", "altered 1/40001");
+    }
+
+    @Test
+    void aSecondReadThatIsSharedAmongTasksReadsEachFileOnce() throws IOException {
+        // Makes the job so large that each side's six files are one chunk.
+        writeMarker("archive/_SUCCESS", 64L << 30);
+        String body = "x".repeat(1000);
+        for (int file = 0; file < 6; file++) {
+            List<Row> rows = new ArrayList<>(Row.range(1, 100 + 5000 * file, 5099 + 5000 * file).stream()
+                    .map(row -> row.withBody(body))
+                    .toList());
+            site.write("source/shard=1/more-" + file, rows);
+            rows.set(7, rows.get(7).withBody("other"));
+            site.write("archive/workspace=1/more-" + file, rows);
+        }
+
+        assertThat(offenders(site.verify(), 1))
+                .containsExactlyInAnyOrderElementsOf(IntStream.range(0, 6)
+                        .mapToObj(file -> "altered 1/" + (107 + 5000 * file))
+                        .toList());
+        assertThat(site.takeReads()).filteredOn(path -> path.contains("more-")).hasSize(2 * 12);
+        assertThat(site.counter("extractTasks")).isGreaterThan(6);
+    }
+
+    @Test
+    void aLargeFleetGetsFinerChunksWhichThenKeepTheirBounds() throws IOException {
+        writeMarker("archive/_SUCCESS", 64L << 30);
+        for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
+            writeMarker("archive/workspace=" + workspace + "/_SUCCESS", 20 << 20);
+        }
+        try (var _ = Worker.start("large", site::call, site.store, site.path("spool"), 100)) {
+            Site.await(() -> site.call(new Request.Overview()).workers().size() == 2);
+
+            assertThat(Site.verdicts(site.verify())).containsOnly(VERIFIED);
+            assertThat(site.takeReads()).hasSize(2 * Site.WORKSPACES).doesNotHaveDuplicates();
+            assertThat(site.counter("splitTasks")).isEqualTo(1);
+            // The sources, the large marker, and the workspaces.
+            assertThat(site.counter("scanTasks")).isEqualTo(Site.SHARDS + 1 + Site.WORKSPACES);
+        }
+        site.close();
+        site.write(archive(4), Row.range(4, 1, 2));
+
+        assertThat(offenders(site.verify(), 1)).containsExactly("missing 4/3");
+        assertThat(site.counter("scanTasks")).isEqualTo(Site.SHARDS + 1 + Site.WORKSPACES + 1);
+    }
+
+    /** A file that counts toward the job's size, but takes no room and is never read. */
+    private void writeMarker(String name, long bytes) throws IOException {
+        try (var sparse = new RandomAccessFile(site.path(name).toFile(), "rw")) {
+            sparse.setLength(bytes);
+        }
     }
 
     @Test

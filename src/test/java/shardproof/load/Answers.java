@@ -63,6 +63,7 @@ record Answers(Estate estate, Set<Integer> damaged) {
     Result of(Task<?> any) {
         return switch (any) {
             case Task.ListFiles task -> new ModelledLister(estate, task).run();
+            case Task.Split task -> ModelledLister.split(estate, task);
             case Task.Scan task -> scanned(task.chunk());
             case Task.ListRuns task -> new Result.RunList(ref(task, 0, 1));
             case Task.CheckUnique task ->
@@ -73,7 +74,7 @@ record Answers(Estate estate, Set<Integer> damaged) {
             case Task.Compare task -> compared(task);
             case Task.Locate task ->
                 new Result.Located(task.digests().stream()
-                        .map(ref -> cells(ref, task.cells()))
+                        .map(ref -> found(ref, task.cells()))
                         .toList());
             case Task.Extract task -> extracted(task);
             case Task.Join task -> joined(task);
@@ -122,15 +123,18 @@ record Answers(Estate estate, Set<Integer> damaged) {
         return new Result.Compared(new Comparison(source, archive, 0, BUCKETS, unequal, doubtful));
     }
 
-    /** A source scan has rows in every bucket of its shard, as if the export were unsorted. */
-    private List<Integer> cells(Ref digests, List<Integer> wanted) {
+    /** A source file has rows in every bucket of its shard, as if the export were unsorted. A workspace has three files. */
+    private Result.Found found(Ref digests, List<Integer> wanted) {
         if (digests.indexBytes() == SOURCE_INDEX_BYTES) {
-            return wanted;
+            return new Result.Found(wanted, (int)
+                    (rows(List.of(digests)) / estate.side(Estate.SOURCE_ROOT).fileRows()));
         }
         double workspaces = (double) rows(List.of(digests)) / (double) estate.rows() * estate.archiveFiles() * 7 / 20;
         double chance = workspaces * CELLS_PER_WORKSPACE / estate.shards() / BUCKETS;
         var dice = new SplittableRandom(digests.sha256().hashCode());
-        return wanted.stream().filter(_ -> dice.nextDouble() < chance).toList();
+        List<Integer> cells =
+                wanted.stream().filter(_ -> dice.nextDouble() < chance).toList();
+        return new Result.Found(cells, 3 * cells.size());
     }
 
     private Result.Extracted extracted(Task.Extract task) {
@@ -138,7 +142,9 @@ record Answers(Estate estate, Set<Integer> damaged) {
                 ? estate.rows() * 20 / 7 / estate.archiveFiles() / CELLS_PER_WORKSPACE
                 : rows(task.chunk()) / BUCKETS;
         Map<Integer, Integer> bytes = new TreeMap<>();
-        task.cells().forEach(cell -> bytes.merge(cell / BUCKETS, (int) cellRows * JOIN_RECORD_BYTES, Integer::sum));
+        task.cells()
+                .forEach(cell ->
+                        bytes.merge(cell / BUCKETS, (int) cellRows * JOIN_RECORD_BYTES / task.parts(), Integer::sum));
         return new Result.Extracted(List.of(new RunWriter.Run(ref(task, cellRows, 64), bytes)));
     }
 

@@ -55,6 +55,7 @@ record Costs(Answers answers, double compression) {
                         .chunks().stream().filter(chunk -> chunk.list() != null).count();
                 yield new Cost((pages(files) + 1) * REQUEST_SECONDS, (double) files * LISTED_FILE_CORE_SECONDS, lists);
             }
+            case Task.Split _ -> onObjects(2L + ((Result.Parts) result).chunks().size(), 0);
             case Task.Scan task ->
                 onRows(answers.rows(task.chunk()), 2 + result.objects().count());
             case Task.CheckUnique task -> {
@@ -74,7 +75,7 @@ record Costs(Answers answers, double compression) {
                                 * task.cells().size()
                                 * estate.side(Estate.ARCHIVE_ROOT).fileRows()
                         : answers.rows(task.chunk());
-                yield onRows(rows, 4);
+                yield onRows(rows / task.parts(), 4);
             }
             case Task.Merge task -> onObjects(2L * task.digests().size(), (long) estate.shards() * SHARD_DIGEST_BYTES);
             case Task.Compare task -> {

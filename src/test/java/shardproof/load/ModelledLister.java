@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import shardproof.common.Json;
 import shardproof.manifest.Span;
 import shardproof.reconcile.Digest;
@@ -58,7 +59,8 @@ final class ModelledLister {
             to = whole
                     ? from + known.span().files()
                     : Ints.min(from + chunkFiles, side.ownerEnd(from), nextKnown(from, stop));
-            chunks.add(files(from, to, whole && known.scanned()));
+            chunks.add(files(
+                    side, from, to, !(whole && known.scanned()) && task.keep().contains(side.owner(from))));
             digests.merge(side.owner(from), Answers.digest(to - from), Digest::plus);
         }
         return new Result.Listed(chunks, digests, List.of(), 0, room == 0 ? rest(start, stop) : List.of());
@@ -68,10 +70,19 @@ final class ModelledLister {
         return Math.min(limit, Objects.requireNonNullElse(knownByStart.higherKey(file), limit));
     }
 
-    private Task.Files files(int from, int to, boolean scanned) {
+    static Result.Parts split(Estate estate, Task.Split task) {
+        Span span = task.chunk().span();
+        Estate.Side side = estate.side(span.first());
+        int end = side.countUpTo(span.last());
+        int step = (int) Math.max(1, task.bytes() / side.fileBytes());
+        return new Result.Parts(IntStream.iterate(end - span.files(), from -> from < end, from -> from + step)
+                .mapToObj(from -> files(side, from, Math.min(end, from + step), true))
+                .toList());
+    }
+
+    private static Task.Files files(Estate.Side side, int from, int to, boolean wanted) {
         Span span = new Span(Json.sha256(side.archive(), from, to), to - from, side.path(from), side.path(to - 1));
         Chunk chunk = new Chunk(side.owner(from), span, (to - from) * side.fileBytes());
-        boolean wanted = !scanned && task.keep().contains(chunk.owner());
         return new Task.Files(chunk, null, wanted ? new Ref(Json.sha256("list", span.id()), 44) : null);
     }
 
