@@ -31,11 +31,15 @@ final class Keeper {
     /** Ratis's election thread dies if it cannot store its term, and leaves the node a candidate. */
     private static final Duration STUCK_ELECTION = Duration.ofSeconds(30);
 
+    private static final Duration STUCK_STEP = Duration.ofMinutes(1);
+    private static final Duration STUCK_LOAD = Duration.ofMinutes(15);
+
     private final ReplicaConfig config;
     private final ReplicaFolder folder;
     private final HostedMachine machine;
     private final Peers peers;
     private final Witness witness;
+    private final Watchdog watchdog;
     private final Runnable awaitListener;
     private final long minSnapshotGapBytes;
 
@@ -58,6 +62,7 @@ final class Keeper {
             HostedMachine machine,
             Peers peers,
             Witness witness,
+            Watchdog watchdog,
             Runnable awaitListener,
             long minSnapshotGapBytes) {
         this.config = config;
@@ -65,6 +70,7 @@ final class Keeper {
         this.machine = machine;
         this.peers = peers;
         this.witness = witness;
+        this.watchdog = watchdog;
         this.awaitListener = awaitListener;
         this.minSnapshotGapBytes = minSnapshotGapBytes;
         this.recover = config.recover();
@@ -81,6 +87,7 @@ final class Keeper {
 
     /** Returns how long to rest. */
     Duration step() throws InterruptedException {
+        watchdog.allow(STUCK_STEP);
         try {
             Replica current = replica;
             return current == null ? load() : tend(current);
@@ -114,8 +121,10 @@ final class Keeper {
         }
         var loading = new Replica(config, folder, machine, peers, minSnapshotGapBytes);
         try {
+            watchdog.allow(STUCK_LOAD);
             loading.ratis().start();
         } catch (IOException | RuntimeException e) {
+            watchdog.allow(STUCK_STEP);
             loading.close();
             setAsideIfDamaged(e);
             return Duration.ZERO;

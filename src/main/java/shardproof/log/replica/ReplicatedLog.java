@@ -44,6 +44,7 @@ public final class ReplicatedLog implements AutoCloseable {
     private final CountDownLatch closing = new CountDownLatch(1);
     private final Thread thread =
             Thread.ofPlatform().name("log-keeper").daemon().unstarted(this::keep);
+    private final Watchdog watchdog = new Watchdog(thread, Duration.ofSeconds(1));
 
     private ReplicatedLog(ReplicaConfig config, Machine machine, LeadershipListener listener, long minSnapshotGapBytes)
             throws IOException {
@@ -51,7 +52,8 @@ public final class ReplicatedLog implements AutoCloseable {
         this.peers = new Peers(config);
         this.folder = ReplicaFolder.open(config);
         this.witness = new Witness(config);
-        this.keeper = new Keeper(config, folder, hosted, peers, witness, this::awaitListener, minSnapshotGapBytes);
+        this.keeper =
+                new Keeper(config, folder, hosted, peers, witness, watchdog, this::awaitListener, minSnapshotGapBytes);
         this.leadership =
                 new Leadership(config.name(), keeper::replica, hosted, witness, new Confirmer(config, peers), listener);
     }
@@ -76,6 +78,7 @@ public final class ReplicatedLog implements AutoCloseable {
         }
         var log = new ReplicatedLog(config, machine, listener, minSnapshotGapBytes);
         log.thread.start();
+        Thread.ofPlatform().name("log-watchdog").daemon().start(log.watchdog);
         log.leadership.start();
         return log;
     }
