@@ -23,6 +23,7 @@ import shardproof.log.NotLeaderException;
 final class Leadership implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
     private static final Duration POLL = Duration.ofMillis(10);
+    private static final Duration RESIGN_PATIENCE = Duration.ofSeconds(5);
 
     private final String name;
     private final Supplier<@Nullable Replica> current;
@@ -89,6 +90,10 @@ final class Leadership implements AutoCloseable {
     private void leadIfElected(Replica replica, long term) {
         RatisServer ratis = replica.ratis();
         if (!ratis.leads(term)) {
+            if (ratis.holds(term) && ratis.cannotBegin(term)) {
+                LOG.warn("{} has won term {}, but cannot commit in it", name, term);
+                resign(replica, term);
+            }
             return;
         }
         try {
@@ -96,10 +101,24 @@ final class Leadership implements AutoCloseable {
             serve(replica, term);
         } finally {
             // A batch that timed out may still commit, so no second log may follow it in the same term.
-            while (replica.isOpen() && ratis.leads(term) && closing.getCount() > 0) {
-                ratis.handOver(null);
-                pause();
+            resign(replica, term);
+        }
+    }
+
+    private void resign(Replica replica, long term) {
+        RatisServer ratis = replica.ratis();
+        int polls = 0;
+        while (replica.isOpen() && ratis.holds(term) && closing.getCount() > 0) {
+            // The thread of Ratis that commits also steps down, and may have died while the heartbeats go on.
+            if (polls++ > RESIGN_PATIENCE.dividedBy(POLL)) {
+                ratis.fail("it cannot step down");
             }
+            ratis.handOver(null);
+            pause();
+        }
+        if (polls > 0) {
+            // Only this node's log may be able to win, and votes would be asked for on the connections that stalled.
+            ratis.reconnectAll();
         }
     }
 

@@ -54,6 +54,12 @@ final class RatisMachine extends BaseStateMachine {
         return Optional.ofNullable(failure);
     }
 
+    void fail(String reason) {
+        if (failure == null) {
+            failure = reason;
+        }
+    }
+
     /** Waiting for as many bytes as the last snapshot had keeps the cost per entry constant. */
     boolean isSnapshotDue(long minBytes) {
         Draft written = draft;
@@ -67,11 +73,9 @@ final class RatisMachine extends BaseStateMachine {
         storage.init(raftStorage);
         SingleFileSnapshotInfo snapshot = storage.getLatestSnapshot();
         load(snapshot);
-        if (snapshot != null) {
-            Segments.deleteBefore(raftStorage, snapshot.getIndex());
-            TermFile.raise(raftStorage, snapshot.getTerm());
-        }
-        Segments.requireStartBy(raftStorage, snapshot == null ? 0 : snapshot.getIndex() + 1);
+        Position covered = snapshot == null ? Position.EMPTY : Position.of(snapshot.getTermIndex());
+        Segments.joinTo(raftStorage, covered.index());
+        TermFile.raise(raftStorage, covered.term());
         TermFile.raise(raftStorage, Segments.last(raftStorage).term());
     }
 
@@ -171,9 +175,7 @@ final class RatisMachine extends BaseStateMachine {
     /** Ratis refuses every write after the first failure, even when the disk has room again. */
     @Override
     public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
-        if (failure == null) {
-            failure = "cannot write the log: " + cause.getMessage();
-        }
+        fail("cannot write the log: " + cause.getMessage());
     }
 
     @Override

@@ -3,16 +3,20 @@ package shardproof.log.replica;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
+import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
@@ -31,8 +35,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
-import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
-import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
+import org.apache.ratis.thirdparty.io.grpc.netty.NettyServerBuilder;
 import org.jspecify.annotations.Nullable;
 import shardproof.log.NotLeaderException;
 
@@ -48,6 +51,7 @@ final class RatisServer implements AutoCloseable {
     /** A batch that a majority holds, and this node has applied. */
     record Committed(Position position, List<byte[]> replies) {}
 
+    private final List<String> others;
     private final Epoch epoch;
     private final RatisMachine machine;
     private final TermFile termFile;
@@ -55,6 +59,8 @@ final class RatisServer implements AutoCloseable {
     private final RaftGroupId group;
     private final RaftServer server;
     private final RaftServer.Division division;
+    private final Latecomers latecomers = new Latecomers();
+    private final Probation probation = new Probation(Ticker.systemTicker());
     private final ClientId client = ClientId.randomId();
     private final AtomicLong calls = new AtomicLong();
     private CompletableFuture<?> snapshotting = CompletableFuture.completedFuture(null);
@@ -65,9 +71,9 @@ final class RatisServer implements AutoCloseable {
             Epoch epoch,
             HostedMachine hosted,
             long minSnapshotGapBytes,
-            ServerInterceptor gate,
-            ServerServiceDefinition reports)
+            UnaryOperator<NettyServerBuilder> front)
             throws IOException {
+        this.others = config.others();
         this.epoch = epoch;
         this.machine = new RatisMachine(hosted);
         this.minSnapshotGapBytes = minSnapshotGapBytes;
@@ -76,8 +82,11 @@ final class RatisServer implements AutoCloseable {
         termFile.refill();
         var parameters = new Parameters();
         GrpcConfigKeys.TLS.setConf(parameters, RatisSettings.tls(config));
+        // The interceptor that is added last sees a call first.
         GrpcConfigKeys.Server.setServicesCustomizer(
-                parameters, (builder, _) -> builder.addService(reports).intercept(gate));
+                parameters,
+                (builder, _) -> front.apply(
+                        builder.addTransportFilter(latecomers).intercept(new Turnstile(this::division, machine))));
         // Ratis dials the first address it is given for a name, so these win over older ones in the log.
         List<RaftPeer> peers = config.peers().entrySet().stream()
                 .map(peer -> RaftPeer.newBuilder()
@@ -119,11 +128,35 @@ final class RatisServer implements AutoCloseable {
         return termFile.isEmptied();
     }
 
+    /** Has this run replaced by another. */
+    void fail(String reason) {
+        machine.fail(reason);
+    }
+
+    /** Whether this node has won that term, and keeps the others from an election. */
+    boolean holds(long term) {
+        return info().isLeader() && info().getCurrentTerm() == term && failure().isEmpty();
+    }
+
     /** Whether this node leads in that term, and has applied all that earlier terms committed. */
     boolean leads(long term) {
-        return info().isLeaderReady()
-                && info().getCurrentTerm() == term
-                && failure().isEmpty();
+        return info().isLeaderReady() && holds(term);
+    }
+
+    /** For one thread to ask, for as long as this node holds the term and does not yet lead. */
+    boolean cannotBegin(long term) {
+        long[] held = info().getFollowerMatchIndices();
+        long[] next = info().getFollowerNextIndices();
+        if (held == null || next == null || isAllCommitted()) {
+            return false;
+        }
+        // A snapshot shows no progress on its way. Its receiver's own Lag limits the wait.
+        boolean sendsSnapshot =
+                Arrays.stream(next).anyMatch(index -> index <= snapshot().index());
+        return !sendsSnapshot
+                && probation.hasFailed(
+                        new Probation.Progress(term, Longs.asList(held)),
+                        division.getRaftLog().getLastCommittedIndex());
     }
 
     Position last() {
@@ -213,6 +246,10 @@ final class RatisServer implements AutoCloseable {
                 .handleException(RaftPeerId.valueOf(peer), new IOException("the peer was away"), true));
     }
 
+    void reconnectAll() {
+        others.forEach(this::reconnect);
+    }
+
     /** Whether the node is in a term that its disk has not taken. Ratis reports no such failure. */
     boolean isTermUnstored() throws IOException {
         return division.getRaftStorage().getMetadataFile().getMetadata().getTerm() < info().getCurrentTerm();
@@ -225,7 +262,12 @@ final class RatisServer implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        latecomers.refuse();
         server.close();
+    }
+
+    private RaftServer.Division division() {
+        return division;
     }
 
     private RaftClientReply await(CompletableFuture<RaftClientReply> reply, long term, Duration patience)

@@ -63,6 +63,8 @@ final class RatisSettings {
 
         Log.Appender.setBufferByteLimit(properties, MAX_APPEND);
         Log.setWriteBufferSize(properties, SizeInBytes.valueOf(BatchingLog.MAX_BATCH_BYTES + 2 * MEBIBYTE));
+        // The Turnstile orders appends. Ratis's own chain of them fails for good with the first that fails.
+        Log.setAppendEntriesComposeEnabled(properties, false);
         // Recording the commit index would double the flushes.
         Log.setLogMetadataEnabled(properties, false);
         // A power loss can tear the last write on every node at once. To the gate a shortened log is an old disk.

@@ -33,8 +33,7 @@ final class Replica implements AutoCloseable {
                 epoch,
                 machine,
                 minSnapshotGapBytes,
-                gate,
-                Peers.service(config, this::answer));
+                server -> server.addService(Peers.service(config, this::answer)).intercept(gate));
     }
 
     RatisServer ratis() {

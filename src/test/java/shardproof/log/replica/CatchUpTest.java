@@ -4,15 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static shardproof.log.ListMachine.padded;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
-import org.apache.ratis.protocol.RaftGroupId;
-import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -80,21 +78,14 @@ class CatchUpTest {
     @Test
     @Execution(CONCURRENT)
     void aSnapshotOvertakesNoEntries() throws IOException {
-        var disk = new CountDownLatch(1);
         try (var cluster = new TestCluster(root, 3).start()) {
             cluster.agreed();
             Node leader = cluster.write("first");
             Node node = cluster.besides(leader).getFirst();
-            String writer = node.name + "@"
-                    + RaftGroupId.valueOf(node.awaitLoaded().epoch().id());
+            UUID epoch = node.awaitLoaded().epoch().id();
             cluster.agreed();
             node.stop();
-            CodeInjectionForTesting.put("SegmentedRaftLogWorker.runWorker", (_, _, _) -> {
-                if (Thread.currentThread().getName().startsWith(writer)) {
-                    Uninterruptibles.awaitUninterruptibly(disk);
-                }
-                return true;
-            });
+            CountDownLatch disk = Hooks.holdDisk(node.name, epoch);
             node.start();
             Replica run = node.awaitLoaded();
             try {

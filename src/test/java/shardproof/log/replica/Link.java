@@ -2,17 +2,22 @@ package shardproof.log.replica;
 
 import com.google.common.util.concurrent.RateLimiter;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The connections that one node opens to another, over loopback. A frozen link holds its bytes, as a partition does. */
 final class Link implements AutoCloseable {
+    private static final int LARGE_BYTES = 8 << 10;
+
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+    private final AtomicBoolean stalling = new AtomicBoolean();
     private volatile InetSocketAddress target;
     private volatile boolean frozen;
     private volatile RateLimiter bandwidth;
@@ -34,6 +39,11 @@ final class Link implements AutoCloseable {
         this.frozen = frozen;
     }
 
+    /** That one connection carries nothing more, and stays open. */
+    void stallNextLargeTransfer() {
+        stalling.set(true);
+    }
+
     void limit(long bytesPerSecond) {
         bandwidth = RateLimiter.create((double) bytesPerSecond);
     }
@@ -42,6 +52,10 @@ final class Link implements AutoCloseable {
     public void close() throws IOException {
         listener.close();
         frozen = false;
+        reset();
+    }
+
+    void reset() throws IOException {
         for (Socket socket : sockets) {
             socket.close();
         }
@@ -81,6 +95,10 @@ final class Link implements AutoCloseable {
             to.setTcpNoDelay(true);
             byte[] buffer = new byte[1 << 16];
             for (int bytes; (bytes = from.getInputStream().read(buffer)) > 0; ) {
+                if (bytes > LARGE_BYTES && stalling.getAndSet(false)) {
+                    from.getInputStream().transferTo(OutputStream.nullOutputStream());
+                    return;
+                }
                 while (frozen) {
                     Thread.sleep(10);
                 }

@@ -207,8 +207,12 @@ final class TestCluster implements AutoCloseable {
         }
     }
 
+    Link link(Node from, Node to) {
+        return links[from.index][to.index];
+    }
+
     void freeze(Node from, Node to) {
-        links[from.index][to.index].freeze(true);
+        link(from, to).freeze(true);
     }
 
     /** Moved, not deleted, since a leader may be writing in it. */
@@ -220,6 +224,19 @@ final class TestCluster implements AutoCloseable {
 
     void limitLinks(long bytesPerSecond) {
         Arrays.stream(links).flatMap(Arrays::stream).forEach(link -> link.limit(bytesPerSecond));
+    }
+
+    /** What is on its way is lost. */
+    void resetConnections() {
+        try {
+            for (Link[] row : links) {
+                for (Link link : row) {
+                    link.reset();
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     void heal() {
