@@ -5,7 +5,8 @@
  * its sender's restart, as one in flight does. A fault wipes a disk, or takes back its last entry or its last vote.
  * At most a minority are stale at once: from such a fault until the node's own log and term reach its floor.
  *
- * Checked: one leader a term; committed entries never conflict; a leader holds what earlier terms committed.
+ * Checked: one leader a term; committed entries never conflict; a leader holds what earlier terms committed;
+ * no majority confirms a read that began after a later term was won.
  * Left out: snapshots (a shorter form of a prefix), pre-votes, the witness, recoveries and progress.
  *
  * Sizes: N nodes, TERMS and ENTRIES up to 3, RESTARTS. To make five nodes tractable, only the first CANDIDATES
@@ -16,6 +17,7 @@
  *   LOG_ONLY      a node is open once its log reaches the floor, whatever its term
  *   SOME_PEERS    a majority of open peers may stand in for all
  *   ONE_ROUND     a peer's answer counts although it restarted during the poll
+ *   TERM_CONFIRMS a peer with a floor confirms a read by the term on its disk alone
  *   NEVER_BACK    claims that no stale node ever leads and commits again: the gate does not just stay shut
  */
 
@@ -44,6 +46,9 @@ bool voted[N];
 bool leads[N], closed[N];
 byte votes[N], holders[N * 4], floorTerm[N], floorLast[N];
 
+/* The peers that have confirmed a deposed leader's read. */
+byte confirmers[N];
+
 /* The entry that a leader appended at this node's request, as a position. */
 byte voucher[N];
 
@@ -71,6 +76,7 @@ hidden byte k, entries;
 inline stepDown(n) {
   leads[n] = false;
   votes[n] = 0;
+  confirmers[n] = 0;
   for (k : 1 .. 3) { holders[n * 4 + k] = 0 } skip
 }
 
@@ -155,6 +161,17 @@ inline forget(n) {
   PEER(p) && poller == me && !(polled & BIT(p)) && ANSWERS(p) -> \
   polled = polled | BIT(p); polledTerm = MAX(polledTerm, term[p]); polledLast = MAX(polledLast, POSITION(log[p])) }
 
+#ifdef TERM_CONFIRMS
+#define WOULD_FOLLOW(p) (!closed[p] && term[p] == term[me])
+#else
+#define WOULD_FOLLOW(p) (!closed[p] && term[p] == term[me] && term[me] >= floorTerm[p])
+#endif
+
+/* A read changes nothing, so only those are modelled that must not be answered. */
+#define CONFIRM(p) d_step { \
+  PEER(p) && leads[me] && termsLed >> (term[me] + 1) && WOULD_FOLLOW(p) -> \
+  confirmers[me] = confirmers[me] | BIT(p); assert(COUNT(confirmers[me] | BIT(me)) < MAJORITY) }
+
 #define COMMIT(i) d_step { \
   leads[me] && LENGTH(log[me]) >= i && LAST_TERM(PREFIX(log[me], i)) == term[me] \
     && COUNT(holders[me * 4 + i] | BIT(me)) >= MAJORITY -> commit(i) }
@@ -184,6 +201,7 @@ end:
   :: COMMIT(1)
   :: COMMIT(2)
   :: COMMIT(3)
+  EACH(CONFIRM)
 
   :: d_step { MAY_RESTART(me) -> restart(me) }
   :: d_step { MAY_FORGET(me) -> term[me] = 0; voted[me] = false; log[me] = 0; forget(me) }
