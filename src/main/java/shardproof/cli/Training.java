@@ -14,7 +14,8 @@ public final class Training {
 
     /**
      * Writes just enough rows and files for each loop to become hot. This is left to another JVM, since every start
-     * loads all that a cache holds.
+     * loads all that a cache holds. The training must hash fewer rows than start the vector kernel's rehearsal: the JVM
+     * makes no cache from a run that has added a module.
      */
     static void writeData(Path folder) {
         generate(folder.resolve("damaged"), "--rows=400000 --workspaces=6000 --shards=40 --whale-share=0.3");

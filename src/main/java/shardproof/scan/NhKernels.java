@@ -38,10 +38,6 @@ final class NhKernels {
     }
 
     private static void rehearse() {
-        if (Boolean.getBoolean("shardproof.training")) {
-            // The JVM cannot make a cache from a run that has added a module.
-            return;
-        }
         NhKernel vector = vector();
         if (VectorNh.suitsProcessor() && new Rehearsal().wins(vector, chosen)) {
             chosen = vector;
