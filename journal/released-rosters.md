@@ -54,7 +54,9 @@ for [read errors](read-errors.md). It also catches a planted bug that drops rost
 
 ## What stays
 
-- After such a wipe `check` fails for that shard for good, since the pages of deleted files cannot be rebuilt.
+- After such a wipe no `verify` makes `check` pass for that shard, since the pages of deleted files cannot be rebuilt. Letting
+  it pass on the roster was not built: the 2^-29 would then permit a deletion, and `release` would still have no names to
+  print. The refusal gives the two ways on, which are a saved copy of the manifest and the list that `release` printed.
 - With neither roster nor manifest, the old void and refusal remain. That takes a release of format 1 that is wiped before
   its first `verify`, or a source that was listed as empty, as under a mistyped path, and came back after a wipe.
 - A chunk that holds nothing but `.crc` files keeps the roster until they are deleted too.

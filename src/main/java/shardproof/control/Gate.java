@@ -21,6 +21,10 @@ import shardproof.reconcile.Verdict;
 
 /** The gate before a deletion: lists the stores, and then lets pass only certificates of verdicts that still stand. */
 final class Gate {
+    private static final String IF_FILES_ARE_GONE = ", unless released files are gone. In that case copy the files of"
+            + " manifest/, as `manifest --out` or a bundle saved them, into the work store's evidence/. Or, once verify"
+            + " exits with 0, finish the deletion from the list that release printed";
+
     private final Session session;
     private final Request.Check request;
     private final String caller;
@@ -120,7 +124,7 @@ final class Gate {
         }
         if (!inspected.intact()) {
             return "the work store has lost or damaged the manifest; verify rebuilds it"
-                    + (state.release() == null ? "" : ", unless released files are gone");
+                    + (state.hasReleased(basis.source()) ? IF_FILES_ARE_GONE : "");
         }
         if (now.doubt() != null) {
             return "the archive could not be read again; verify tries anew: " + now.doubt();

@@ -72,9 +72,7 @@ final class ReleasedShard {
 
     /** A source that is released already needs nothing more: its roster may have gone with its files. */
     static boolean isPrepared(Session session, int shard, Decision.Source source) {
-        ShardState.Release release = session.state().shard(shard).release();
-        return (release != null && release.basis().source().pages().equals(source.pages()))
-                || new Rosters(session, shard, source).complete();
+        return session.state().shard(shard).hasReleased(source) || new Rosters(session, shard, source).complete();
     }
 
     /** Gives a roster to a release that was imported, or stored without one, if its manifest still allows that. */

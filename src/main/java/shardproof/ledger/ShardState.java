@@ -59,6 +59,11 @@ public record ShardState(
         return release != null && release.certificate().equals(statement()) ? release.receipt() : null;
     }
 
+    /** Whether the release covers exactly this source's files. */
+    public boolean hasReleased(Decision.Source source) {
+        return release != null && release.basis().source().pages().equals(source.pages());
+    }
+
     ShardState raise(String cause) {
         return new ShardState(
                 generation + 1, sourceFiles, decision, standing() != null ? cause : raisedBecause, release, holding);

@@ -1,15 +1,18 @@
 package shardproof.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import shardproof.common.FileTrees;
 
 class ReleaseCommandTest {
     @TempDir
@@ -42,6 +45,32 @@ class ReleaseCommandTest {
         assertThat(site.onJob("verify", "--json").expect(0).json().findValues("released"))
                 .hasSize(1);
         assertThat(site.onJob("history", "--shard", 1).expect(0).out()).containsSubsequence("VERIFIED", "RELEASED");
+    }
+
+    @Test
+    void afterAWipeAHalfDeletedShardSaysHowToGoOnAndSavedEvidenceOpensItsGate() throws IOException {
+        site.onJob("verify").expect(0);
+        Path certificate = site.saveCertificate(1);
+        Path untouched = site.saveCertificate(2);
+        String files = site.run("release", certificate, "--shard", 1).expect(0).out();
+        Path saved = root.resolve("saved");
+        site.onJob("manifest", "--out", saved).expect(0);
+        Files.delete(Path.of(names(1).getFirst()));
+        FileTrees.deleteIfExists(site.state().resolve("work"));
+
+        assertThat(site.run("check", untouched, "--shard", 2).expect(1).err()).endsWith("verify rebuilds it\n");
+        site.onJob("verify").expect(0);
+        site.run("check", untouched, "--shard", 2).expect(0);
+        assertThat(site.run("check", certificate, "--shard", 1).expect(1).err())
+                .contains("evidence/", "manifest --out", "the list that release printed");
+
+        try (Stream<Path> nodes = Files.list(saved.resolve("manifest"))) {
+            for (Path node : nodes.toList()) {
+                Files.copy(node, site.state().resolve("work/evidence").resolve(node.getFileName()), REPLACE_EXISTING);
+            }
+        }
+        assertThat(site.run("release", certificate, "--shard", 1).expect(0).out())
+                .isEqualTo(files);
     }
 
     @Test
