@@ -11,18 +11,13 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.BadInputException;
-import shardproof.common.Failures;
 import shardproof.common.Json;
+import shardproof.common.Parallel;
 import shardproof.store.PathRange;
 import shardproof.store.Store;
 
@@ -141,20 +136,11 @@ public final class Generator {
     private void writeData(Store store) throws IOException {
         Runtime runtime = Runtime.getRuntime();
         int threads = Math.clamp(runtime.maxMemory() / 2 / THREAD_BYTES, 1, runtime.availableProcessors());
-        try (Uploads uploads = new Uploads(store);
-                ExecutorService pool = Executors.newFixedThreadPool(threads)) {
-            Callable<Boolean> worker = () -> {
-                encodeFiles(uploads);
+        try (Uploads uploads = new Uploads(store)) {
+            Parallel.map(Collections.nCopies(threads, uploads), threads, shared -> {
+                encodeFiles(shared);
                 return true;
-            };
-            for (Future<Boolean> done : pool.invokeAll(Collections.nCopies(threads, worker))) {
-                done.get();
-            }
-        } catch (ExecutionException e) {
-            throw Failures.unwrap(e);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new IOException(options.out() + ": interrupted", e);
+            });
         }
     }
 

@@ -22,10 +22,6 @@ public record GeneratorOptions(String out, Table table, Layout layout, Damage da
         return new GeneratorOptions(out, table, Layout.DEFAULT, Damage.fewOf(shards), Part.WHOLE);
     }
 
-    public GeneratorOptions with(Table other) {
-        return new GeneratorOptions(out, other, layout, damage, part);
-    }
-
     public GeneratorOptions with(Layout other) {
         return new GeneratorOptions(out, table, other, damage, part);
     }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Parallel;
 import shardproof.store.Listing;
 import shardproof.store.PathRange;
 import shardproof.store.StoredFile;

@@ -11,6 +11,9 @@ import shardproof.store.PathRange;
 
 /** Small questions about folders. */
 final class Folders {
+    /** How many are under way at once, since a store answers each slowly but many together. */
+    static final int REQUESTS = 64;
+
     private Folders() {}
 
     /** The same stores give the same sample, so an edited job file is tried on the files that faulted the last one. */

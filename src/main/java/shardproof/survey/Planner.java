@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import shardproof.common.Parallel;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.job.JobFile;
@@ -100,7 +101,7 @@ public final class Planner {
     }
 
     private Map<Integer, String> findFolders(List<Integer> shards) throws IOException {
-        List<Optional<String>> found = Parallel.map(shards, Parallel.REQUESTS, this::findFolder);
+        List<Optional<String>> found = Parallel.map(shards, Folders.REQUESTS, this::findFolder);
         Map<Integer, String> folders = new TreeMap<>();
         for (int index = 0; index < shards.size(); index++) {
             int shard = shards.get(index);

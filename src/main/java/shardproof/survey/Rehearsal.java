@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Parallel;
 import shardproof.common.Sha256;
 import shardproof.format.FileFault;
 import shardproof.job.FileRole;

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import shardproof.common.Parallel;
 import shardproof.store.Store;
 import shardproof.store.StoredFile;
 
@@ -62,7 +63,7 @@ record Sample(List<Item> items, List<String> faults, boolean complete) {
 
     private static Sample read(Store store, List<Census.Entry> chosen, double threshold, int offered, Arena arena)
             throws IOException {
-        List<Sample> singles = Parallel.map(chosen, Parallel.REQUESTS, entry -> {
+        List<Sample> singles = Parallel.map(chosen, Folders.REQUESTS, entry -> {
             MemorySegment content = arena.allocate(entry.file().size());
             try {
                 store.read(entry.file(), content);

@@ -18,6 +18,7 @@ import java.util.TreeSet;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import shardproof.common.Parallel;
 import shardproof.job.Job;
 import shardproof.job.Locations;
 import shardproof.store.Listing;
@@ -90,15 +91,15 @@ record SourceShape(String before, String after) {
             Collections.addAll(widths, 1, Integer.toString(shards.first()).length());
         }
         for (int from = 0;
-                from < Job.MAX_SHARDS && from <= shards.last() + Parallel.REQUESTS;
-                from += Parallel.REQUESTS) {
-            List<Integer> unseen = IntStream.range(from, Math.min(Job.MAX_SHARDS, from + Parallel.REQUESTS))
+                from < Job.MAX_SHARDS && from <= shards.last() + Folders.REQUESTS;
+                from += Folders.REQUESTS) {
+            List<Integer> unseen = IntStream.range(from, Math.min(Job.MAX_SHARDS, from + Folders.REQUESTS))
                     .filter(shard -> !shards.contains(shard))
                     .boxed()
                     .toList();
             Parallel.map(
                             unseen,
-                            Parallel.REQUESTS,
+                            Folders.REQUESTS,
                             shard -> exists(listing, shard, widths) ? List.of(shard) : List.<Integer>of())
                     .forEach(shards::addAll);
         }

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.common.Parallel;
 import shardproof.store.S3Server;
 import shardproof.store.Store;
 import shardproof.store.StoredFile;

@@ -232,6 +232,6 @@ public final class Authority {
     }
 
     private static String pem(KeyPair keys) {
-        return Pem.encode("PRIVATE KEY", keys.getPrivate().getEncoded());
+        return Pem.encode(Credential.KEY_LABEL, keys.getPrivate().getEncoded());
     }
 }

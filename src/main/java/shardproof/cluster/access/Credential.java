@@ -15,8 +15,8 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.security.spec.InvalidKeySpecException;
 import java.security.spec.PKCS8EncodedKeySpec;
-import java.util.Base64;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
@@ -28,6 +28,7 @@ import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
 import shardproof.api.Role;
 import shardproof.common.BadInputException;
+import shardproof.common.Pem;
 
 /**
  * A folder that lets its holder in. Its files are those that curl and Prometheus take: the authority's certificate and
@@ -41,6 +42,7 @@ public record Credential(Path folder) {
     static final String CERTIFICATE_FILE = "node.pem";
     static final String KEY_FILE = "node.key";
     static final String REVOKED_FILE = "revoked";
+    static final String KEY_LABEL = "PRIVATE KEY";
 
     public static Credential from(Map<String, String> environment) {
         String folder = environment.getOrDefault(VARIABLE, "");
@@ -122,7 +124,7 @@ public record Credential(Path folder) {
 
     static PrivateKey key(Path file) {
         try {
-            byte[] encoded = Base64.getMimeDecoder().decode(read(file).replaceAll("-----[A-Z ]+-----", ""));
+            byte[] encoded = Pem.decode(KEY_LABEL, read(file)).orElseThrow(InvalidKeySpecException::new);
             return KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(encoded));
         } catch (GeneralSecurityException | IllegalArgumentException e) {
             throw new BadInputException(file + ": not an EC private key in PEM");

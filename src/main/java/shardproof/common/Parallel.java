@@ -1,4 +1,4 @@
-package shardproof.survey;
+package shardproof.common;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -8,20 +8,17 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import shardproof.common.Failures;
 
-/** Overlaps requests, since a store answers each slowly but many at once. */
-final class Parallel {
-    static final int REQUESTS = 64;
-
+/** Runs steps that may fail with an {@link IOException} on several threads. */
+public final class Parallel {
     private Parallel() {}
 
-    interface Step<T, R> {
+    public interface Step<T, R> {
         R apply(T item) throws IOException;
     }
 
     /** The results in order. The first failure ends the rest. */
-    static <T, R> List<R> map(List<T> items, int threads, Step<T, R> step) throws IOException {
+    public static <T, R> List<R> map(List<T> items, int threads, Step<T, R> step) throws IOException {
         try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
             List<Future<R>> futures = items.stream()
                     .map(item -> pool.submit(() -> step.apply(item)))
