@@ -52,7 +52,11 @@ final class ClusterCommand {
         @Nullable
         Duration relistEvery;
 
-        @Option(names = "--recover", paramLabel = "REASON", description = NodeCommand.RECOVER_HELP)
+        @Option(
+                names = "--recover",
+                paramLabel = "REASON",
+                converter = NodeCommand.Reason.class,
+                description = NodeCommand.RECOVER_HELP)
         @Nullable
         String recover;
 

@@ -104,7 +104,7 @@ final class NodeCommand {
         @Option(names = "--relist-every", paramLabel = "TIME", converter = Time.class, description = RELIST_HELP)
         Duration relistEvery = LocalCluster.DEFAULT_RELIST_EVERY;
 
-        @Option(names = "--recover", paramLabel = "REASON", description = RECOVER_HELP)
+        @Option(names = "--recover", paramLabel = "REASON", converter = Reason.class, description = RECOVER_HELP)
         @Nullable
         String recover;
 
@@ -168,6 +168,17 @@ final class NodeCommand {
             } catch (BadInputException e) {
                 throw new TypeConversionException(e.getMessage());
             }
+        }
+    }
+
+    /** The history gives it as the cause of every void. */
+    static final class Reason implements ITypeConverter<String> {
+        @Override
+        public String convert(String text) {
+            if (text.isBlank()) {
+                throw new TypeConversionException("a recovery needs a reason");
+            }
+            return text;
         }
     }
 

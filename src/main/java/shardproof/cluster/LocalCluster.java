@@ -31,6 +31,7 @@ public final class LocalCluster {
     private static final Duration QUIET_WAIT = Duration.ofSeconds(15);
     private static final Duration READY_TIMEOUT = Duration.ofMinutes(2);
     private static final int LOG_LINES_SHOWN = 8;
+    private static final String RECOVER = "--recover=";
 
     private final Path folder;
     private final CredentialSet credentials;
@@ -127,6 +128,9 @@ public final class LocalCluster {
                     .noneMatch(member -> member.name().equals(recovery.node()))) {
                 throw new BadInputException("--from: the cluster has no control node named '" + recovery.node() + "'");
             }
+            // A node that has yielded to the named one's newer log would recover from its own while that one restarts.
+            NodeProcesses.stop(
+                    Maps.filterValues(running, LocalCluster::wasToldToRecover).values());
             NodeProcesses.stop(Maps.filterKeys(running, recovery.node()::equals).values());
         }
         credentials.complete(LocalLayout.members(plan.servers()));
@@ -161,6 +165,10 @@ public final class LocalCluster {
             }
             Thread.sleep(50);
         }
+    }
+
+    private static boolean wasToldToRecover(ProcessHandle node) {
+        return NodeProcesses.arguments(node).stream().anyMatch(argument -> argument.startsWith(RECOVER));
     }
 
     /** Someone stopped such a node on purpose, so it is neither woken nor waited for. */
@@ -209,7 +217,7 @@ public final class LocalCluster {
                     "--work=" + Objects.requireNonNullElse(cluster.work(), folder.resolve("work")),
                     "--relist-every=" + cluster.relistEverySeconds() + "s");
             if (recovery != null && recovery.node().equals(node.name())) {
-                arguments.add("--recover=" + recovery.reason());
+                arguments.add(RECOVER + recovery.reason());
             }
             return NodeProcesses.start(node, shares.controlOptions(), arguments);
         }

@@ -115,8 +115,12 @@ final class NodeProcesses {
         return true;
     }
 
+    static List<String> arguments(ProcessHandle process) {
+        return process.info().arguments().map(List::of).orElse(List.of());
+    }
+
     private static Optional<Path> folderOf(ProcessHandle process) {
-        List<String> arguments = process.info().arguments().map(List::of).orElse(List.of());
+        List<String> arguments = arguments(process);
         for (int i = 1; i + 3 < arguments.size(); i++) {
             if (arguments.get(i - 1).contains("shardproof")
                     && arguments.get(i).equals("node")

@@ -3,6 +3,7 @@ package shardproof.cluster;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -25,7 +26,11 @@ final class Readiness {
         client = ClusterClient.connect(servers, wire);
     }
 
-    /** What there is still to wait for, if anything. */
+    /**
+     * What there is still to wait for, if anything.
+     *
+     * @throws UnavailableException if no waiting can help
+     */
     Optional<String> obstacle(List<ClusterFile.Node> nodes, Set<String> started) throws IOException {
         for (ClusterFile.Node node : nodes) {
             if (started.contains(node.name())
@@ -33,18 +38,21 @@ final class Readiness {
                 return Optional.of(node.name() + " is still starting");
             }
         }
+        List<String> waiting = new ArrayList<>();
+        boolean allNeedRecovery = true;
         for (ClusterFile.Node node : nodes) {
             if (node.url() != null) {
-                try {
-                    NodeHealth health =
-                            wire.get(URI.create(node.url()), Routes.NODE).parse(NodeHealth.class);
-                    if (health.state() != NodeHealth.State.LEADER && health.state() != NodeHealth.State.FOLLOWER) {
-                        return Optional.of(node.name() + ": " + health.detail());
-                    }
-                } catch (IOException e) {
-                    return Optional.of(node.name() + ": " + e.getMessage());
-                }
+                Optional<String> cause = causeOfWaiting(node.url());
+                cause.ifPresent(words -> waiting.add(node.name() + ": " + words));
+                allNeedRecovery &= cause.filter(Readiness::needsRecovery).isPresent();
             }
+        }
+        if (allNeedRecovery) {
+            throw new UnavailableException("the cluster runs, but cannot open by itself.\n" + String.join("\n", waiting)
+                    + "\nPut the control nodes' folders back, or run 'cluster up' with --recover REASON --from NODE.");
+        }
+        if (!waiting.isEmpty()) {
+            return Optional.of(waiting.getFirst());
         }
         try {
             List<String> joined = client.call(new Request.Overview()).workers().stream()
@@ -57,5 +65,21 @@ final class Readiness {
         } catch (UnavailableException e) {
             return Optional.of(String.valueOf(e.getMessage()));
         }
+    }
+
+    private Optional<String> causeOfWaiting(String control) {
+        try {
+            NodeHealth health = wire.get(URI.create(control), Routes.NODE).parse(NodeHealth.class);
+            return health.state() == NodeHealth.State.LEADER || health.state() == NodeHealth.State.FOLLOWER
+                    ? Optional.empty()
+                    : Optional.of(String.valueOf(health.detail()));
+        } catch (IOException e) {
+            return Optional.of(String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** A node that waits for another names the option too, but here that other one has been started. */
+    private static boolean needsRecovery(String cause) {
+        return cause.contains("--recover") && !cause.contains("waits for");
     }
 }

@@ -98,8 +98,13 @@ class LocalClusterTest {
             // Two of three disks are lost.
             MoreFiles.deleteRecursively(folder.resolve("control-0"));
             MoreFiles.deleteRecursively(folder.resolve("control-2"));
-            cluster.up("--workers", 1, "--recover", "two disks lost", "--from", "control-1")
-                    .expect(0);
+            assertThat(cluster.up("--workers", 1).expect(3).err())
+                    .contains("cannot open by itself", "disks are empty (control-0, control-2)", "--from NODE");
+            assertThat(cluster.up("--recover", "two disks lost", "--from", "control-0")
+                            .expect(3)
+                            .err())
+                    .contains("cannot open by itself", "control-1 has a newer log");
+            cluster.up("--recover", "two disks lost", "--from", "control-1").expect(0);
             assertThat(cluster.file().nodes()).hasSize(4);
             assertThat(cluster.api(Role.READER).call(OVERVIEW).publicKey()).isEqualTo(deployment.publicKey());
         } finally {
@@ -116,6 +121,8 @@ class LocalClusterTest {
                 .contains("gs://b");
         assertThat(refusal("cluster", "up", "--dir", folder, "--relist-every", "soon"))
                 .contains("15m");
+        assertThat(refusal("cluster", "up", "--dir", folder, "--recover", " ", "--from", "control-0"))
+                .contains("--recover", "needs a reason");
         assertThat(refusal("cluster", "down", "--dir", folder)).contains(folder.toString());
         assertThat(folder).doesNotExist();
         assertThat(refusal("cluster", "down", "--dir", temporary)).contains("holds no cluster");
