@@ -30,4 +30,7 @@ small for a page, and a local file whose `stat` fails along with its read, as on
 
 ## What stays
 
-While an archive file is unreadable, `status` still shows VERIFIED, with the note.
+While an archive file is unreadable, `status` still shows VERIFIED and exits with 0. Its exit status is fixed as a function
+of the verdicts, scripts rely on that, and it was never the gate. At first only the last run's note told of the doubt, and a
+cancelled or killed run left another note or none. So the doubt is now a field of its own, the report's last line, a warning
+on the status page and a metric.

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param notedRun the last run that ended with a note, which a later run's end does not hide
  * @param progress null unless a run is under way
  * @param note why the last run ended before every shard had a verdict
+ * @param doubt why the archive could not be read again; no certificate passes until it has been
  * @param faults every file that the last run refused, as {@code path: cause}
  * @param strays files below a source's top folder that belong to no shard; the first of {@code strayCount}
  * @param counters work committed since the job began: tasks by kind, and bytes and files read
@@ -23,6 +24,7 @@ public record JobStatus(
         long notedRun,
         @Nullable Progress progress,
         @Nullable String note,
+        @Nullable String doubt,
         List<String> faults,
         List<String> strays,
         long strayCount,

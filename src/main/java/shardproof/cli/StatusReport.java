@@ -137,6 +137,9 @@ record StatusReport(Job job, JobStatus status, boolean endedEarly) {
                 status.comparedAt() == null
                         ? "The stores have not been compared with any verdict yet."
                         : "The stores were last compared with these verdicts at " + status.comparedAt() + ".");
+        if (status.doubt() != null) {
+            lines.add("NO CERTIFICATE PASSES until verify has read the archive again: " + status.doubt());
+        }
         return lines;
     }
 

@@ -83,7 +83,7 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
             List<ShardStatus> pending = shards.stream()
                     .map(shard -> pending(shard, ShardState.NEW, null))
                     .toList();
-            return new JobStatus(job.name(), pending, null, 0, 0, null, null, List.of(), List.of(), 0, Map.of());
+            return new JobStatus(job.name(), pending, null, 0, 0, null, null, null, List.of(), List.of(), 0, Map.of());
         }
         boolean sameJob = job.equals(state.job());
         return new JobStatus(
@@ -101,6 +101,7 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
                 state.notedRun(),
                 state.runs().isEmpty() ? null : live.progress().get(job.name()),
                 state.note(),
+                state.doubt(),
                 shards.isEmpty() ? List.of() : state.faults(),
                 shards.isEmpty() ? List.of() : state.strays().paths(),
                 state.strays().count(),

@@ -82,7 +82,7 @@ class RunsTest {
                 10);
         var verified = new ShardStatus(0, Verdict.VERIFIED, 1L, 1L, null, null, null, null, null, null, true, null, 0);
         var ended = new JobStatus(
-                "job", List.of(verified), null, 7, notedRun, null, note, List.of(), List.of(), 0, Map.of());
+                "job", List.of(verified), null, 7, notedRun, null, note, null, List.of(), List.of(), 0, Map.of());
         Api api = answering(new ArrayDeque<>(List.of(new Reply.Started(7), ended, ended)));
         return Runs.complete(api, new Request.Verify(job, null, List.of(0), true, false), new PrintWriter(err))
                 .exitCode();
@@ -110,6 +110,7 @@ class RunsTest {
     }
 
     private static JobStatus status(long finishedRun, Progress progress) {
-        return new JobStatus("job", List.of(), null, finishedRun, 0, progress, null, List.of(), List.of(), 0, Map.of());
+        return new JobStatus(
+                "job", List.of(), null, finishedRun, 0, progress, null, null, List.of(), List.of(), 0, Map.of());
     }
 }

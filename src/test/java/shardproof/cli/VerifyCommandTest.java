@@ -22,11 +22,31 @@ import shardproof.common.Json;
 import shardproof.control.LocalService;
 import shardproof.generate.Expected;
 import shardproof.generate.JobYaml;
+import shardproof.ledger.Command;
+import shardproof.ledger.Ledger;
+import shardproof.log.LocalLog;
 import tools.jackson.databind.JsonNode;
 
 class VerifyCommandTest {
     @TempDir
     Path root;
+
+    @Test
+    void statusSaysThatTheGateIsShutThoughNoRunHasEndedOnTheDoubt() throws IOException {
+        Site site = Site.generate(root, "--damage", "none");
+        assertThat(site.onJob("verify").expect(0).out()).doesNotContain("NO CERTIFICATE");
+        try (LocalLog log = LocalLog.open(site.state().resolve("ledger"), new Ledger())) {
+            log.append(Ledger.encode(new Command.Doubt(JobYaml.NAME, "a.parquet: connection reset")))
+                    .join();
+        }
+
+        assertThat(site.onJob("status").expect(0).out().lines().toList().getLast())
+                .startsWith("NO CERTIFICATE PASSES")
+                .endsWith("a.parquet: connection reset");
+        assertThat(site.onJob("status", "--json").json().get("doubt").asString())
+                .contains("connection reset");
+        assertThat(site.onJob("verify", "--json").expect(0).json().has("doubt")).isFalse();
+    }
 
     @Test
     void printsOneObjectWithTheRightAnswerAndStatusRepeatsIt() throws IOException {

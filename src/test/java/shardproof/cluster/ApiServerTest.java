@@ -107,6 +107,7 @@ class ApiServerTest {
                 .contains(
                         "shardproof_node_state{node=\"a\",state=\"leader\"} 1",
                         "shardproof_workers 4",
+                        "shardproof_archive_unreadable{job_name=\"tallybook-revisions\"} 1",
                         "# TYPE shardproof_work_total counter",
                         "shardproof_work_total{job_name=\"tallybook-revisions\",kind=\"say \\\"scan\\\"\"} 9",
                         "shardproof_shards{job_name=\"tallybook-revisions\",verdict=\"MISMATCH\"} 3",

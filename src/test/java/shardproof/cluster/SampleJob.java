@@ -68,6 +68,7 @@ final class SampleJob implements Function<Request<?>, Object> {
                         754L,
                         null),
                 null,
+                MARKUP + ": connection reset",
                 List.of(MARKUP + ": the footer is cut short"),
                 List.of(MARKUP),
                 1,

@@ -31,7 +31,11 @@ class StatusPageTest {
             assertThat(browser.find("#grid .MISMATCH").getCssValue("background-color"))
                     .isNotEqualTo(browser.find("#grid .VERIFIED").getCssValue("background-color"));
             assertThat(browser.find("#workers").getText()).contains(MARKUP);
-            assertThat(browser.find("#notes").getText()).contains(MARKUP + ": the footer is cut short");
+            assertThat(browser.find("#notes").getText())
+                    .contains(
+                            MARKUP + ": the footer is cut short",
+                            "No certificate passes",
+                            MARKUP + ": connection reset");
 
             assertThat(browser.open(SampleJob.REFUSED)).contains("Shard 77", "REFUSED", MARKUP, "None: only");
             assertThat(browser.open(30)).contains("VERIFIED", "91,234", "ana", "\"snapshot\": \"été " + MARKUP);

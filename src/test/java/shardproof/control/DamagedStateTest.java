@@ -275,10 +275,13 @@ class DamagedStateTest extends OnSite {
         assertThat(site.release(0, certificate).refusal()).contains("connection reset");
         status = site.finish(site.start(List.of(0), false, true));
         assertThat(status.note()).contains("connection reset");
+        assertThat(status.doubt()).contains("connection reset");
         assertThat(status.shards().getFirst().released()).isNull();
 
         site.store.behave();
-        assertThat(site.verify(0).note()).isNull();
+        status = site.verify(0);
+        assertThat(status.note()).isNull();
+        assertThat(status.doubt()).isNull();
         assertThat(site.check(0, certificate).refusal()).isNull();
         assertThat(site.history(0)).hasSize(1);
     }

@@ -64,7 +64,7 @@ final class FilesAnswer {
     }
 
     static JobStatus status(List<ShardStatus> shards) {
-        return new JobStatus(JobYaml.NAME, shards, null, 1, 0, null, null, List.of(), List.of(), 0, Map.of());
+        return new JobStatus(JobYaml.NAME, shards, null, 1, 0, null, null, null, List.of(), List.of(), 0, Map.of());
     }
 
     static ShardStatus shard(int shard, long sourceRows, long archiveRows, List<Offender> offenders) {

@@ -74,6 +74,12 @@ final class Metrics {
                 "job_name",
                 job);
         add("refused_files", "Files that the last run refused.", status.faults().size(), "job_name", job);
+        add(
+                "archive_unreadable",
+                "1 while no certificate passes because the archive could not be read again.",
+                status.doubt() == null ? 0 : 1,
+                "job_name",
+                job);
         add("stray_files", "Source files that belong to no shard.", status.strayCount(), "job_name", job);
         status.counters()
                 .forEach((kind, count) ->

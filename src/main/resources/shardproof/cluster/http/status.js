@@ -106,7 +106,7 @@ function showDeployment(deployment) {
   byId("workers").firstElementChild.scrollTop = scrolled;
 }
 
-function showRun({ progress, comparedAt, note, faults, strays, strayCount }) {
+function showRun({ progress, comparedAt, note, doubt, faults, strays, strayCount }) {
   fill("phase", progress ? `Running: ${progress.phase}` : "No run under way");
   Object.assign(byId("bar"), { hidden: !progress, max: progress?.totalBytes || 1, value: progress?.bytes ?? 0 });
   fill("figures", figures({
@@ -123,12 +123,13 @@ function showRun({ progress, comparedAt, note, faults, strays, strayCount }) {
   }));
   const files = (title, total, names) => total > 0
     && [element("h3", {}, `${title}: ${count(total)}`), table(["File"], names, (name) => [code(name)])];
-  const notes = JSON.stringify([progress?.stalled, note, faults, strays]);
+  const notes = JSON.stringify([progress?.stalled, note, doubt, faults, strays]);
   if (byId("notes").dataset.shown === notes) return;
   byId("notes").dataset.shown = notes;
   fill("notes",
     progress?.stalled && warning(`Stalled: ${progress.stalled}`),
     note && warning(note),
+    doubt && warning(`No certificate passes until verify has read the archive again: ${doubt}`),
     files("Refused files", faults.length, faults),
     files("Source files of no shard", strayCount, strays));
 }
