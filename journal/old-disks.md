@@ -55,5 +55,11 @@ A recovery changes the Ratis group's id rather than its members. Ratis then reje
 itself, and no second path for changing the configuration has to be trusted. The machine remembers the last epoch in
 which it applied anything, so whichever node leads first writes the recovery entry, even if the recovering one dies.
 
+A node with `--recover` that saw a newer log at first only named that node and waited. An operator who then restarted the
+node named took it out of sight, and the first one, with a majority of empty disks, recovered from its own empty log. The
+survivor set its log aside, and the keys and releases with it. Both the test and the fault runs had stopped the first node
+beforehand, which no message asked for; a test of `cluster up` that did just what the message said found it. Now a node that
+has once seen a newer log drops the option until it is restarted.
+
 Recovering without being asked, when all nodes are present and most are empty, would be safe against false passes. We
 left it to the operator, because a disk that only failed to mount looks the same, and verdicts would vanish unannounced.

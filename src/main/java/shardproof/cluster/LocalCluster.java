@@ -128,7 +128,7 @@ public final class LocalCluster {
                     .noneMatch(member -> member.name().equals(recovery.node()))) {
                 throw new BadInputException("--from: the cluster has no control node named '" + recovery.node() + "'");
             }
-            // A node that has yielded to the named one's newer log would recover from its own while that one restarts.
+            // A node named by mistake a moment ago could recover from its own log while the right one restarts.
             NodeProcesses.stop(
                     Maps.filterValues(running, LocalCluster::wasToldToRecover).values());
             NodeProcesses.stop(Maps.filterKeys(running, recovery.node()::equals).values());

@@ -25,6 +25,9 @@ final class Admission {
 
     record Wait(String reason) implements Outcome {}
 
+    /** This node must not recover, now or once the node named has gone out of sight. */
+    record Yield(String newer) implements Outcome {}
+
     private Admission() {}
 
     /**
@@ -92,15 +95,15 @@ final class Admission {
             return new Wait(
                     "The recovery with this reason has been done. Start without --recover, or give a new reason.");
         }
-        if (others.size() + 1 < majority) {
-            return new Wait("A recovery needs " + majority + " control nodes running. They may have empty disks.");
-        }
         Comparator<Report> newness = Comparator.comparing(Report::hasEntries)
                 .thenComparingLong(node -> node.hasEntries() ? node.epoch().number() : 0)
                 .thenComparing(Report::last);
         Report newest = with(own, others).max(newness).orElseThrow();
         if (newness.compare(newest, own) > 0) {
-            return new Wait(newest.name() + " has a newer log than this node. Start that one with --recover.");
+            return new Yield(newest.name());
+        }
+        if (others.size() + 1 < majority) {
+            return new Wait("A recovery needs " + majority + " control nodes running. They may have empty disks.");
         }
         long latest = with(own, others).mapToLong(node -> node.epoch().number()).reduce(mark.epoch(), Math::max);
         return new Found(new Epoch(latest + 1, UUID.randomUUID(), cause, own.last()));

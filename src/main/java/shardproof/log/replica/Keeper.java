@@ -51,6 +51,7 @@ final class Keeper {
     private final Set<String> away = new HashSet<>();
     private @Nullable Bequest bequest;
     private @Nullable String recover;
+    private String yielded = "";
     private @Nullable Position previousLast;
     private boolean founding;
     private boolean suspectDisk;
@@ -199,6 +200,7 @@ final class Keeper {
             return seekAdmission(current, reports);
         }
         recover = null;
+        yielded = "";
         say("");
         // Each election that a peer calls makes a stuck candidate a follower for a moment.
         boolean stuck = ratis.info().isCandidate() || ratis.isTermUnstored();
@@ -212,14 +214,16 @@ final class Keeper {
     }
 
     private Duration seekAdmission(Replica current, List<Report> first) throws IOException, InterruptedException {
+        boolean early = isEarly();
         Optional<Floor> vouched = Admission.byVoucher(current.report(), first);
-        Admission.Outcome outcome =
-                vouched.isPresent() ? new Admission.Admit(vouched.get()) : pollAgain(current, first);
+        Admission.Outcome outcome = vouched.isPresent()
+                ? new Admission.Admit(vouched.get())
+                : pollAgain(current, first, early ? null : recover);
         return switch (outcome) {
             case Admission.Admit(Floor floor) -> {
                 current.admit(floor);
                 say(current.isOpen() ? "" : "This node is catching up.");
-                yield isEarly() ? SHORT_REST : REST;
+                yield early ? SHORT_REST : REST;
             }
             case Admission.Found(Epoch epoch) -> {
                 say("This node recovers the cluster from its own log: " + epoch.cause());
@@ -231,16 +235,22 @@ final class Keeper {
                 founding = !epoch.base().equals(Position.EMPTY);
                 yield Duration.ZERO;
             }
+            case Admission.Yield(String name) -> {
+                // The operator will now restart that node, and the rest may be a majority without it.
+                recover = null;
+                yielded = name + " has a newer log, so this node has dropped --recover: start that one with it. ";
+                yield Duration.ZERO;
+            }
             case Admission.Wait(String reason) -> {
-                say(isEarly() ? "This node is looking for the other control nodes." : reason);
-                yield isEarly() ? SHORT_REST : REST;
+                say(early ? "This node is looking for the other control nodes." : yielded + reason);
+                yield early ? SHORT_REST : REST;
             }
         };
     }
 
-    private Admission.Outcome pollAgain(Replica current, List<Report> first) throws InterruptedException {
+    private Admission.Outcome pollAgain(Replica current, List<Report> first, @Nullable String cause)
+            throws InterruptedException {
         boolean everyone = first.size() == config.others().size();
-        String cause = isEarly() ? null : recover;
         // The mark is read first: one written later may be ahead of the reports with nothing lost.
         Witness.Mark mark = everyone || cause != null ? witness.read() : Witness.Mark.NONE;
         List<Report> second = everyone ? peers.askAll(null) : first;

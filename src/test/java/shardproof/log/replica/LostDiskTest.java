@@ -191,6 +191,30 @@ class LostDiskTest {
 
     @Test
     @Execution(CONCURRENT)
+    void aNodeThatHasNamedANewerLogDoesNotRecoverWhileThatOneRestarts() throws IOException {
+        try (var cluster = new TestCluster(root, 3).start()) {
+            Node survivor = leaveVoidOnOneStoppedNode(cluster, true);
+            Node empty = cluster.besides(survivor).getFirst();
+            cluster.besides(survivor).getLast().wipe();
+            survivor.start();
+            survivor.awaitDetail("waits for");
+            empty.start("wrong node");
+            cluster.start();
+            empty.awaitDetail(survivor.name + " has a newer log");
+
+            survivor.stop();
+            cluster.await(
+                    "the empty node to miss the survivor",
+                    () -> empty.isOpen()
+                            || empty.replica.health().detail().contains("waits for " + survivor.name + "."));
+            survivor.start("fire");
+
+            assertThat(cluster.agreed()).containsExactly("verdict", "void", "recovered: fire");
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void aRecoveryWithoutTheNewestLogIsRecordedAndThatLogIsSetAsideOnItsReturn() throws IOException {
         try (var cluster = new TestCluster(root, 3).start()) {
             Node a = leaveVoidOnOneStoppedNode(cluster, true);
