@@ -1,5 +1,6 @@
 package shardproof.reconcile;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -73,6 +74,27 @@ public final class Join {
             join.collect(table);
         }
         return join;
+    }
+
+    public static boolean tooScattered(
+            Scratch scratch, List<Input> inputs, long shardBytes, Slice slice, long budgetBytes) {
+        return slice.tooScattered(
+                scratch, Lists.transform(inputs, Input::run), shardBytes * TABLE_OVERHEAD, budgetBytes);
+    }
+
+    /** Copies one slice of each input, with two requests for each, and returns the copies in the same order. */
+    public static List<Input> gather(
+            Scratch scratch, List<Input> inputs, int shard, long shardBytes, Slice slice, Scratch into)
+            throws IOException {
+        long expectedBytes = slice.share(shardBytes) / inputs.size();
+        List<Input> copies = new ArrayList<>();
+        scratch.readAhead()
+                .forEach(
+                        inputs,
+                        input -> input.run().indexBytes() + expectedBytes,
+                        input -> slice.read(scratch.open(input.run()), shard),
+                        (input, blocks) -> copies.add(new Input(into.put(blocks), input.source())));
+        return copies;
     }
 
     public List<Offence> offences() {

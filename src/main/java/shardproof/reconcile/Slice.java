@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import shardproof.work.Block;
+import shardproof.work.Ref;
 import shardproof.work.Scratch;
 
 /**
@@ -43,6 +44,15 @@ public record Slice(int first, int last) {
         return List.of(new Slice(first, middle - 1), new Slice(middle, last)).stream()
                 .flatMap(half -> half.split(total, limit).stream())
                 .toList();
+    }
+
+    /**
+     * Whether working through this slice of the runs where they lie would take too many requests, or too much memory for
+     * their indexes. A table of all slices would take {@code tableBytes}.
+     */
+    boolean tooScattered(Scratch scratch, List<Ref> runs, long tableBytes, long budgetBytes) {
+        boolean manyRequests = scratch.readAhead().requests() > 1 && share(tableBytes) > 2 * budgetBytes;
+        return manyRequests || runs.stream().mapToLong(Ref::indexBytes).sum() > budgetBytes / 4;
     }
 
     /** Hands over, with its run's number, each block that may hold records of this slice. Blocks may hold others too. */

@@ -63,11 +63,8 @@ public final class Uniqueness {
         return new Finding(check.rows, check.suspects.stream().boxed().toList());
     }
 
-    /** Whether checking these runs where they lie would take too many requests, or too much memory for their indexes. */
     public static boolean tooScattered(Scratch scratch, List<Ref> runs, long shardRows, Slice slice, long budgetBytes) {
-        boolean manyRequests =
-                scratch.readAhead().requests() > 1 && slice.share(shardRows) > 2 * budgetBytes / TABLE_BYTES_PER_ROW;
-        return manyRequests || runs.stream().mapToLong(Ref::indexBytes).sum() > budgetBytes / 4;
+        return slice.tooScattered(scratch, runs, shardRows * TABLE_BYTES_PER_ROW, budgetBytes);
     }
 
     /** Copies one slice of many runs into a few, with two requests for each and no index kept. */

@@ -35,13 +35,11 @@ record Reconciliations(Workshop workshop, Scratch scratch) {
         if (!Uniqueness.tooScattered(scratch, runs, task.shardRows(), task.slice(), workshop.budgetBytes)) {
             return checkUnique(task, scratch, runs);
         }
-        RunWriter gathered = new RunWriter(workshop.ownDisk, workshop.budgetBytes, task.slice());
-        try {
+        try (OwnDisk own = workshop.newOwnDisk()) {
+            RunWriter gathered = new RunWriter(own.scratch, workshop.budgetBytes, task.slice());
             Uniqueness.gather(scratch, runs, task.shard(), task.slice(), gathered);
             gathered.finish();
-            return checkUnique(task, workshop.ownDisk, gathered.stored());
-        } finally {
-            workshop.ownDisk.delete(gathered.stored().stream().map(Ref::sha256).toList());
+            return checkUnique(task, own.scratch, gathered.stored());
         }
     }
 
@@ -97,8 +95,7 @@ record Reconciliations(Workshop workshop, Scratch scratch) {
         List<Join.Input> inputs = task.inputs().stream()
                 .map(records -> new Join.Input(records.run(), records.source()))
                 .toList();
-        Join join = Join.run(
-                scratch, inputs, task.shard(), task.shardBytes(), task.slice(), task.cap(), workshop.budgetBytes);
+        Join join = join(task, inputs);
         Map<Join.Place, String> paths = paths(task, join.offences());
         Job job = workshop.job;
         List<Column> keyColumns = job.key().stream()
@@ -112,6 +109,22 @@ record Reconciliations(Workshop workshop, Scratch scratch) {
                         files(offence, inputs, false, paths)))
                 .toList();
         return new Result.Joined(offenders, join.totals(), join.joined());
+    }
+
+    private Join join(Task.Join task, List<Join.Input> inputs) throws IOException {
+        if (!Join.tooScattered(scratch, inputs, task.shardBytes(), task.slice(), workshop.budgetBytes)) {
+            return join(task, scratch, inputs);
+        }
+        try (OwnDisk own = workshop.newOwnDisk()) {
+            return join(
+                    task,
+                    own.scratch,
+                    Join.gather(scratch, inputs, task.shard(), task.shardBytes(), task.slice(), own.scratch));
+        }
+    }
+
+    private Join join(Task.Join task, Scratch where, List<Join.Input> inputs) throws IOException {
+        return Join.run(where, inputs, task.shard(), task.shardBytes(), task.slice(), task.cap(), workshop.budgetBytes);
     }
 
     private DigestTable sum(List<Ref> digests, int firstShard, int lastShard) throws IOException {

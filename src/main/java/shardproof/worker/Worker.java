@@ -100,7 +100,7 @@ public final class Worker implements AutoCloseable {
             String name, Api api, Store store, Path folder, int slots, ExecutorService threads, Runner runner) {
         Worker worker = new Worker(name, api, store, folder, slots, threads, runner);
         try {
-            Workshop.clearOwnDisk(folder);
+            OwnDisk.clear(folder);
         } catch (IOException e) {
             LoggerFactory.getLogger(Worker.class).warn("Cannot clear {}: {}", folder, e.toString());
         }

@@ -10,7 +10,6 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Reply;
-import shardproof.common.FileTrees;
 import shardproof.job.Job;
 import shardproof.job.Layout;
 import shardproof.job.ShardRule;
@@ -32,8 +31,6 @@ public final class Workshop {
     private static final long MOST_BUDGET_BYTES = 512 << 20;
     private static final long MOST_BUFFER_BYTES = 64 << 20;
 
-    private static final String OWN_DISK = "gathered";
-
     public final Tally tally = new Tally();
 
     final Job job;
@@ -43,9 +40,6 @@ public final class Workshop {
     final ListingDigest listingDigest;
     final Roster roster;
     final Buffers buffers;
-
-    /** For what a task writes only to read it again itself. */
-    final Scratch ownDisk;
 
     /** Permits for threads that help with a large file. */
     final Semaphore helpers;
@@ -57,6 +51,7 @@ public final class Workshop {
     final int capacity;
 
     private final Reply.Context context;
+    private final Path folder;
     private final Deque<RowScanner> scanners = new ConcurrentLinkedDeque<>();
     private final Cache<String, Listing> listings = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
@@ -68,6 +63,7 @@ public final class Workshop {
     public Workshop(Reply.Context context, Store store, Path folder, int slots, long heapBytes) {
         this.context = context;
         this.store = store;
+        this.folder = folder;
         job = context.context().job();
         layout = new Layout(job);
         evidence = new EvidenceStore(store, context.workFolder());
@@ -78,11 +74,6 @@ public final class Workshop {
         capacity = remote ? REMOTE_TASKS_PER_SLOT * slots : slots + 1;
         budgetBytes = Math.clamp(heapBytes / 2 / capacity, LEAST_BUDGET_BYTES, MOST_BUDGET_BYTES);
         buffers = new Buffers(folder, Math.min(MOST_BUFFER_BYTES, budgetBytes / 2));
-        ownDisk = new Scratch(
-                store,
-                folder.toAbsolutePath().resolve(OWN_DISK) + "/",
-                context.context().id(),
-                tally::readScratch);
         helpers = new Semaphore(slots - 1);
     }
 
@@ -90,9 +81,8 @@ public final class Workshop {
         return context.revision();
     }
 
-    /** Removes what a killed worker has left on its own disk. */
-    static void clearOwnDisk(Path folder) throws IOException {
-        FileTrees.deleteIfExists(folder.resolve(OWN_DISK));
+    OwnDisk newOwnDisk() {
+        return new OwnDisk(store, folder, tally::readScratch);
     }
 
     Scratch newScratch() {

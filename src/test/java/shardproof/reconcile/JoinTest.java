@@ -70,6 +70,11 @@ class JoinTest {
         Digest joined = Digest.EMPTY;
         for (Slice slice : Slice.ALL.split(2, 1)) {
             Join join = Join.run(scratch, inputs, SHARD, bytes, slice, 5000, joinBudget);
+            Scratch own = new Scratch(new MemoryStore(), "/own/", "job");
+            List<Join.Input> gathered = Join.gather(scratch, inputs, SHARD, bytes, slice, own);
+            assertThat(Join.run(own, gathered, SHARD, bytes, slice, 5000, joinBudget))
+                    .usingRecursiveComparison()
+                    .isEqualTo(join);
             joined = joined.plus(join.joined());
             join.totals().forEach((kind, count) -> totals.merge(kind, count, Long::sum));
             for (Join.Offence offence : join.offences()) {
@@ -105,6 +110,15 @@ class JoinTest {
 
         assertThat(join.offences()).hasSize(3);
         assertThat(join.totals()).containsExactly(entry(Offender.Kind.MISSING, 10L));
+    }
+
+    @Test
+    void aSliceIsGatheredFromARemoteStoreIfItTakesMoreThanTwoTables() {
+        Scratch remote = new Scratch(new MemoryStore(), "s3://work/", "job");
+
+        assertThat(Join.tooScattered(remote, inputs, 2000, Slice.ALL, 6000)).isFalse();
+        assertThat(Join.tooScattered(remote, inputs, 2001, Slice.ALL, 6000)).isTrue();
+        assertThat(Join.tooScattered(scratch, inputs, 2001, Slice.ALL, 6000)).isFalse();
     }
 
     @Test
