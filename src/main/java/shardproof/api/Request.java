@@ -110,8 +110,7 @@ public sealed interface Request<R> {
      * @param worker random for each start of the worker
      * @param sequence rises with each poll, so that a late one is known
      * @param running the tasks that it holds, finished ones too until their reports are answered
-     * @param filesBegun by job, the files opened by scans that are still running; only the progress shows it
-     * @param activity by job, all that this worker has done so far; likewise
+     * @param activity by job
      */
     record Poll(
             String worker,
@@ -121,8 +120,7 @@ public sealed interface Request<R> {
             int slots,
             int wanted,
             List<String> running,
-            Map<String, Long> filesBegun,
-            @Nullable Map<String, Activity> activity)
+            Map<String, WorkerActivity> activity)
             implements Work<Reply.Assigned> {}
 
     /** Hands in results. */

@@ -66,7 +66,6 @@ final class JobDriver {
                         .tick(
                                 watch.pass(),
                                 session.finishedTasks(),
-                                session.scheduler.filesBegun(session.job.name()),
                                 session.scheduler.activity(session.job.name()),
                                 session.scheduler.stall());
     }

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import shardproof.api.Reply;
 import shardproof.api.Request;
+import shardproof.api.WorkerActivity;
 import shardproof.task.Assignment;
 
 /** What the {@link Scheduler} knows of one worker: its last poll, its leases, and what its next answer will say. */
@@ -28,6 +29,10 @@ final class KnownWorker {
 
     KnownWorker(Request.Poll poll) {
         this.poll = poll;
+    }
+
+    WorkerActivity activity(String job) {
+        return poll.activity().getOrDefault(job, WorkerActivity.NONE);
     }
 
     boolean hasRoom() {

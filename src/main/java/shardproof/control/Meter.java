@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Activity;
 import shardproof.api.JobStatus;
+import shardproof.api.WorkerActivity;
 import shardproof.task.Chunk;
 import shardproof.task.Result;
 
@@ -49,15 +50,24 @@ final class Meter {
         });
     }
 
-    JobStatus.Progress tick(
-            @Nullable ListingPass pass, long tasks, long filesBegun, Activity activity, @Nullable String stall) {
+    JobStatus.Progress tick(@Nullable ListingPass pass, long tasks, WorkerActivity activity, @Nullable String stall) {
         if (pass != null) {
             listedFiles = pass.files();
             listedBytes = pass.bytes();
         }
         if (totalFiles == 0 && (pass != null || phase.equals(LISTING))) {
             return new JobStatus.Progress(
-                    LISTING, 0, listedFiles, 0, listedBytes, 0, 0, tasks, inPhase(LISTING, activity), null, stall);
+                    LISTING,
+                    0,
+                    listedFiles,
+                    0,
+                    listedBytes,
+                    0,
+                    0,
+                    tasks,
+                    inPhase(LISTING, activity.total()),
+                    null,
+                    stall);
         }
         boolean scanning = files < totalFiles;
         ticks += scanning ? 1 : 0;
@@ -68,7 +78,7 @@ final class Meter {
         long rate = Math.round((double) timedRows / seconds);
         String now = scanning ? JobStatus.Progress.SCANNING : pass != null ? "listing again" : phase;
         // A large job's scans each take minutes, so the files of unfinished ones count too.
-        shownFiles = scanning ? Math.min(totalFiles - 1, Math.max(shownFiles, files + filesBegun)) : files;
+        shownFiles = scanning ? Math.min(totalFiles - 1, Math.max(shownFiles, files + activity.filesBegun())) : files;
         return new JobStatus.Progress(
                 now,
                 shownFiles,
@@ -78,7 +88,7 @@ final class Meter {
                 rows,
                 rate,
                 tasks,
-                inPhase(now, activity),
+                inPhase(now, activity.total()),
                 secondsLeft,
                 stall);
     }

@@ -1,6 +1,5 @@
 package shardproof.control;
 
-import static java.util.Objects.requireNonNullElse;
 import static shardproof.control.Environment.TICKS_PER_SECOND;
 
 import java.util.HashMap;
@@ -16,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.api.Activity;
 import shardproof.api.Reply;
 import shardproof.api.Request;
+import shardproof.api.WorkerActivity;
 import shardproof.task.Assignment;
 import shardproof.task.Report;
 import shardproof.task.Result;
@@ -86,7 +86,9 @@ final class Scheduler {
         dispatcher.answer(worker);
         forgetUnasked(worker);
         slots += poll.slots() - worker.poll.slots();
-        countActivity(worker.poll, poll);
+        poll.activity()
+                .forEach((job, now) -> activity.merge(
+                        job, now.total().since(worker.activity(job).total()), Activity::plus));
         worker.poll = poll;
         worker.heardAt = ticks;
         worker.fleet = workers.size();
@@ -181,16 +183,12 @@ final class Scheduler {
         return slots;
     }
 
-    /** How many files the workers have opened in the scans of a job that they have not yet ended. */
-    long filesBegun(String job) {
-        return workers.values().stream()
-                .mapToLong(worker -> worker.poll.filesBegun().getOrDefault(job, 0L))
+    /** What all workers have done for a job since this leader first heard from them, and what they have in hand. */
+    WorkerActivity activity(String job) {
+        long filesBegun = workers.values().stream()
+                .mapToLong(worker -> worker.activity(job).filesBegun())
                 .sum();
-    }
-
-    /** What the workers have done for a job since this leader first heard from them. */
-    Activity activity(String job) {
-        return activity.getOrDefault(job, Activity.NONE);
+        return new WorkerActivity(activity.getOrDefault(job, Activity.NONE), filesBegun);
     }
 
     List<Reply.WorkerStatus> workers() {
@@ -198,13 +196,6 @@ final class Scheduler {
                 .map(worker -> new Reply.WorkerStatus(
                         worker.poll.name(), worker.poll.slots(), worker.leases.size(), worker.finished))
                 .toList();
-    }
-
-    private void countActivity(Request.Poll last, Request.Poll poll) {
-        Map<String, Activity> before = requireNonNullElse(last.activity(), Map.of());
-        requireNonNullElse(poll.activity(), before)
-                .forEach((job, now) ->
-                        activity.merge(job, now.since(before.getOrDefault(job, Activity.NONE)), Activity::plus));
     }
 
     private void forgetUnasked(KnownWorker worker) {

@@ -19,9 +19,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.slf4j.LoggerFactory;
 import shardproof.api.Api;
 import shardproof.api.Reply;
@@ -33,7 +31,6 @@ import shardproof.task.Assignment;
 import shardproof.task.JobContext;
 import shardproof.task.Report;
 import shardproof.task.Result;
-import shardproof.task.Task;
 
 /** Pulls tasks, runs them and hands in their results. It keeps nothing that matters: it may die at any moment. */
 public final class Worker implements AutoCloseable {
@@ -59,14 +56,10 @@ public final class Worker implements AutoCloseable {
     private final Set<String> dropped = ConcurrentHashMap.newKeySet();
     private final BlockingQueue<Report> reports = new LinkedBlockingQueue<>();
     private final AtomicInteger executing = new AtomicInteger();
-    private final Set<RunningScan> scans = ConcurrentHashMap.newKeySet();
     private final Semaphore slotFreed = new Semaphore(0);
     private final Map<String, Workshop> workshops = new ConcurrentHashMap<>();
     private volatile int capacity;
     private long sequence;
-
-    /** Each scan counts for itself, since tiny files would have all cores fight over one counter. */
-    private record RunningScan(String job, AtomicLong filesBegun) {}
 
     private interface Step {
         void run() throws InterruptedException;
@@ -159,10 +152,7 @@ public final class Worker implements AutoCloseable {
                 slots,
                 wanted,
                 List.copyOf(held),
-                scans.stream()
-                        .collect(Collectors.toMap(
-                                RunningScan::job, scan -> scan.filesBegun().get(), Long::sum)),
-                Map.copyOf(Maps.transformValues(workshops, workshop -> workshop.tally.total()))));
+                Map.copyOf(Maps.transformValues(workshops, workshop -> workshop.tally.activity()))));
         dropped.clear();
         dropped.addAll(reply.dropped());
         for (Assignment assignment : reply.tasks()) {
@@ -174,21 +164,19 @@ public final class Worker implements AutoCloseable {
     }
 
     private void execute(Assignment assignment) {
-        var scan = new RunningScan(assignment.job(), new AtomicLong());
-        if (assignment.task() instanceof Task.Scan) {
-            scans.add(scan);
-        }
         Report report;
         try {
-            report = runner.run(assignment, workshop(assignment), path -> {
-                beforeFile(assignment, path);
-                scan.filesBegun().incrementAndGet();
-            });
+            Workshop workshop = workshop(assignment);
+            try (var files = workshop.tally.new TaskFiles(assignment.task())) {
+                report = runner.run(assignment, workshop, path -> {
+                    beforeFile(assignment, path);
+                    files.begin();
+                });
+            }
         } catch (RuntimeException | Error e) {
             Result stalled = new Result.Stalled(String.valueOf(e.getMessage()));
             report = new Report(assignment.id(), assignment.job(), assignment.revision(), stalled, 0, 0, 0);
         }
-        scans.remove(scan);
         reports.add(report);
         executing.decrementAndGet();
         slotFreed.release();

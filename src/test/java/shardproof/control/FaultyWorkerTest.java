@@ -98,8 +98,8 @@ class FaultyWorkerTest extends OnSite {
 
     @Test
     void aWorkerOfAnotherVersionGetsNoTask() {
-        assertThatThrownBy(() ->
-                        site.call(new Request.Poll("old", "old", "other software", 1, 1, 1, List.of(), Map.of(), null)))
+        assertThatThrownBy(
+                        () -> site.call(new Request.Poll("old", "old", "other software", 1, 1, 1, List.of(), Map.of())))
                 .isInstanceOf(BadInputException.class)
                 .hasMessageContaining("another version");
     }

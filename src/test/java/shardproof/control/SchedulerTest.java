@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import shardproof.api.Activity;
 import shardproof.api.Reply;
 import shardproof.api.Request;
+import shardproof.api.WorkerActivity;
 import shardproof.task.Assignment;
 import shardproof.task.JobContext;
 import shardproof.task.Report;
@@ -39,8 +40,7 @@ class SchedulerTest {
         var _ = poll("holder");
         var _ = poll("holder", "task");
 
-        var _ = scheduler.poll(
-                new Request.Poll("holder", "holder", JobContext.SOFTWARE, 1, 4, 4, List.of(), Map.of(), null));
+        var _ = scheduler.poll(new Request.Poll("holder", "holder", JobContext.SOFTWARE, 1, 4, 4, List.of(), Map.of()));
 
         assertThat(granted(poll("other"))).isEmpty();
     }
@@ -108,12 +108,24 @@ class SchedulerTest {
     @Test
     void activityCountsFromAWorkersFirstPollAndNeverFalls() {
         for (long listed : new long[] {500, 700, 700, 0, 30}) {
-            Map<String, Activity> activity = Map.of("job", new Activity(listed, 0, 0));
-            var _ = scheduler.poll(new Request.Poll("w", "w", "", ++sequence, 4, 0, List.of(), Map.of(), activity));
+            var activity = Map.of("job", new WorkerActivity(new Activity(listed, 0, 0), 0));
+            var _ = scheduler.poll(new Request.Poll("w", "w", "", ++sequence, 4, 0, List.of(), activity));
         }
         tick(6 * TICKS_PER_SECOND);
 
-        assertThat(scheduler.activity("job")).isEqualTo(new Activity(230, 0, 0));
+        assertThat(scheduler.activity("job").total()).isEqualTo(new Activity(230, 0, 0));
+    }
+
+    @Test
+    void theFilesOfRunningScansCountFromAWorkersFirstPollUntilItIsLost() {
+        for (String worker : List.of("one", "other")) {
+            var activity = Map.of("job", new WorkerActivity(Activity.NONE, 7));
+            var _ = scheduler.poll(new Request.Poll(worker, worker, "", ++sequence, 4, 0, List.of(), activity));
+        }
+        assertThat(scheduler.activity("job").filesBegun()).isEqualTo(14);
+
+        tick(6 * TICKS_PER_SECOND);
+        assertThat(scheduler.activity("job").filesBegun()).isZero();
     }
 
     private CompletableFuture<Result> submit(String id) {
@@ -121,8 +133,8 @@ class SchedulerTest {
     }
 
     private CompletableFuture<Reply.Assigned> poll(String worker, String... running) {
-        CompletableFuture<Reply.Assigned> reply = scheduler.poll(new Request.Poll(
-                worker, worker, JobContext.SOFTWARE, ++sequence, 4, 4, List.of(running), Map.of(), null));
+        CompletableFuture<Reply.Assigned> reply = scheduler.poll(
+                new Request.Poll(worker, worker, JobContext.SOFTWARE, ++sequence, 4, 4, List.of(running), Map.of()));
         drain();
         return reply;
     }
