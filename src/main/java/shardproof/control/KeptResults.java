@@ -1,7 +1,9 @@
 package shardproof.control;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -12,10 +14,17 @@ import shardproof.ledger.Command;
 import shardproof.ledger.KeptResult;
 import shardproof.ledger.Ledger;
 import shardproof.log.Log;
+import shardproof.task.Chunk;
 import shardproof.task.Result;
 
-/** A job's task results: those in the ledger, and those on their way to it, in batches that carry the counters too. */
+/**
+ * A job's task results: those in the ledger, and those on their way to it, in batches that also carry the counters and
+ * the bounds of chunks that are scanned during a listing.
+ */
 final class KeptResults {
+    /** Ids or chunks in one entry. */
+    static final int ENTRY_ITEMS = 2000;
+
     private static final int ENTRY_BYTES = Log.MAX_ENTRY_BYTES / 4;
 
     /** Larger arrays need adjacent regions of the heap, for which a leader may have to stop and compact it. */
@@ -34,6 +43,7 @@ final class KeptResults {
     /** Those of them that no entry carries yet. */
     private final Map<String, KeptResult> batch = new LinkedHashMap<>();
 
+    private final List<Chunk> planned = new ArrayList<>();
     private final Map<String, Long> counts = new TreeMap<>();
     private CompletableFuture<Void> flushed = Futures.done();
     private int batchBytes;
@@ -67,6 +77,14 @@ final class KeptResults {
         return result.result();
     }
 
+    /** The chunk reaches the ledger before any later result, so a resumed run finds the scan that it belongs to. */
+    void plan(Chunk chunk) {
+        planned.add(chunk);
+        if (planned.size() >= ENTRY_ITEMS) {
+            flush();
+        }
+    }
+
     void count(String counter, long amount) {
         if (amount != 0) {
             counts.merge(counter, amount, Long::sum);
@@ -74,7 +92,7 @@ final class KeptResults {
     }
 
     void tick() {
-        if (!batch.isEmpty() && ++batchTicks >= LINGER_TICKS) {
+        if (!(batch.isEmpty() && planned.isEmpty()) && ++batchTicks >= LINGER_TICKS) {
             flush();
         }
     }
@@ -86,12 +104,15 @@ final class KeptResults {
     }
 
     void flush() {
-        if (batch.isEmpty() && counts.isEmpty()) {
-            return;
+        if (!planned.isEmpty()) {
+            flushed = append.apply(new Command.Plan(job, List.of(), List.copyOf(planned)));
         }
-        Map<String, KeptResult> results = new LinkedHashMap<>(batch);
-        flushed = append.apply(new Command.Keep(job, results, new TreeMap<>(counts)))
-                .thenRun(() -> results.forEach(uncommitted::remove));
+        if (!batch.isEmpty() || !counts.isEmpty()) {
+            Map<String, KeptResult> results = new LinkedHashMap<>(batch);
+            flushed = append.apply(new Command.Keep(job, results, new TreeMap<>(counts)))
+                    .thenRun(() -> results.forEach(uncommitted::remove));
+        }
+        planned.clear();
         batch.clear();
         counts.clear();
         batchBytes = 0;

@@ -44,7 +44,7 @@ final class ListingPass {
     private long files;
     private long bytes;
     private int busyRanges;
-    private Consumer<List<Task.Files>> listener = chunks -> {};
+    private Consumer<Task.Files> listener = files -> {};
 
     /** A range, and known chunks that start in it and in no other. */
     private record Part(PathRange range, List<Task.Known> own) {}
@@ -77,8 +77,8 @@ final class ListingPass {
                 });
     }
 
-    /** Tells {@code listener} the chunks of each range that is listed from now on. */
-    void tell(Consumer<List<Task.Files>> listener) {
+    /** Tells {@code listener} each chunk that is listed from now on. */
+    void tell(Consumer<Task.Files> listener) {
         this.listener = listener;
     }
 
@@ -174,7 +174,7 @@ final class ListingPass {
         listed.digests().forEach((owner, digest) -> digests.merge(owner, digest, Digest::plus));
         listed.strays().stream().limit(MAX_STRAYS - strays.size()).forEach(strays::add);
         strayCount += listed.strayCount();
-        listener.accept(listed.chunks());
+        listed.chunks().forEach(listener);
     }
 
     private int wantedRanges() {

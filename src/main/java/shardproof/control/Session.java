@@ -35,9 +35,6 @@ import shardproof.task.Task;
  * all there is to resuming and to repairing. Once the session is ended, everything that it started is cancelled.
  */
 final class Session {
-    /** Ids or chunks in one entry. */
-    private static final int ENTRY_ITEMS = 2000;
-
     private static final int MAX_EARLY_RESULTS = 30_000;
 
     final Job job;
@@ -55,7 +52,9 @@ final class Session {
     /** Results of an earlier leader's scans and uniqueness checks that came in before this one asked for them. */
     private final Map<String, Result> early = new HashMap<>();
 
-    private final Map<Chunk, CompletableFuture<Result.Scanned>> begunScans = new HashMap<>();
+    /** Tasks whose results will be kept. Whoever asks for one again shares it, so that it counts once. */
+    private final Map<String, CompletableFuture<Result>> underWay = new HashMap<>();
+
     private final Map<Long, CompletableFuture<Void>> alarms = new HashMap<>();
     private final Set<String> used = new HashSet<>();
     private long ticks;
@@ -109,26 +108,13 @@ final class Session {
                         : task.get().thenCompose(made -> runOnce(id, owner, made)));
     }
 
+    /** Begins a scan that no round has planned yet. If it fails before one asks for it, it runs again. */
+    void scanAhead(Task.Files files) {
+        results.plan(files.chunk());
+        var _ = scan(files);
+    }
+
     CompletableFuture<Result.Scanned> scan(Task.Files files) {
-        CompletableFuture<Result.Scanned> begun = begunScans.remove(files.chunk());
-        return begun != null ? begun : startScan(files);
-    }
-
-    /** Records the chunks' bounds and begins their scans, which the next {@link #scan} of each takes over. */
-    void beginScans(List<Task.Files> chunks) {
-        CompletableFuture<Void> planned = commit(
-                chunks.stream().map(Task.Files::chunk).toList(), part -> new Command.Plan(job.name(), List.of(), part));
-        for (Task.Files files : chunks) {
-            begunScans.put(files.chunk(), planned.thenCompose(done -> startScan(files)));
-        }
-    }
-
-    /** A failure of a scan that nobody has taken over must not answer a later round. */
-    void forgetBegunScans() {
-        begunScans.clear();
-    }
-
-    private CompletableFuture<Result.Scanned> startScan(Task.Files files) {
         String id = scanId(files.chunk());
         if (results.find(id) instanceof Result.Scanned scanned) {
             return CompletableFuture.completedFuture(scanned);
@@ -169,7 +155,7 @@ final class Session {
 
     /** Commits items in as many entries as they need, one at a time: a check waits for all that is queued before it. */
     <T> CompletableFuture<Void> commit(List<T> items, Function<List<T>, Command.OfJob> entry) {
-        return Futures.inTurn(Lists.partition(items, ENTRY_ITEMS), part -> commit(entry.apply(part)));
+        return Futures.inTurn(Lists.partition(items, KeptResults.ENTRY_ITEMS), part -> commit(entry.apply(part)));
     }
 
     CompletableFuture<Void> forgetObjects(Set<String> lost) {
@@ -248,8 +234,19 @@ final class Session {
             return CompletableFuture.completedFuture(known);
         }
         Result came = early.remove(id);
-        CompletableFuture<Result> result = came != null ? CompletableFuture.completedFuture(came) : submit(id, task);
-        return result.thenApply(value -> results.keep(id, new KeptResult(owner, value)));
+        if (came != null) {
+            return CompletableFuture.completedFuture(results.keep(id, new KeptResult(owner, came)));
+        }
+        CompletableFuture<Result> result = underWay.get(id);
+        if (result == null) {
+            result = submit(id, task)
+                    .thenApply(value -> results.keep(id, new KeptResult(owner, value)))
+                    .whenComplete((value, failure) -> underWay.remove(id));
+            if (!result.isDone()) {
+                underWay.put(id, result);
+            }
+        }
+        return result;
     }
 
     private CompletableFuture<Result> submit(String id, Task<?> task) {

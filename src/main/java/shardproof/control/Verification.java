@@ -113,22 +113,21 @@ final class Verification {
             return housekeeping
                     .plan(look, shards)
                     .thenCompose(planned -> round.run(shards, listingTicks))
-                    .whenComplete((done, failure) -> session.forgetBegunScans())
                     .thenCompose(done -> after(round));
         });
     }
 
     /** Whatever a new job's listing finds, its sources will be read, so they need not wait for the archive's files. */
     private void scanSourcesMeanwhile() {
-        session.forgetBegunScans();
         ListingPass pass = watch.pass();
         boolean isNew = session.state().shards().stream().allMatch(ShardState.NEW::equals);
         if (pass != null && isNew && session.ledger.chunks(session.job.name()).isEmpty()) {
             Set<Integer> shards = Set.copyOf(scope);
-            pass.tell(chunks -> session.beginScans(chunks.stream()
-                    .filter(files -> files.list() != null
-                            && shards.contains(files.chunk().owner()))
-                    .toList()));
+            pass.tell(files -> {
+                if (files.list() != null && shards.contains(files.chunk().owner())) {
+                    session.scanAhead(files);
+                }
+            });
         }
     }
 

@@ -1,0 +1,113 @@
+package shardproof.control;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import shardproof.job.Job;
+import shardproof.ledger.Command;
+import shardproof.ledger.Ledger;
+import shardproof.ledger.Run;
+import shardproof.log.Log;
+import shardproof.manifest.Span;
+import shardproof.reconcile.Digest;
+import shardproof.task.Chunk;
+import shardproof.task.JobContext;
+import shardproof.task.Report;
+import shardproof.task.Result;
+import shardproof.task.Task;
+import shardproof.work.Ref;
+
+/** Scans that begin during a new job's listing, a tick at a time. */
+class ScanAheadTest extends OnSite {
+    private final Ledger ledger = new Ledger();
+    private final Scheduler scheduler = new Scheduler(Runnable::run);
+    private final List<String> entries = new ArrayList<>();
+    private Session session;
+
+    @BeforeEach
+    void submit() {
+        Log log = new Log() {
+            @Override
+            public CompletableFuture<byte[]> append(byte[] entry) {
+                entries.add(new String(entry, UTF_8));
+                return CompletableFuture.completedFuture(ledger.apply(entry));
+            }
+
+            @Override
+            public CompletableFuture<Void> barrier() {
+                return Futures.done();
+            }
+        };
+        var environment = new Environment(
+                Runnable::run, Runnable::run, InstantSource.system(), new SplittableRandom(1), site.store, "/work/", 0);
+        Job job = site.job();
+        Run run = new Run(job.shards(), false, false, environment.stamp("ann"));
+        ledger.apply(Ledger.encode(new Command.Submit(new JobContext("id", job, "key"), run)));
+        session = new Session(ledger.state(job.name()), environment, ledger, log, scheduler);
+    }
+
+    @Test
+    void theBoundsOfManyChunksShareAnEntry() {
+        IntStream.range(0, 500).forEach(number -> session.scanAhead(files(number)));
+        IntStream.range(0, Environment.TICKS_PER_SECOND).forEach(_ -> session.tick());
+
+        assertThat(ledger.chunks("notes")).hasSize(500);
+        assertThat(entries).hasSize(1);
+    }
+
+    @Test
+    void aChunksBoundsAreCommittedBeforeItsScan() {
+        session.scanAhead(files(0));
+        finish(scanned(files(0)));
+        session.settle().join();
+
+        assertThat(entries)
+                .satisfiesExactly(
+                        first -> assertThat(first).contains("\"command\":\"Plan\""),
+                        second -> assertThat(second).contains("\"command\":\"Keep\""));
+    }
+
+    @Test
+    void aRoundSharesAScanThatIsUnderWay() {
+        session.scanAhead(files(0));
+        CompletableFuture<Result.Scanned> asked = session.scan(files(0));
+        finish(scanned(files(0)));
+        session.settle().join();
+
+        assertThat(asked).isCompletedWithValue(scanned(files(0)));
+        assertThat(session.state().counters()).containsEntry("scanTasks", 1L);
+    }
+
+    @Test
+    void aScanThatFailedBeforeARoundAskedRunsAgain() {
+        session.scanAhead(files(0));
+        scheduler.cancel("notes");
+
+        CompletableFuture<Result.Scanned> asked = session.scan(files(0));
+        finish(scanned(files(0)));
+
+        assertThat(asked).isCompletedWithValue(scanned(files(0)));
+    }
+
+    private void finish(Result.Scanned result) {
+        String id = session.scanId(result.chunk());
+        assertThat(scheduler.finish("worker", new Report(id, "notes", session.revision, result, 0, 0, 0)))
+                .isTrue();
+    }
+
+    private static Task.Files files(int number) {
+        return new Task.Files(new Chunk(0, new Span("chunk " + number, 1, "/a", "/a"), 9), null, new Ref("list", 4));
+    }
+
+    private static Result.Scanned scanned(Task.Files files) {
+        return new Result.Scanned(files.chunk(), Digest.EMPTY, 1, 1, "page", new Ref("digests", 4), List.of());
+    }
+}
