@@ -53,6 +53,19 @@ final class Dispatcher {
         dispatchSoon();
     }
 
+    /**
+     * Gives a worker that has no room one listing task all the same. It mostly waits for the store, and a new leader or
+     * a check can do nothing until it ends, whereas the scans that fill the worker may take minutes.
+     */
+    void squeezeInListing(KnownWorker worker) {
+        if (!queue.isEmpty()
+                && queue.first().lists()
+                && !worker.reserved
+                && worker.leases.stream().noneMatch(OpenTask::lists)) {
+            worker.grant(queue.removeFirst(), ticks.getAsLong());
+        }
+    }
+
     void answer(KnownWorker worker) {
         waiting.remove(worker);
         worker.answer();

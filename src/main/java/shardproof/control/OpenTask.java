@@ -53,9 +53,10 @@ final class OpenTask {
         this.number = number;
         // Sources come before the archive, so that their keys are checked while the archive is scanned.
         rank = switch (assignment.task()) {
-            case Task.Scan scan -> scan.chunk().owner() == FileRole.ARCHIVE ? 3 : 2;
-            case Task.Kept<?> _ -> 1;
-            default -> 0;
+            case Task.Scan scan -> scan.chunk().owner() == FileRole.ARCHIVE ? 4 : 3;
+            case Task.Kept<?> _ -> 2;
+            case Task.ListFiles _ -> 0;
+            default -> 1;
         };
         // Shards end one after another, so that their large uniqueness tasks do not all go out at once.
         owner = assignment.task() instanceof Task.Scan scan ? scan.chunk().owner() : 0;
@@ -72,6 +73,10 @@ final class OpenTask {
 
     String id() {
         return assignment.id();
+    }
+
+    boolean lists() {
+        return assignment.task() instanceof Task.ListFiles;
     }
 
     boolean runsAlone() {

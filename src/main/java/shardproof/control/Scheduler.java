@@ -113,6 +113,7 @@ final class Scheduler {
         if (poll.wanted() > 0) {
             dispatcher.hold(worker);
         } else {
+            dispatcher.squeezeInListing(worker);
             dispatcher.answer(worker);
         }
         return worker.reply;

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import shardproof.api.Request;
 import shardproof.job.FileRole;
 import shardproof.manifest.Span;
+import shardproof.store.PathRange;
 import shardproof.task.Assignment;
 import shardproof.task.Chunk;
 import shardproof.task.Report;
@@ -51,6 +52,22 @@ class DealingTest {
         submit("0 large", 0, 5);
 
         assertThat(poll("idle", 4, List.of())).containsExactly("0 large", "0 small", "1 large", "archive");
+    }
+
+    @Test
+    void aFullWorkerTakesOneListingTaskAtATimeAndNothingElse() {
+        submit("scan", 0, 9);
+        for (String id : List.of("first", "second")) {
+            var listing = new Task.ListFiles("pass", "/", PathRange.ALL, List.of(), List.of(), 0);
+            var _ = scheduler.submit(new Assignment(id, "job", "revision", listing, false));
+        }
+
+        assertThat(poll("full", 0, List.of("long"))).containsExactly("first");
+        assertThat(poll("full", 0, List.of("long", "first"))).isEmpty();
+        finish("full", "first");
+        assertThat(poll("full", 0, List.of("long"))).containsExactly("second");
+        finish("full", "second");
+        assertThat(poll("full", 0, List.of("long"))).isEmpty();
     }
 
     @Test
