@@ -76,6 +76,7 @@ final class Verification {
                 : round(this::findReviews);
         return rounds.thenCompose(done -> release())
                 .thenCompose(done -> catchUp())
+                .thenRun(() -> meter.phase("tidying"))
                 .thenCompose(done -> housekeeping.clear())
                 .exceptionallyCompose(this::giveUp)
                 .thenCompose(done -> session.commit(new Command.Finish(session.job.name(), lastRun, note, faults)));

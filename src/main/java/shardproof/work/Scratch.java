@@ -10,9 +10,9 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import shardproof.common.Sha256;
 import shardproof.store.PathRange;
 import shardproof.store.Store;
@@ -101,11 +101,13 @@ public final class Scratch {
     }
 
     /** The first {@link #MAX_DEAD} names that start with {@code prefix} and are not {@code live}. */
-    public List<String> dead(String prefix, Set<String> live) throws IOException {
+    public List<String> dead(String prefix, Predicate<String> live) throws IOException {
         List<String> dead = new ArrayList<>();
-        store.listing().visit(folder, PathRange.ALL, file -> {
+        // Names are hexadecimal, so the tilde comes after all that have the prefix.
+        PathRange range = prefix.isEmpty() ? PathRange.ALL : new PathRange(folder + prefix, folder + prefix + "~");
+        store.listing().visit(folder, range, file -> {
             String name = file.path().substring(folder.length());
-            if (name.startsWith(prefix) && !live.contains(name)) {
+            if (!live.test(name) && name.startsWith(prefix)) {
                 dead.add(name);
             }
             return dead.size() < MAX_DEAD;

@@ -74,7 +74,13 @@ public final class TaskRunner {
             case Task.Diff task -> manifests.diff(task);
             case Task.Enroll task -> manifests.enroll(task);
             case Task.Match task -> manifests.match(task);
-            case Task.Sweep task -> new Result.Named(scratch.dead(task.prefix(), Set.copyOf(task.live())));
+            case Task.Sweep task -> {
+                Set<String> live = Set.copyOf(task.live());
+                yield new Result.Named(scratch.dead(task.prefix(), name -> {
+                    workshop.tally.listed(1);
+                    return live.contains(name);
+                }));
+            }
             case Task.Delete task -> {
                 scratch.delete(task.names());
                 yield new Result.Done();

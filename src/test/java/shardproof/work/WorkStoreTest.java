@@ -12,7 +12,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -88,7 +87,7 @@ class WorkStoreTest {
         Lists.asList("/store/scratch/job/a2", kept.toArray(String[]::new))
                 .forEach(path -> store.objects.put(path, new byte[1]));
 
-        scratch.delete(scratch.dead("a", Set.of("a1")));
+        scratch.delete(scratch.dead("a", "a1"::equals));
 
         assertThat(store.objects.keySet()).containsExactlyElementsOf(kept);
     }

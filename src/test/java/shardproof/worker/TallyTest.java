@@ -2,9 +2,26 @@ package shardproof.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import shardproof.api.Reply;
+import shardproof.job.Job;
 import shardproof.manifest.Span;
+import shardproof.row.Column;
+import shardproof.row.ColumnType;
+import shardproof.scan.RowScanner;
+import shardproof.store.Store;
+import shardproof.store.Stores;
+import shardproof.task.Assignment;
 import shardproof.task.Chunk;
+import shardproof.task.JobContext;
+import shardproof.task.Result;
 import shardproof.task.Task;
 import shardproof.work.Ref;
 
@@ -12,6 +29,26 @@ class TallyTest {
     private static final Task.Scan SCAN = new Task.Scan(new Chunk(0, new Span("", 2, "/a", "/b"), 9), new Ref("", 4));
 
     private final Tally tally = new Tally();
+
+    @Test
+    void aSweepListsAndCountsOnlyTheNamesWithItsPrefix(@TempDir Path folder) throws IOException {
+        Path scratch = Files.createDirectories(folder.resolve("scratch/id"));
+        for (String name : List.of("9f", "a0", "af", "b0")) {
+            Files.createFile(scratch.resolve(name));
+        }
+        var sources = List.of(new Job.Source("/source/{shard}/", null, null));
+        var columns = List.of(new Column("id", ColumnType.INT));
+        Job job = new Job("notes", columns, List.of("id"), "id", null, sources, "/archive/", 10);
+        String key = Base64.getEncoder().encodeToString(new byte[RowScanner.HASH_KEY_BYTES]);
+        var context = new Reply.Context(new JobContext("id", job, key), "", folder + "/");
+        try (Store store = Stores.open(Map.of())) {
+            var workshop = new Workshop(context, store, folder, 1, 64 << 20);
+            var sweep = new Assignment("", "notes", "", new Task.Sweep("a", List.of("a0")), false);
+
+            assertThat(TaskRunner.run(sweep, workshop, _ -> {}).result()).isEqualTo(new Result.Named(List.of("af")));
+            assertThat(workshop.tally.activity().total().listedFiles()).isEqualTo(2);
+        }
+    }
 
     @Test
     void onlyTheFilesOfRunningScansCountAsBegun() {
