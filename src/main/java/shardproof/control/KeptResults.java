@@ -5,9 +5,11 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Json;
 import shardproof.ledger.Command;
@@ -61,6 +63,12 @@ final class KeptResults {
         KeptResult kept = uncommitted.get(id);
         kept = kept != null ? kept : ledger.result(job, id);
         return kept == null ? null : kept.result();
+    }
+
+    /** Tells on any thread whether a task has its result. It may miss one that is kept after this call. */
+    Predicate<String> finished() {
+        Set<String> onTheirWay = Set.copyOf(uncommitted.keySet());
+        return id -> onTheirWay.contains(id) || ledger.result(job, id) != null;
     }
 
     /** A result too large for an entry is not kept. */

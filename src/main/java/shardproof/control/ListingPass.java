@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import shardproof.job.FileRole;
@@ -49,6 +50,9 @@ final class ListingPass {
     /** A range, and known chunks that start in it and in no other. */
     private record Part(PathRange range, List<Task.Known> own) {}
 
+    /** A folder's first ranges, and the known chunks that are no part's own. */
+    private record Cut(String folder, List<Part> parts, List<Task.Known> unplaced) {}
+
     /** {@code keep} names the owners whose unscanned chunks get a list of files. */
     ListingPass(Session session, List<Integer> keep) {
         this.session = session;
@@ -63,7 +67,12 @@ final class ListingPass {
                 known.stream().mapToLong(chunk -> chunk.span().files()).sum();
         int rangeFiles = Math.clamp(knownFiles / wantedRanges(), LEAST_RANGE_FILES, MOST_RANGE_FILES);
         List<String> folders = new Layout(session.job).roots();
-        return Futures.each(folders, folder -> list(folder, known, rangeFiles))
+        Predicate<Chunk> scanned = session.scannedSoFar();
+        // Sorting 150,000 chunks into ranges takes seconds, in which no poll would be answered.
+        return session.offLoop(() -> folders.stream()
+                        .map(folder -> cut(folder, known, scanned, rangeFiles))
+                        .toList())
+                .thenCompose(cuts -> Futures.each(cuts, cut -> list(cut.folder(), cut.parts(), cut.unplaced())))
                 // The archive is scanned last, so only its chunks can leave workers idle.
                 .thenCompose(listed -> FinerChunks.of(session, chunks.get(FileRole.ARCHIVE), Set.copyOf(known), bytes))
                 .thenAccept(archive -> {
@@ -94,10 +103,10 @@ final class ListingPass {
         return new Strays(strays.stream().sorted().toList(), strayCount);
     }
 
-    private CompletableFuture<Void> list(String folder, List<Chunk> allKnown, int rangeFiles) {
+    private static Cut cut(String folder, List<Chunk> allKnown, Predicate<Chunk> scanned, int rangeFiles) {
         List<Task.Known> known = allKnown.stream()
                 .filter(chunk -> chunk.span().first().startsWith(folder))
-                .map(chunk -> new Task.Known(chunk.span(), session.scanned(chunk) != null))
+                .map(chunk -> new Task.Known(chunk.span(), scanned.test(chunk)))
                 .sorted(BY_END)
                 .toList();
         List<Part> parts = new ArrayList<>();
@@ -119,7 +128,7 @@ final class ListingPass {
             }
         }
         parts.add(place(new PathRange(after, null), since, unplaced));
-        return list(folder, parts, unplaced);
+        return new Cut(folder, parts, unplaced);
     }
 
     /** Nearly every chunk starts in the range that it ends in, which saves searching 150,000 of them among 6,000 ranges. */

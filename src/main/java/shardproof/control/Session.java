@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Json;
@@ -129,6 +130,12 @@ final class Session {
         return results.find(scanId(chunk)) instanceof Result.Scanned scanned ? scanned : null;
     }
 
+    /** Tells on any thread whether a chunk has been scanned by now. */
+    Predicate<Chunk> scannedSoFar() {
+        Predicate<String> finished = results.finished();
+        return chunk -> finished.test(scanId(chunk));
+    }
+
     /** Identifies a scan by the files' versions, and by all else that could change its result. */
     String scanId(Chunk chunk) {
         String pattern = chunk.owner() == FileRole.ARCHIVE
@@ -173,7 +180,7 @@ final class Session {
             if (results.find(report.id()) != null) {
                 results.count("lateScanReports", scan ? 1 : 0);
             } else if (early.size() < MAX_EARLY_RESULTS) {
-                early.put(report.id(), report.result());
+                finishedTasks += early.put(report.id(), report.result()) == null ? 1 : 0;
             }
         }
     }
@@ -200,7 +207,7 @@ final class Session {
         return results.settle();
     }
 
-    /** Reaches a store without holding up the loop. A failure to reach it is a refusal. */
+    /** Reaches a store, or computes, without holding up the loop. A failure to reach the store is a refusal. */
     <T> CompletableFuture<T> offLoop(Access<T> access) {
         Supplier<T> step = () -> {
             try {

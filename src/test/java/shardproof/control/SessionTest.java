@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import shardproof.api.Reply;
+import shardproof.api.Request;
 import shardproof.job.Job;
 import shardproof.ledger.Command;
 import shardproof.ledger.Ledger;
@@ -25,11 +28,12 @@ import shardproof.task.Result;
 import shardproof.task.Task;
 import shardproof.work.Ref;
 
-/** Scans that begin during a new job's listing, a tick at a time. */
-class ScanAheadTest extends OnSite {
+/** What a session does during a listing, a tick at a time. */
+class SessionTest extends OnSite {
     private final Ledger ledger = new Ledger();
     private final Scheduler scheduler = new Scheduler(Runnable::run);
     private final List<String> entries = new ArrayList<>();
+    private final List<Runnable> offLoop = new ArrayList<>();
     private Session session;
 
     @BeforeEach
@@ -47,7 +51,7 @@ class ScanAheadTest extends OnSite {
             }
         };
         var environment = new Environment(
-                Runnable::run, Runnable::run, InstantSource.system(), new SplittableRandom(1), site.store, "/work/", 0);
+                Runnable::run, offLoop::add, InstantSource.system(), new SplittableRandom(1), site.store, "/work/", 0);
         Job job = site.job();
         Run run = new Run(job.shards(), false, false, environment.stamp("ann"));
         ledger.apply(Ledger.encode(new Command.Submit(new JobContext("id", job, "key"), run)));
@@ -95,6 +99,28 @@ class ScanAheadTest extends OnSite {
         finish(scanned(files(0)));
 
         assertThat(asked).isCompletedWithValue(scanned(files(0)));
+    }
+
+    @Test
+    void anEarlierLeadersTaskShowsOnceAsFinishedThoughNobodyHasAskedForIt() {
+        Report report = new Report("unasked", "notes", session.revision, scanned(files(0)), 0, 0, 0);
+        session.account(report, false);
+        session.account(report, false);
+
+        assertThat(session.finishedTasks()).isEqualTo(1);
+    }
+
+    @Test
+    void aListingsRangesAreCutOffTheLoop() {
+        CompletableFuture<Void> listing = new ListingPass(session, List.of()).run();
+        Request.Poll poll = new Request.Poll("worker", "worker", "", 1, 4, 4, List.of(), Map.of());
+        CompletableFuture<Reply.Assigned> reply = scheduler.poll(poll);
+        assertThat(reply).isNotDone();
+
+        offLoop.forEach(Runnable::run);
+
+        assertThat(reply.resultNow().tasks()).isNotEmpty();
+        assertThat(listing).isNotDone();
     }
 
     private void finish(Result.Scanned result) {
