@@ -9,8 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import shardproof.ledger.Command;
 import shardproof.ledger.Decision;
@@ -78,11 +80,18 @@ final class Simulation {
                             observe.archive(),
                             observe.sources(),
                             observe.causes(),
-                            Set.of(0),
+                            released(ledger.state(observe.job())),
                             observe.strays(),
                             observe.stamp()));
                 default -> entry;
             };
+        }
+
+        /** A shard whose roster is dropped any earlier is hardly ever released, and so has nothing to lose. */
+        private static Set<Integer> released(JobState state) {
+            return state.job().shards().stream()
+                    .filter(shard -> state.shard(shard).release() != null)
+                    .collect(Collectors.toCollection(TreeSet::new));
         }
 
         private static Decision current(Decision old, JobState state) {
