@@ -39,10 +39,18 @@ record Costs(Answers answers, double compression) {
     private static final int NODE_LINE_BYTES = 400;
     private static final int SHARD_DIGEST_BYTES = 34 * BUCKETS;
 
-    /** A task waits for the store, and computes on cores that it shares with the worker's other tasks. */
-    record Cost(double waitSeconds, double coreSeconds, double workRequests) {
+    /**
+     * A task waits for the store, and computes on cores that it shares with the worker's other tasks.
+     *
+     * @param scratchBytes what it reads from scratch while it waits
+     */
+    record Cost(double waitSeconds, double coreSeconds, double workRequests, long scratchBytes) {
+        Cost(double waitSeconds, double coreSeconds, double workRequests) {
+            this(waitSeconds, coreSeconds, workRequests, 0);
+        }
+
         Cost over(double times) {
-            return new Cost(waitSeconds / times, coreSeconds / times, workRequests / times);
+            return new Cost(waitSeconds / times, coreSeconds / times, workRequests / times, scratchBytes);
         }
     }
 
@@ -65,7 +73,7 @@ record Costs(Answers answers, double compression) {
                 double coreSeconds = (double) rows * CHECKED_ROW_CORE_SECONDS
                         + (double) (2 * runs) * REQUEST_CORE_SECONDS
                         + (double) bytes * DOWNLOAD_CORE_SECONDS_PER_BYTE;
-                yield new Cost(onObjects(2 * runs, bytes).waitSeconds(), coreSeconds, (double) (2 + 2 * runs))
+                yield new Cost(onObjects(2 * runs, bytes).waitSeconds(), coreSeconds, (double) (2 + 2 * runs), bytes)
                         .over(compression);
             }
             case Task.Extract task -> {
@@ -77,15 +85,15 @@ record Costs(Answers answers, double compression) {
                         : answers.rows(task.chunk());
                 yield onRows(rows / task.parts(), 4);
             }
-            case Task.Merge task -> onObjects(2L * task.digests().size(), (long) estate.shards() * SHARD_DIGEST_BYTES);
+            case Task.Merge task -> onScratch(2L * task.digests().size(), (long) estate.shards() * SHARD_DIGEST_BYTES);
             case Task.Compare task -> {
                 int objects = task.source().size() + task.archive().size();
-                yield onObjects(2L * objects, (long) objects * SHARD_DIGEST_BYTES);
+                yield onScratch(2L * objects, (long) objects * SHARD_DIGEST_BYTES);
             }
             case Task.Locate task ->
-                onObjects(2L * task.digests().size(), (long) task.digests().size() * SHARD_DIGEST_BYTES);
+                onScratch(2L * task.digests().size(), (long) task.digests().size() * SHARD_DIGEST_BYTES);
             case Task.Join task ->
-                onObjects(2L * task.inputs().size(), 10 * Answers.share(task.shardBytes(), task.slice()));
+                onScratch(2L * task.inputs().size(), 10 * Answers.share(task.shardBytes(), task.slice()));
             case Task.Seal task -> onObjects(1, 5L * task.node().pages().size() * NODE_LINE_BYTES);
             case Task.Inspect task -> {
                 // Only the archive's node has enough pages for the most parts.
@@ -115,6 +123,11 @@ record Costs(Answers answers, double compression) {
 
     private Cost onRows(long rows, long workRequests) {
         return new Cost(0, (double) rows * ROW_CORE_SECONDS * SCAN_SHARE, (double) workRequests).over(compression);
+    }
+
+    private static Cost onScratch(long requests, long bytes) {
+        Cost cost = onObjects(requests, bytes);
+        return new Cost(cost.waitSeconds(), cost.coreSeconds(), cost.workRequests(), bytes);
     }
 
     /** Two requests more stand for the first read and the last write, and a connection carries 80 MB a second. */

@@ -15,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import shardproof.cluster.ClusterClient;
 import shardproof.cluster.access.Credential;
 import shardproof.job.FileRole;
@@ -94,12 +95,14 @@ final class Fleet implements AutoCloseable {
         double waitSeconds = Math.max(cost.waitSeconds(), queueFor(WORK_STORE, cost.workRequests() / workPrefixes));
         if (task instanceof Task.ListFiles listing) {
             listings.add(listing.pass());
-            int pages = Costs.pages(Costs.listedFiles((Result.Listed) result));
-            waitSeconds = Math.max(waitSeconds, queueFor(listing.folder(), pages));
-        }
-        sleep(waitSeconds);
-        if (result instanceof Result.Listed listed) {
-            tally.listed(Costs.listedFiles(listed));
+            long listed = Costs.listedFiles((Result.Listed) result);
+            double pageSeconds = Math.max(cost.waitSeconds(), queueFor(listing.folder(), Costs.pages(listed)));
+            sleep(pageSeconds, listed, tally::listed);
+            sleep(Math.max(0, waitSeconds - pageSeconds));
+        } else if (task instanceof Task.Sweep sweep) {
+            sleep(waitSeconds, sweep.live().size(), tally::listed);
+        } else {
+            sleep(waitSeconds, cost.scratchBytes(), tally::readScratch);
         }
         // Equal chunks still differ by a fifth either way.
         double left = cost.coreSeconds() * new SplittableRandom(assignment.id().hashCode()).nextDouble(0.8, 1.2);
@@ -157,6 +160,15 @@ final class Fleet implements AutoCloseable {
                 .computeIfAbsent(folder, _ -> new AtomicLong(now))
                 .updateAndGet(next -> Math.max(next, now) + nanos);
         return (double) (servedAt - now) / 1e9;
+    }
+
+    /** A real task counts each page and each read as it arrives. */
+    private static void sleep(double seconds, long amount, LongConsumer count) {
+        int steps = amount == 0 ? 1 : (int) (seconds / STEP_SECONDS) + 1;
+        for (int step = 0; step < steps; step++) {
+            sleep(seconds / steps);
+            count.accept(amount * (step + 1) / steps - amount * step / steps);
+        }
     }
 
     private static void sleep(double seconds) {

@@ -63,8 +63,8 @@ final class Timeline {
                 progress.activity(),
                 verdicts);
         if (!next.equals(shown)) {
-            if (now - shownAt > 5) {
-                say("nothing had moved for %.1f s".formatted(now - shownAt));
+            if (now - shownAt > 2) {
+                say("nothing had moved for %.1f s in the phase '%s'".formatted(now - shownAt, phase));
             }
             longestStill = Math.max(longestStill, now - shownAt);
             shown = next;

@@ -24,6 +24,7 @@ import shardproof.task.JobContext;
 import shardproof.task.Result;
 import shardproof.task.Task;
 import shardproof.work.Ref;
+import shardproof.work.Scratch;
 
 class TallyTest {
     private static final Task.Scan SCAN = new Task.Scan(new Chunk(0, new Span("", 2, "/a", "/b"), 9), new Ref("", 4));
@@ -36,17 +37,25 @@ class TallyTest {
         for (String name : List.of("9f", "a0", "af", "b0")) {
             Files.createFile(scratch.resolve(name));
         }
-        var sources = List.of(new Job.Source("/source/{shard}/", null, null));
-        var columns = List.of(new Column("id", ColumnType.INT));
-        Job job = new Job("notes", columns, List.of("id"), "id", null, sources, "/archive/", 10);
-        String key = Base64.getEncoder().encodeToString(new byte[RowScanner.HASH_KEY_BYTES]);
-        var context = new Reply.Context(new JobContext("id", job, key), "", folder + "/");
         try (Store store = Stores.open(Map.of())) {
-            var workshop = new Workshop(context, store, folder, 1, 64 << 20);
-            var sweep = new Assignment("", "notes", "", new Task.Sweep("a", List.of("a0")), false);
+            Workshop workshop = workshop(store, folder);
 
-            assertThat(TaskRunner.run(sweep, workshop, _ -> {}).result()).isEqualTo(new Result.Named(List.of("af")));
+            assertThat(run(new Task.Sweep("a", List.of("a0")), workshop)).isEqualTo(new Result.Named(List.of("af")));
             assertThat(workshop.tally.activity().total().listedFiles()).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void eachReadOfScratchCountsAtOnce(@TempDir Path folder) throws IOException {
+        try (Store store = Stores.open(Map.of())) {
+            Workshop workshop = workshop(store, folder);
+            Scratch scratch = workshop.newScratch();
+            Ref object = scratch.putWhole(new byte[100]);
+
+            Scratch.Index index = scratch.open(object);
+            assertThat(workshop.tally.activity().total().scratchBytes()).isEqualTo(object.indexBytes());
+            index.read(0);
+            assertThat(workshop.tally.activity().total().scratchBytes()).isEqualTo(object.indexBytes() + 100);
         }
     }
 
@@ -63,5 +72,19 @@ class TallyTest {
             }
             assertThat(tally.activity().filesBegun()).isEqualTo(1);
         }
+    }
+
+    private static Result run(Task<?> task, Workshop workshop) {
+        return TaskRunner.run(new Assignment("", "notes", "", task, false), workshop, _ -> {})
+                .result();
+    }
+
+    private static Workshop workshop(Store store, Path folder) {
+        var sources = List.of(new Job.Source("/source/{shard}/", null, null));
+        var columns = List.of(new Column("id", ColumnType.INT));
+        Job job = new Job("notes", columns, List.of("id"), "id", null, sources, "/archive/", 10);
+        String key = Base64.getEncoder().encodeToString(new byte[RowScanner.HASH_KEY_BYTES]);
+        var context = new Reply.Context(new JobContext("id", job, key), "", folder + "/");
+        return new Workshop(context, store, folder, 1, 64 << 20);
     }
 }
