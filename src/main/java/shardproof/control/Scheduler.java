@@ -47,6 +47,9 @@ final class Scheduler {
     private @Nullable String lastStall;
     private long lastStallAt;
 
+    /** A task may take minutes to meet the same cause again, so it stands until something has moved. */
+    private boolean movedSinceStall;
+
     Scheduler(Executor loop) {
         dispatcher = new Dispatcher(loop, () -> ticks);
     }
@@ -177,7 +180,7 @@ final class Scheduler {
         if (workers.isEmpty() && !tasks.isEmpty() && ticks > LEASE_TICKS) {
             return "no worker is connected";
         }
-        return ticks - lastStallAt <= 3 * STALL_TICKS ? lastStall : null;
+        return !movedSinceStall || ticks - lastStallAt <= 3 * STALL_TICKS ? lastStall : null;
     }
 
     int slots() {
@@ -210,6 +213,7 @@ final class Scheduler {
             case Result.Stalled stall -> {
                 lastStall = stall.cause();
                 lastStallAt = ticks;
+                movedSinceStall = false;
                 if (worker.release(task)) {
                     task.since = ticks;
                     stalled.add(task);
@@ -246,6 +250,7 @@ final class Scheduler {
 
     private void remove(OpenTask task) {
         tasks.remove(task.id());
+        movedSinceStall = true;
         dispatcher.forget(task);
         stalled.remove(task);
         for (KnownWorker worker : List.copyOf(task.holders)) {

@@ -128,6 +128,21 @@ class SchedulerTest {
         assertThat(scheduler.activity("job").filesBegun()).isZero();
     }
 
+    @Test
+    void theCauseOfAStallStandsUntilATaskEnds() {
+        var _ = submit("task");
+        var _ = poll("worker");
+        finish("worker", new Result.Stalled("the store is down"));
+        for (int second = 0; second < 10; second++) {
+            tick(TICKS_PER_SECOND);
+            var _ = poll("worker", "task");
+        }
+        assertThat(scheduler.stall()).isEqualTo("the store is down");
+
+        finish("worker", new Result.Done());
+        assertThat(scheduler.stall()).isNull();
+    }
+
     private CompletableFuture<Result> submit(String id) {
         return scheduler.submit(new Assignment(id, "job", "revision", new Task.Inspect("node", 0, 1), false));
     }
