@@ -16,4 +16,18 @@ record Patience(int attempts, Duration firstPause, Duration stall) {
     Duration attemptLimit() {
         return stall.multipliedBy(8);
     }
+
+    /** An answer that takes this long to begin shows an overload, well before the request is given up and sent again. */
+    Duration late() {
+        return stall.dividedBy(3);
+    }
+
+    Duration shortestOutage() {
+        return firstPause.multipliedBy(8);
+    }
+
+    /** After this, a store that is down is no longer worth waiting for. */
+    Duration longestOutage() {
+        return stall.multipliedBy(40);
+    }
 }

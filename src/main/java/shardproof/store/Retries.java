@@ -8,16 +8,24 @@ import java.net.SocketTimeoutException;
 import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import shardproof.store.Availability.Outage;
 
 /** Counts the failures in a row of one operation, and backs off after each. */
 final class Retries {
     private final S3Path path;
     private final Patience patience;
+    private final @Nullable Availability availability;
     private int failures;
 
-    Retries(S3Path path, Patience patience) {
+    /** Seen after any of these failures. */
+    private @Nullable Outage outage;
+
+    /** @param availability null for a store that may not exist at all, and so cannot be said to be down */
+    Retries(S3Path path, Patience patience, @Nullable Availability availability) {
         this.path = path;
         this.patience = patience;
+        this.availability = availability;
     }
 
     /** Ends the retries with a failure that another attempt would only repeat. */
@@ -42,19 +50,20 @@ final class Retries {
             } catch (Hopeless e) {
                 throw e.failure;
             } catch (IOException e) {
-                failed(
-                        switch (e) {
-                            case UnknownHostException _ -> "unknown host " + e.getMessage();
-                            case SocketTimeoutException _ -> "S3 stopped answering";
-                            default -> requireNonNullElse(e.getMessage(), e.toString());
-                        });
+                failed(describe(e));
             }
         }
     }
 
     /** Returns when it is time for the next attempt, or throws if none is left. */
     void failed(String cause) throws IOException {
-        if (++failures >= patience.attempts()) {
+        if (++failures > 1 && availability != null) {
+            outage = availability.check().orElse(outage);
+            if (outage != null && (failures >= patience.attempts() || outage.hasLasted(patience.attemptLimit()))) {
+                throw availability.failure(path, outage);
+            }
+        }
+        if (failures >= patience.attempts()) {
             throw new IOException(path + ": " + cause + " (tried " + failures + " times)");
         }
         // Random, so that the requests which one overload turned away do not return together.
@@ -64,14 +73,27 @@ final class Retries {
 
     void progressed() {
         failures = 0;
+        outage = null;
+    }
+
+    static String describe(IOException failure) {
+        return switch (failure) {
+            case UnknownHostException _ -> "unknown host " + failure.getMessage();
+            case SocketTimeoutException _ -> "S3 stopped answering";
+            default -> requireNonNullElse(failure.getMessage(), failure.toString());
+        };
     }
 
     static void pause(Duration duration) throws InterruptedIOException {
         try {
             Thread.sleep(duration);
         } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException("interrupted");
+            throw interrupted();
         }
+    }
+
+    static InterruptedIOException interrupted() {
+        Thread.currentThread().interrupt();
+        return new InterruptedIOException("interrupted");
     }
 }

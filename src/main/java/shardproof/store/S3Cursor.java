@@ -21,7 +21,6 @@ final class S3Cursor {
     private static final int MOST_PAGES_WITHOUT_KEYS = 10_000;
 
     private final S3Http http;
-    private final Patience patience;
     private final S3Path folder;
     private final @Nullable String after;
     private final int pageKeys;
@@ -37,9 +36,8 @@ final class S3Cursor {
     private boolean ended;
 
     /** @param after a path below the folder, which need not exist, or null for the start */
-    S3Cursor(S3Http http, Patience patience, S3Path folder, @Nullable String after, int pageKeys) {
+    S3Cursor(S3Http http, S3Path folder, @Nullable String after, int pageKeys) {
         this.http = http;
-        this.patience = patience;
         this.folder = folder;
         this.after = after;
         this.pageKeys = pageKeys;
@@ -50,7 +48,7 @@ final class S3Cursor {
     @Nullable
     StoredFile next() throws IOException {
         while (ready.isEmpty() && !ended) {
-            ended = new Retries(folder, patience).run(this::advance);
+            ended = http.retries(folder).run(this::advance);
         }
         return ready.poll();
     }

@@ -17,6 +17,7 @@ final class S3Download {
     private static final Pattern CONTENT_RANGE = Pattern.compile("bytes (\\d{1,18})-\\d+/(\\d{1,18})");
     private static final int BUFFER_BYTES = 64 << 10;
 
+    private final S3Http http;
     private final S3Path path;
     private final @Nullable StoredFile pinned;
     private final long offset;
@@ -25,15 +26,16 @@ final class S3Download {
     private long filled;
 
     /** @param pinned the version that every byte must be of, or null for any one version */
-    S3Download(S3Path path, @Nullable StoredFile pinned, long offset, MemorySegment into, Patience patience) {
+    S3Download(S3Http http, S3Path path, @Nullable StoredFile pinned, long offset, MemorySegment into) {
+        this.http = http;
         this.path = path;
         this.pinned = pinned;
         this.offset = offset;
         this.into = into;
-        this.retries = new Retries(path, patience);
+        this.retries = http.retries(path);
     }
 
-    void run(S3Http http) throws IOException {
+    void run() throws IOException {
         retries.run(() -> {
             // Without a pin, the rest of a broken body could come from another version.
             filled = pinned == null ? 0 : filled;

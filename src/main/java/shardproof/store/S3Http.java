@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.security.cert.CertificateException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
@@ -33,15 +34,26 @@ import software.amazon.awssdk.core.exception.SdkException;
 /** Sends single signed requests over pooled connections, each within a time limit. Callers do the retrying. */
 final class S3Http implements AutoCloseable {
     private static final int CONNECTIONS = 1024;
+
+    /** Connections left over for probes, which do not wait their turn. */
+    private static final int PROBES = 4;
+
     private static final long SLOWEST_UPLOAD_BYTES_A_SECOND = 1 << 20;
+    private static final Map<String, String> PROBE =
+            Map.of("list-type", "2", "prefix", "shardproof-probe/", "max-keys", "1");
 
     private final S3Settings settings;
     private final Patience patience;
     private final S3Signer signer;
     private final CloseableHttpClient client;
     private final Map<String, URI> buckets = new ConcurrentHashMap<>();
+    private final Map<String, Availability> availabilities = new ConcurrentHashMap<>();
+    private final Throttle throttle = new Throttle(CONNECTIONS - PROBES);
     private final ScheduledThreadPoolExecutor watchdog = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().daemon().name("s3-watchdog").factory());
+
+    /** Until it has once answered, the endpoint may be a slip of the pen, which is not waited for. */
+    private volatile boolean known;
 
     interface Handler<T> {
         T handle(S3Reply reply) throws IOException, Hopeless;
@@ -61,10 +73,6 @@ final class S3Http implements AutoCloseable {
                                 .setSocketTimeout(Timeout.of(patience.stall()))
                                 .build())
                         .build())
-                .setDefaultRequestConfig(RequestConfig.custom()
-                        .setAuthenticationEnabled(false)
-                        .setProtocolUpgradeEnabled(false)
-                        .build())
                 .setUserAgent("shardproof")
                 .disableAutomaticRetries()
                 .disableRedirectHandling()
@@ -75,13 +83,64 @@ final class S3Http implements AutoCloseable {
                 .build();
     }
 
+    Retries retries(S3Path path) {
+        return new Retries(path, patience, known ? availability(path) : null);
+    }
+
+    /** Takes the endpoint to be a real store, as when a file is asked for that another process has listed. */
+    void trustEndpoint() {
+        known = true;
+    }
+
     <T> T exchange(S3Request request, Handler<T> handler) throws IOException, Hopeless {
+        long queuedAtNanos = System.nanoTime();
+        try (Throttle.Turn turn = throttle.enter(patience.late().plus(uploadTime(request)))) {
+            // Each request in a long queue would otherwise wait out a silence of its own.
+            Availability availability = availability(request.path());
+            var outage = availability.lastingSince(queuedAtNanos);
+            if (outage.isPresent()) {
+                throw new Hopeless(availability.failure(request.path(), outage.get()));
+            }
+            return send(request, reply -> {
+                turn.answered(reply.status());
+                if (!known && reply.status() / 100 == 2) {
+                    trustEndpoint();
+                }
+                return handler.handle(reply);
+            });
+        }
+    }
+
+    private Availability availability(S3Path path) {
+        return availabilities.computeIfAbsent(path.bucket(), bucket -> {
+            S3Path root = new S3Path(bucket, "");
+            S3Request probe = new S3Request("GET", root, PROBE, Map.of(), null);
+            return new Availability(
+                    () -> send(probe, reply -> {
+                        reply.requireSuccess(root);
+                        return reply.body().readAllBytes();
+                    }),
+                    patience);
+        });
+    }
+
+    private static Duration uploadTime(S3Request request) {
+        long bytes = request.body() == null ? 0 : request.body().byteSize();
+        return Duration.ofMillis(1000 * bytes / SLOWEST_UPLOAD_BYTES_A_SECOND);
+    }
+
+    private <T> T send(S3Request request, Handler<T> handler) throws IOException, Hopeless {
         HttpUriRequestBase message = sign(request);
-        long limitMillis = patience.attemptLimit().toMillis();
         if (request.body() != null) {
             message.setEntity(new SegmentEntity(request.body()));
-            limitMillis += 1000 * request.body().byteSize() / SLOWEST_UPLOAD_BYTES_A_SECOND;
         }
+        // A store may take in a whole upload before it sets to work, and giving up then only doubles that work.
+        message.setConfig(RequestConfig.custom()
+                .setResponseTimeout(Timeout.of(patience.stall().plus(uploadTime(request))))
+                .setAuthenticationEnabled(false)
+                .setProtocolUpgradeEnabled(false)
+                .build());
+        long limitMillis = patience.attemptLimit().plus(uploadTime(request)).toMillis();
         // A socket's timeout covers neither a blocked upload nor an answer that trickles.
         Future<?> deadline = watchdog.schedule(message::abort, limitMillis, TimeUnit.MILLISECONDS);
         try (ClassicHttpResponse response = client.executeOpen(null, message, null)) {

@@ -13,11 +13,9 @@ final class S3Listing implements Listing {
     private static final int PROBE_KEYS = 3;
 
     private final S3Http http;
-    private final Patience patience;
 
-    S3Listing(S3Http http, Patience patience) {
+    S3Listing(S3Http http) {
         this.http = http;
-        this.patience = patience;
     }
 
     @Override
@@ -40,7 +38,7 @@ final class S3Listing implements Listing {
             this.folder = folder;
             this.upTo = range.upTo();
             this.visitor = visitor;
-            this.retries = new Retries(folder, patience);
+            this.retries = http.retries(folder);
             this.last = range.after();
         }
 
@@ -52,7 +50,7 @@ final class S3Listing implements Listing {
 
         /** Returns false if the rest must be walked again. */
         private boolean walk() throws IOException {
-            S3Cursor cursor = new S3Cursor(http, patience, folder, last, PAGE_KEYS);
+            S3Cursor cursor = new S3Cursor(http, folder, last, PAGE_KEYS);
             StoredFile file = cursor.next();
             for (; file != null && isSurelyWithin(file.path()); file = cursor.next()) {
                 if (!offer(file)) {
@@ -81,7 +79,7 @@ final class S3Listing implements Listing {
                     return false;
                 }
                 S3Path witness = S3Path.parse(leftOut);
-                if (!new Retries(witness, patience).run(() -> http.exists(witness))) {
+                if (!http.retries(witness).run(() -> http.exists(witness))) {
                     return true;
                 }
                 // Walking again would ask as the next range does, and so agree with its mistake.
@@ -104,7 +102,7 @@ final class S3Listing implements Listing {
         }
 
         private @Nullable String firstAfter(String bound) throws IOException {
-            StoredFile first = new S3Cursor(http, patience, folder, bound, PROBE_KEYS).next();
+            StoredFile first = new S3Cursor(http, folder, bound, PROBE_KEYS).next();
             return first == null ? null : first.path();
         }
     }

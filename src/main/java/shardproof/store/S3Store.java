@@ -26,28 +26,27 @@ final class S3Store implements Store {
     private static final long LARGEST_PUT_BYTES = 5L << 30;
 
     private final S3Http http;
-    private final Patience patience;
 
-    private S3Store(S3Http http, Patience patience) {
+    private S3Store(S3Http http) {
         this.http = http;
-        this.patience = patience;
     }
 
     static Store open(S3Settings settings, Patience patience) {
-        return new S3Store(new S3Http(settings, patience), patience);
+        return new S3Store(new S3Http(settings, patience));
     }
 
     @Override
     public Listing listing() {
-        return new S3Listing(http, patience);
+        return new S3Listing(http);
     }
 
     @Override
     public void read(StoredFile file, MemorySegment into) throws IOException {
         S3Path path = S3Path.parse(file.path());
+        http.trustEndpoint();
         try {
             if (file.size() <= PART_BYTES) {
-                new S3Download(path, file, 0, into, patience).run(http);
+                new S3Download(http, path, file, 0, into).run();
             } else {
                 readParts(path, file, into);
             }
@@ -69,7 +68,7 @@ final class S3Store implements Store {
                         long offset;
                         while ((offset = unclaimed.getAndAdd(PART_BYTES)) < file.size()) {
                             MemorySegment part = target.asSlice(offset, Math.min(PART_BYTES, file.size() - offset));
-                            new S3Download(path, file, offset, part, patience).run(http);
+                            new S3Download(http, path, file, offset, part).run();
                         }
                         return offset;
                     });
@@ -93,8 +92,8 @@ final class S3Store implements Store {
         S3Path object = S3Path.parse(path);
         byte[] content = new byte[length];
         if (length > 0) {
-            new S3Download(object, null, offset, MemorySegment.ofArray(content), patience).run(http);
-        } else if (!new Retries(object, patience).run(() -> http.exists(object))) {
+            new S3Download(http, object, null, offset, MemorySegment.ofArray(content)).run();
+        } else if (!http.retries(object).run(() -> http.exists(object))) {
             throw new NoSuchFileException(path, null, "no such file");
         }
         return content;
@@ -136,7 +135,7 @@ final class S3Store implements Store {
         if (request.path().key().isEmpty()) {
             throw new IOException(request.path() + ": names a bucket, not a file");
         }
-        return new Retries(request.path(), patience)
+        return http.retries(request.path())
                 .run(() -> http.exchange(request, reply -> {
                     reply.requireSuccess(request.path());
                     return reply.body().readAllBytes();

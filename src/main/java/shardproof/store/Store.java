@@ -6,7 +6,7 @@ import java.lang.foreign.MemorySegment;
 /**
  * Files in local folders or S3. A path is absolute ({@code /data/a}) or a URL ({@code s3://bucket/a}), never
  * percent-encoded; a folder's path ends in a slash. Stores are thread-safe and retry what can pass by themselves.
- * Each exception's message names the path and the cause.
+ * Each exception's message names the path and the cause. After a {@link StoreDownException}, ask again later.
  */
 public interface Store extends AutoCloseable {
     /** Begins one look at the store. It sees every change that was complete before this call. */

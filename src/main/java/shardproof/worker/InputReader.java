@@ -16,13 +16,14 @@ import shardproof.job.FileRole;
 import shardproof.scan.RowBatch;
 import shardproof.scan.RowScanner;
 import shardproof.store.FileChangedException;
+import shardproof.store.StoreDownException;
 import shardproof.store.StoredFile;
 import shardproof.task.Result;
 import shardproof.work.ReadAhead;
 
 /** Reads one task's input files, each whole and once, and goes on past bad ones so that all of them are reported. */
 final class InputReader {
-    /** After this many failed reads the store is taken to be down, and the task's other files are not tried. */
+    /** After this many failed reads, the task's other files are not tried. */
     private static final int MAX_UNREADABLE = 64;
 
     /** A file gets one more thread for each of these. */
@@ -129,6 +130,8 @@ final class InputReader {
     private void consume(String path, int number, Fetched fetched, Sink sink) throws IOException {
         if (fetched.failure() instanceof FileChangedException changed) {
             find(String.valueOf(changed.getMessage()));
+        } else if (fetched.failure() instanceof StoreDownException down) {
+            throw down;
         } else if (fetched.failure() != null) {
             faults.add(String.valueOf(fetched.failure().getMessage()));
             if (++unreadable == MAX_UNREADABLE) {

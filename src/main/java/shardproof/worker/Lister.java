@@ -13,6 +13,7 @@ import shardproof.job.FileRole;
 import shardproof.manifest.Span;
 import shardproof.reconcile.Digest;
 import shardproof.store.PathRange;
+import shardproof.store.StoreDownException;
 import shardproof.store.StoredFile;
 import shardproof.task.Chunk;
 import shardproof.task.Result;
@@ -60,6 +61,8 @@ final class Lister {
     Result.Listed run() throws IOException {
         try {
             workshop.listing(task.pass()).visit(task.folder(), task.range(), this::visit);
+        } catch (StoreDownException e) {
+            throw e;
         } catch (IOException e) {
             throw new RefusalException(new Result.Refused(List.of(String.valueOf(e.getMessage()))));
         }

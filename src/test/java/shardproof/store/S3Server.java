@@ -19,10 +19,11 @@ public final class S3Server implements AutoCloseable {
 
     private static final int PORTS = 8;
 
-    private final Process script;
+    private final List<String> command = new ArrayList<>(List.of("scripts/s3-server"));
     private final Path folder;
     private final Map<String, String> environment = new HashMap<>();
     private final Thread stopAtExit = new Thread(this::stop);
+    private volatile Process script;
 
     public static S3Server minio() throws IOException {
         return new S3Server(List.of());
@@ -35,11 +36,16 @@ public final class S3Server implements AutoCloseable {
 
     private S3Server(List<String> flags) throws IOException {
         folder = Files.createTempDirectory("s3-server");
-        List<String> command = new ArrayList<>(List.of("scripts/s3-server"));
         command.addAll(flags);
         command.addAll(List.of(folder.toString(), Integer.toString(Ports.take(PORTS))));
-        script = new ProcessBuilder(command).redirectErrorStream(true).start();
         Runtime.getRuntime().addShutdownHook(stopAtExit);
+        start();
+    }
+
+    /** After {@link #stop}, brings the server back on its port and with its objects. */
+    void start() throws IOException {
+        environment.clear();
+        script = new ProcessBuilder(command).redirectErrorStream(true).start();
         BufferedReader output = script.inputReader();
         StringBuilder complaints = new StringBuilder();
         while (!environment.containsKey("AWS_EC2_METADATA_DISABLED")) {
@@ -77,8 +83,8 @@ public final class S3Server implements AutoCloseable {
         MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
     }
 
-    /** The data is thrown away, so there is no point in waiting for an orderly shutdown. */
-    private void stop() {
+    /** Kills the server. */
+    void stop() {
         script.descendants().forEach(ProcessHandle::destroyForcibly);
         script.destroy();
         script.onExit().join();
