@@ -1,5 +1,6 @@
 package shardproof.log.replica;
 
+import com.google.common.collect.Comparators;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,6 +20,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -41,6 +43,7 @@ final class RatisMachine extends BaseStateMachine {
     private final AtomicLong bytesSinceSnapshot = new AtomicLong();
     private volatile long snapshotBytes;
     private volatile boolean paused;
+    private volatile Position lastBeforeSwap = Position.EMPTY;
     private volatile @Nullable Draft draft;
     private volatile @Nullable Path incoming;
     private volatile @Nullable String failure;
@@ -58,6 +61,27 @@ final class RatisMachine extends BaseStateMachine {
         if (failure == null) {
             failure = reason;
         }
+    }
+
+    /** The end of what this node holds. */
+    Position last(RaftLog log) {
+        // In the order in which a swap passes the entries on, so that none is missed.
+        Position logged = Position.of(log.getLastEntryTermIndex());
+        return Comparators.max(logged.equals(Position.EMPTY) ? overlooked() : logged, snapshot());
+    }
+
+    /**
+     * The end of the entries that Ratis overlooks while its log is empty. It empties the log for a snapshot at once, but
+     * knows of the snapshot only when the machine turns to it.
+     */
+    Position overlooked() {
+        Position dropped = lastBeforeSwap;
+        return dropped.index() > snapshot().index() ? dropped : Position.EMPTY;
+    }
+
+    Position snapshot() {
+        SnapshotInfo snapshot = getLatestSnapshot();
+        return snapshot == null ? Position.EMPTY : Position.of(snapshot.getTermIndex());
     }
 
     /** Waiting for as many bytes as the last snapshot had keeps the cost per entry constant. */
@@ -146,7 +170,9 @@ final class RatisMachine extends BaseStateMachine {
         paused = true;
         try (Stream<Path> files = Files.walk(Objects.requireNonNull(incoming))) {
             dropDraft();
-            Segments.awaitFlushed(getServer().join().getDivision(getGroupId()).getRaftLog());
+            RaftLog log = getServer().join().getDivision(getGroupId()).getRaftLog();
+            Segments.awaitFlushed(log);
+            lastBeforeSwap = last(log);
             for (Path file : files.toList()) {
                 PrivateFiles.sync(file);
             }
@@ -156,9 +182,14 @@ final class RatisMachine extends BaseStateMachine {
         }
     }
 
+    /** Ratis forgets a snapshot that it swaps in during this call. */
     @Override
     public void reinitialize() throws IOException {
-        load(storage.loadLatestSnapshot());
+        SingleFileSnapshotInfo snapshot;
+        do {
+            snapshot = Objects.requireNonNull(storage.loadLatestSnapshot());
+            load(snapshot);
+        } while (storage.loadLatestSnapshot().getIndex() > snapshot.getIndex());
         paused = false;
     }
 
@@ -193,10 +224,11 @@ final class RatisMachine extends BaseStateMachine {
                 .equals(snapshot.getFile().getFileDigest())) {
             throw new IOException(file + " fails its checksum");
         }
+        // The next snapshot from the leader may delete the file once it is open.
+        snapshotBytes = Files.size(file);
         try (InputStream in = new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES)) {
             machine.restore(in);
         }
-        snapshotBytes = Files.size(file);
         bytesSinceSnapshot.set(0);
         setLastAppliedTermIndex(snapshot.getTermIndex());
     }

@@ -34,7 +34,6 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
-import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyServerBuilder;
 import org.jspecify.annotations.Nullable;
 import shardproof.log.NotLeaderException;
@@ -151,8 +150,8 @@ final class RatisServer implements AutoCloseable {
             return false;
         }
         // A snapshot shows no progress on its way. Its receiver's own Lag limits the wait.
-        boolean sendsSnapshot =
-                Arrays.stream(next).anyMatch(index -> index <= snapshot().index());
+        boolean sendsSnapshot = Arrays.stream(next)
+                .anyMatch(index -> index <= machine.snapshot().index());
         return !sendsSnapshot
                 && probation.hasFailed(
                         new Probation.Progress(term, Longs.asList(held)),
@@ -160,7 +159,7 @@ final class RatisServer implements AutoCloseable {
     }
 
     Position last() {
-        return Comparators.max(Position.of(division.getRaftLog().getLastEntryTermIndex()), snapshot());
+        return machine.last(division.getRaftLog());
     }
 
     /** @throws NotLeaderException if the outcome is unknown */
@@ -292,10 +291,5 @@ final class RatisServer implements AutoCloseable {
         } catch (IllegalArgumentException | IllegalStateException closed) {
             return false;
         }
-    }
-
-    private Position snapshot() {
-        SnapshotInfo snapshot = machine.getLatestSnapshot();
-        return snapshot == null ? Position.EMPTY : Position.of(snapshot.getTermIndex());
     }
 }

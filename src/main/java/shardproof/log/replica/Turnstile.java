@@ -15,14 +15,17 @@ import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.exceptions.GroupMismatchException;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import org.apache.ratis.thirdparty.io.grpc.Metadata;
 import org.apache.ratis.thirdparty.io.grpc.ServerCall;
 import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
 import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
 import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets Ratis see one request at a time, and holds entries back until those before them are on disk. Left to itself,
@@ -59,10 +62,14 @@ final class Turnstile implements ServerInterceptor {
         return new SimpleForwardingServerCallListener<>(ratis) {
             private boolean answered;
             private boolean failed;
+            private @Nullable RequestVoteRequestProto vote;
 
             @Override
             @SuppressWarnings("unchecked") // Only the call for appends carries such a message.
             public void onMessage(Q message) {
+                if (message instanceof RequestVoteRequestProto request) {
+                    vote = request;
+                }
                 if (!(message instanceof AppendEntriesRequestProto append)) {
                     inTurn(() -> super.onMessage(message));
                 } else if (!failed) {
@@ -75,8 +82,7 @@ final class Turnstile implements ServerInterceptor {
                         call.sendMessage(reply);
                         call.request(1);
                     } catch (IOException e) {
-                        failed = true;
-                        call.close(Status.UNAVAILABLE.withDescription("cannot append"), new Metadata());
+                        refuse("cannot append");
                     }
                 }
             }
@@ -87,10 +93,26 @@ final class Turnstile implements ServerInterceptor {
                 if (answered && !failed) {
                     call.close(Status.OK, new Metadata());
                 } else if (!failed) {
-                    inTurn(super::onHalfClose);
+                    inTurn(() -> {
+                        if (vote != null && wouldMisjudge(vote)) {
+                            refuse("loading a snapshot");
+                        } else {
+                            super.onHalfClose();
+                        }
+                    });
                 }
             }
+
+            private void refuse(String reason) {
+                failed = true;
+                call.close(Status.UNAVAILABLE.withDescription(reason), new Metadata());
+            }
         };
+    }
+
+    private boolean wouldMisjudge(RequestVoteRequestProto vote) {
+        return division.get().getRaftLog().getLastEntryTermIndex() == null
+                && !Position.of(TermIndex.valueOf(vote.getCandidateLastEntry())).reaches(machine.overlooked());
     }
 
     private void inTurn(Runnable request) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,8 +21,13 @@ import org.apache.ratis.grpc.GrpcUtil;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.FileChunkProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
@@ -43,6 +49,7 @@ import org.apache.ratis.thirdparty.io.netty.channel.nio.NioEventLoopGroup;
 import org.apache.ratis.thirdparty.io.netty.channel.socket.nio.NioServerSocketChannel;
 import org.apache.ratis.thirdparty.io.netty.util.AsciiString;
 import org.apache.ratis.thirdparty.io.netty.util.concurrent.ImmediateEventExecutor;
+import org.apache.ratis.util.MD5FileUtil;
 import org.apache.ratis.util.ProtoUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,6 +66,8 @@ class RatisServerTest {
     @TempDir
     Path root;
 
+    private final ListMachine machine = new ListMachine();
+    private HostedMachine hosted;
     private TestCluster cluster;
     private ReplicaConfig config;
     private RatisServer server;
@@ -66,6 +75,7 @@ class RatisServerTest {
 
     @BeforeEach
     void configure() throws IOException {
+        hosted = new HostedMachine(machine);
         cluster = new TestCluster(root, 3);
         config = cluster.nodes.getFirst().config(null);
         channel = NettyChannelBuilder.forAddress("127.0.0.1", config.bind().getPort())
@@ -97,16 +107,11 @@ class RatisServerTest {
         CountDownLatch disk = startWithEntryZeroUnwritten();
         var second = send(append(1, 1, 1));
         TestCluster.sleep(500);
-        var vote = RaftServerProtocolServiceGrpc.newFutureStub(channel)
-                .requestVote(RequestVoteRequestProto.newBuilder()
-                        .setServerRequest(from("control-2", config.group()))
-                        .setCandidateTerm(2)
-                        .setCandidateLastEntry(TermIndex.valueOf(1, 0).toProto())
-                        .build());
+        var vote = askForVote(0);
         TestCluster.sleep(500);
         disk.countDown();
 
-        boolean voted = vote.get(PATIENCE_SECONDS, SECONDS).getServerReply().getSuccess();
+        boolean voted = vote.get(PATIENCE_SECONDS, SECONDS);
         assertThat(await(second).getResult() == AppendResult.SUCCESS).isNotEqualTo(voted);
     }
 
@@ -143,6 +148,30 @@ class RatisServerTest {
         older.getEntriesBuilder(0).setTerm(1);
         assertThatThrownBy(() -> await(send(older))).isInstanceOf(ExecutionException.class);
         assertThat(server.failure()).isPresent();
+    }
+
+    @Test
+    void aSnapshotThatArrivesWhileTheLastIsBeingLoadedIsLoadedToo() throws Exception {
+        start(UnaryOperator.identity());
+        synchronized (machine) {
+            installWhileTheMachineIsBusy(10);
+            install(20);
+        }
+        cluster.await("the second snapshot", () -> machine.entries().equals(List.of("up to 20")));
+    }
+
+    @Test
+    void entriesThatGaveWayToASnapshotStillCountBeforeItIsLoaded() throws Exception {
+        start(UnaryOperator.identity());
+        synchronized (machine) {
+            installWhileTheMachineIsBusy(10);
+            assertThat(await(send(append(1, 11, 2))).getMatchIndex()).isEqualTo(12);
+            install(20);
+
+            assertThat(askForVote(11).get(PATIENCE_SECONDS, SECONDS)).isFalse();
+            assertThat(server.last()).isGreaterThanOrEqualTo(new Position(1, 12));
+            assertThat(askForVote(20).get(PATIENCE_SECONDS, SECONDS)).isTrue();
+        }
     }
 
     /** Setting up the first connection takes a cold JVM a good part of a second. */
@@ -205,7 +234,7 @@ class RatisServerTest {
                 config,
                 root.resolve("ratis"),
                 Epoch.first(config.group()),
-                new HostedMachine(new ListMachine()),
+                hosted,
                 TestCluster.SNAPSHOT_GAP_BYTES,
                 front);
         server.start();
@@ -217,6 +246,56 @@ class RatisServerTest {
         var _ = send(append(1, 0, 1));
         cluster.await("a queued entry", () -> server.last().index() == 0);
         return disk;
+    }
+
+    private void installWhileTheMachineIsBusy(long index) throws Exception {
+        install(index);
+        cluster.await(
+                "the load to begin",
+                () -> Thread.getAllStackTraces().keySet().stream()
+                        .filter(thread -> Hooks.runsFor(thread, config.name(), config.group()))
+                        .anyMatch(thread ->
+                                thread.getName().endsWith("Updater") && thread.getState() == Thread.State.BLOCKED));
+    }
+
+    private void install(long index) throws Exception {
+        var leaders = new HostedMachine(new ListMachine());
+        leaders.apply(new Batch(0, 1, List.of(ListMachine.entry("up to " + index))));
+        var state = new ByteArrayOutputStream();
+        leaders.freeze().write(state);
+        var file = FileChunkProto.newBuilder()
+                .setFilename("sm/snapshot.1_" + index)
+                .setFileDigest(ByteString.copyFrom(MD5FileUtil.newMD5().digest(state.toByteArray())))
+                .setData(ByteString.copyFrom(state.toByteArray()))
+                .setDone(true);
+        var reply = new CompletableFuture<InstallSnapshotReplyProto>();
+        RaftServerProtocolServiceGrpc.newStub(channel)
+                .installSnapshot(completing(reply))
+                .onNext(InstallSnapshotRequestProto.newBuilder()
+                        .setServerRequest(from("control-1", config.group()))
+                        .setLeaderTerm(1)
+                        .setSnapshotChunk(InstallSnapshotRequestProto.SnapshotChunkProto.newBuilder()
+                                .setRequestId(UUID.randomUUID().toString())
+                                .setTermIndex(TermIndex.valueOf(1, index).toProto())
+                                .addFileChunks(file)
+                                .setDone(true))
+                        .build());
+        assertThat(await(reply).getResult()).isEqualTo(InstallSnapshotResult.SUCCESS);
+    }
+
+    /** Whether a candidate for term 2, whose log of term 1 ends there, gets it. */
+    private CompletableFuture<Boolean> askForVote(long lastIndex) {
+        var reply = new CompletableFuture<RequestVoteReplyProto>();
+        RaftServerProtocolServiceGrpc.newStub(channel)
+                .requestVote(
+                        RequestVoteRequestProto.newBuilder()
+                                .setServerRequest(from("control-2", config.group()))
+                                .setCandidateTerm(2)
+                                .setCandidateLastEntry(
+                                        TermIndex.valueOf(1, lastIndex).toProto())
+                                .build(),
+                        completing(reply));
+        return reply.handle((vote, _) -> vote != null && vote.getServerReply().getSuccess());
     }
 
     private AppendEntriesRequestProto.Builder append(long term, long first, int entries) {
@@ -249,25 +328,29 @@ class RatisServerTest {
     private CompletableFuture<AppendEntriesReplyProto> send(AppendEntriesRequestProto.Builder append) {
         var reply = new CompletableFuture<AppendEntriesReplyProto>();
         RaftServerProtocolServiceGrpc.newStub(channel)
-                .appendEntries(new StreamObserver<>() {
-                    @Override
-                    public void onNext(AppendEntriesReplyProto value) {
-                        reply.complete(value);
-                    }
-
-                    @Override
-                    public void onError(Throwable error) {
-                        reply.completeExceptionally(error);
-                    }
-
-                    @Override
-                    public void onCompleted() {}
-                })
+                .appendEntries(completing(reply))
                 .onNext(append.build());
         return reply;
     }
 
-    private static AppendEntriesReplyProto await(CompletableFuture<AppendEntriesReplyProto> reply) throws Exception {
+    private static <T> StreamObserver<T> completing(CompletableFuture<T> reply) {
+        return new StreamObserver<>() {
+            @Override
+            public void onNext(T value) {
+                reply.complete(value);
+            }
+
+            @Override
+            public void onError(Throwable error) {
+                reply.completeExceptionally(error);
+            }
+
+            @Override
+            public void onCompleted() {}
+        };
+    }
+
+    private static <T> T await(CompletableFuture<T> reply) throws Exception {
         return reply.get(PATIENCE_SECONDS, SECONDS);
     }
 }
