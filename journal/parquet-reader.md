@@ -55,6 +55,10 @@ Jazzer's finding came after 1.2 million inputs: an RLE run of length zero, which
 over it, and parquet-java repeats its value for ever. A file that two readers see differently is no evidence, so it is now
 refused.
 
+Once values were kept as two words, the fuzzer found nothing in 49 million more inputs. But it compared only encodings, which
+cut a value to its length, while the hash takes the words whole. It now checks the words too. That caught a planted bug, a NULL
+that kept its neighbour's second word, and nothing else in 21 million inputs.
+
 The test under a 48 MiB heap failed at first. We blamed the collector's rounding of large arrays and lowered the reader's
 share of the heap from a third to a quarter, which did not help. The cause was the row-by-row interface, which copied a
 row's first values before the limit refused its later ones.

@@ -6,6 +6,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -14,6 +15,9 @@ import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.PageHeader;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
+import shardproof.row.ColumnVector;
+import shardproof.row.Encoder;
+import shardproof.row.Encoding;
 
 /** Jazzer's target, run by scripts/fuzz-reader: any bytes give a {@link FileFault}, or the rows that parquet-java gives. */
 public final class ReaderFuzzer {
@@ -67,6 +71,21 @@ public final class ReaderFuzzer {
                 Enums.getIfPresent(ColumnType.class, column.name()).or(column.type()));
     }
 
+    /** The hash takes a value's two words whole, so it would see stray bytes there which the encoding leaves out. */
+    private static void checkWords(ColumnVector vector) {
+        var encoder = new Encoder();
+        for (int row = 0; row < vector.size(); row++) {
+            encoder.clear();
+            vector.encode(row, encoder);
+            byte[] head = Arrays.copyOfRange(
+                    encoder.toByteArray(), Encoding.HEADER_BYTES, Encoding.HEADER_BYTES + ColumnVector.HEAD_BYTES);
+            if (vector.firstWords()[row] != Encoding.longAt(head, 0)
+                    || vector.secondWords()[row] != Encoding.longAt(head, Long.BYTES)) {
+                throw new AssertionError("the words of row " + row + " are not its payload, padded with zeros");
+            }
+        }
+    }
+
     public static void fuzzerTestOneInput(byte[] bytes) {
         check(bytes);
     }
@@ -83,6 +102,11 @@ public final class ReaderFuzzer {
                     rows.add(Tables.hex(values));
                     if (rows.size() > MOST_ROWS) {
                         throw new FileFault("enough");
+                    }
+                });
+                reader.read(file, Map.of(), 0, 1, batch -> {
+                    for (int column = 0; column < columns.size(); column++) {
+                        checkWords(batch.column(column));
                     }
                 });
             }
