@@ -1,5 +1,7 @@
 package shardproof.control;
 
+import static shardproof.control.Environment.TICKS_PER_SECOND;
+
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +20,7 @@ import shardproof.ledger.JobState;
 import shardproof.ledger.ShardState;
 import shardproof.manifest.Manifest;
 import shardproof.reconcile.Verdict;
+import shardproof.task.Result;
 
 /** The gate before a deletion: lists the stores, and then lets pass only certificates of verdicts that still stand. */
 final class Gate {
@@ -50,7 +53,7 @@ final class Gate {
         Evidence evidence = new Evidence(session);
         // The listing comes last, so that the answer follows it as closely as it can.
         return Futures.each(request.claims(), claim -> inspect(claim, evidence))
-                .thenCompose(claims -> watch.look(List.of(), caller)
+                .thenCompose(claims -> unlessStoreIsDown(watch.look(List.of(), caller), 1)
                         .exceptionally(failure -> {
                             TroubleException.of(failure);
                             throw new UnavailableException("the stores cannot be listed: "
@@ -58,6 +61,20 @@ final class Gate {
                         })
                         .thenCompose(look -> release(look.state(), claims))
                         .thenApplyAsync(released -> outcomes(claims), session.environment.readers()));
+    }
+
+    /** A run waits for a store to come back, but here a caller holds a request open. */
+    private CompletableFuture<Look> unlessStoreIsDown(CompletableFuture<Look> look, long second) {
+        return CompletableFuture.anyOf(look, session.after(TICKS_PER_SECOND)).thenCompose(either -> {
+            if (look.isDone()) {
+                return look;
+            }
+            String outage = session.scheduler.listingOutage(session.job.name(), second * TICKS_PER_SECOND);
+            if (outage != null) {
+                throw new TroubleException(new Result.Refused(List.of(outage)));
+            }
+            return unlessStoreIsDown(look, second + 1);
+        });
     }
 
     private CompletableFuture<Inspected> inspect(Request.Claim claim, Evidence evidence) {

@@ -19,6 +19,7 @@ import shardproof.api.WorkerActivity;
 import shardproof.task.Assignment;
 import shardproof.task.Report;
 import shardproof.task.Result;
+import shardproof.task.Task;
 
 /**
  * The open tasks and their leases: soft state of the leader, used only on its loop. Leases serve speed alone. A task's
@@ -41,6 +42,9 @@ final class Scheduler {
 
     private final Map<String, Activity> activity = new HashMap<>();
 
+    /** By job, when a listing last found its store down. */
+    private final Map<String, Outage> outages = new HashMap<>();
+
     private long ticks;
     private long submitted;
     private int slots;
@@ -49,6 +53,8 @@ final class Scheduler {
 
     /** A task may take minutes to meet the same cause again, so it stands until something has moved. */
     private boolean movedSinceStall;
+
+    private record Outage(String cause, long at) {}
 
     Scheduler(Executor loop) {
         dispatcher = new Dispatcher(loop, () -> ticks);
@@ -183,6 +189,13 @@ final class Scheduler {
         return !movedSinceStall || ticks - lastStallAt <= 3 * STALL_TICKS ? lastStall : null;
     }
 
+    /** The cause, if a listing of the job has found its store down within the last ticks. */
+    @Nullable
+    String listingOutage(String job, long withinTicks) {
+        Outage outage = outages.get(job);
+        return outage != null && ticks - outage.at() < withinTicks ? outage.cause() : null;
+    }
+
     int slots() {
         return slots;
     }
@@ -214,6 +227,9 @@ final class Scheduler {
                 lastStall = stall.cause();
                 lastStallAt = ticks;
                 movedSinceStall = false;
+                if (stall.storeDown() && task.assignment.task() instanceof Task.ListFiles) {
+                    outages.put(task.assignment.job(), new Outage(stall.cause(), ticks));
+                }
                 if (worker.release(task)) {
                     task.since = ticks;
                     stalled.add(task);

@@ -137,8 +137,12 @@ public sealed interface Result {
     /** Work objects that the task needs are absent or damaged. */
     record Lost(List<String> names) implements Trouble {}
 
-    /** The work store or the worker's disk failed; the task waits and runs again, for as long as it takes. */
-    record Stalled(String cause) implements Trouble {}
+    /** The work store or the worker's disk failed, or a whole store is down; the task waits and runs again. */
+    record Stalled(String cause, boolean storeDown) implements Trouble {
+        public Stalled(String cause) {
+            this(cause, false);
+        }
+    }
 
     /** The task broke off, perhaps while reading {@code file}; it runs again a few times. */
     record Crashed(String cause, @Nullable String file) implements Trouble {}

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
+import shardproof.store.StoreDownException;
 import shardproof.task.Assignment;
 import shardproof.task.Report;
 import shardproof.task.Result;
@@ -39,7 +40,7 @@ public final class TaskRunner {
             result = new Result.Stalled(
                     String.valueOf(requireNonNull(e.getCause()).getMessage()));
         } catch (IOException | CancellationException e) {
-            result = new Result.Stalled(String.valueOf(e.getMessage()));
+            result = new Result.Stalled(String.valueOf(e.getMessage()), e instanceof StoreDownException);
         } catch (RuntimeException | VirtualMachineError | LinkageError e) {
             LoggerFactory.getLogger(TaskRunner.class).debug("A task broke off", e);
             result = new Result.Crashed(e.toString(), reader.currentFile());

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.JobStatus;
 import shardproof.api.Request;
 import shardproof.api.ShardStatus;
+import shardproof.api.UnavailableException;
 import shardproof.control.LocalService;
 import shardproof.format.TestColumn;
 import shardproof.format.TestFile;
@@ -125,6 +126,25 @@ class OutageTest {
                     .extracting(ShardStatus::verdict)
                     .doesNotContain(Verdict.VERIFIED, Verdict.MISMATCH);
             assertThat(status.toString()).contains("the store is down: S3 answered 503", "gave up");
+        }
+    }
+
+    @Test
+    void theGateDoesNotWaitForTheStoreAndOpensOnceItIsBack() throws IOException {
+        Request.Check check = new Request.Check(
+                JobFile.load(folder.resolve("job.yaml")).job(), List.of(new Request.Claim(0, null, null)), false);
+        try (LocalService service = open(BRIEF)) {
+            start(service);
+            finish(service);
+            server.stop();
+
+            assertThatThrownBy(() -> service.call(check))
+                    .isInstanceOf(UnavailableException.class)
+                    .hasMessageContaining("the store is down")
+                    .hasMessageNotContaining("gave up");
+
+            server.start();
+            assertThat(service.call(check).outcomes().getFirst().refusal()).isNull();
         }
     }
 
