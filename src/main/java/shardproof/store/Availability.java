@@ -53,13 +53,13 @@ final class Availability {
                 .filter(found -> found.toNanos() - nanos > 0 && found.hasLasted(patience.attemptLimit()));
     }
 
-    /** What an operation fails with during an outage. */
+    /** What an operation fails with during an outage. All that may wait for it give the same words. */
     IOException failure(S3Path path, Outage found) {
-        String message = path + ": the store is down: " + found.cause();
-        return found.hasLasted(patience.longestOutage())
-                ? new IOException(
-                        message + " (gave up after " + patience.longestOutage().toSeconds() + " s)")
-                : new StoreDownException(message);
+        String cause = ": the store is down: " + found.cause();
+        Duration limit = patience.longestOutage();
+        return found.hasLasted(limit)
+                ? new IOException(path + cause + " (gave up after " + limit.toSeconds() + " s)")
+                : new StoreDownException(path.root() + cause);
     }
 
     private void probe() throws InterruptedIOException {
