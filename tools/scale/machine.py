@@ -82,8 +82,8 @@ class Machine:
         options = ["-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-master.peers=none", "-s3"]
         options += ["-master.volumeSizeLimitMB=4096", "-volume.max=200", "-volume.preStopSeconds=0"]
         options += ["-s3.port.iceberg=0", "-volume.minFreeSpace=300MiB"]
-        # An upload takes about twice its size in memory, and all tasks come to wait at the slowest store.
-        options += ["-s3.concurrentUploadLimitMB=512"]
+        # An upload takes several times its size in memory, and all tasks come to wait at the slowest store.
+        options += ["-s3.concurrentUploadLimitMB=512", "-s3.concurrentFileUploadLimit=48"]
         memory = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
         server = [str(self.weed), "-logtostderr", "server", f"-dir={data}", f"-s3.ip.bind={self.me}"]
         self._start("store", server + options + ports, {"GOGC": "400", "GOMEMLIMIT": str(memory * 2 // 5)})
