@@ -24,6 +24,9 @@ The fifth line was our own first version, already running and passing its tests.
 was covered by the floor. But the floor is only in memory, so the node counted as healthy while its disk still lacked the
 term, and a second wiped node could then lead that term again.
 
+Reads that a majority confirms without an entry were added later. The model takes only those that began after a later term was won, which
+adds about 1% to its states. They hold. If a peer confirms by the term on its disk, without its floor's, three nodes fail after 8,721 states.
+
 With three nodes and three terms, two restarts hold (20 million states); three did not finish in 4 GB (90 million
 states, no violation so far). For five
 nodes the model limits who stands and the order of polling, so those runs are evidence and not proof.

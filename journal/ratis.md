@@ -20,7 +20,10 @@ A batch that times out may still commit. Rather than number batches, the leader 
 | So are installed snapshots | `SnapshotManager` | False. We flush them in `pause()`, which is called just before the swap. |
 | A log recovers from a failed write | `SegmentedRaftLogWorker.run` | It fails every later write. We restart the server inside the process. |
 | A failed write leaves the old term on disk | `AtomicFileOutputStream.close` | It leaves an empty file. [We write it anew](fault-runs.md#full-disks). |
-| A follower recovers from a failed append | `ServerImplUtils.NavigableIndices` | It takes no entry again. [We remove the causes](stuck-follower.md). |
+| A follower recovers from a failed append | `ServerImplUtils.NavigableIndices` | It takes no entry again. We [remove the causes](stuck-follower.md), and reload at once. |
+| A follower acknowledges only what it stored, and votes by it | The same, and `ServerState.getLastEntry` | False. [Requests now go in one at a time](#a-follower-that-promised-too-much). |
+| A lost acknowledgement is asked for again | `GrpcLogAppender.resetClient` | Only by a later entry. [Heartbeats repeat it](stuck-follower.md#the-29-s-without-a-leader). |
+| A close ends | `GrpcServicesImpl.closeImpl` | [Not always](stuck-follower.md#the-node-that-stayed-at-loading-its-disk). |
 | A leader resends what a follower lost | `LogAppenderBase.getNextIndexForInconsistency` | It does not go back below what the follower once acknowledged. A stuck follower makes the leader hand over. |
 | A new address needs a change of configuration | `PeerProxyMap.computeIfAbsent` | The first address given for a name wins, and ours comes before the log's. |
 | Any vote counts | `LeaderElection.nonEmptyLog` | Votes from empty logs are ignored, which would block a recovery. The gate hides the voter's log position. |
@@ -28,6 +31,36 @@ A batch that times out may still commit. Rather than number batches, the leader 
 | A pre-vote carries the next term | `ServerState.initElection` | It carries the current one. Holding it to the floor's term could deadlock, so only its log is checked. |
 | Entries stay out of messages | `SegmentedRaftLogWorker.WriteLog` | A failed assertion prints the entry. Ratis's logging is off. |
 | A failure to listen is an exception | `GrpcServicesImpl.startImpl` | It ends the process, unless that is disabled. |
+
+## A follower that promised too much
+
+Reading the source for the cause of a stall showed three ways to lose a committed entry. No fault run had met one: each needs a follower
+whose disk or ledger is busy at the moment of a resend or an election. `RatisServerTest` plays the peers of one follower, and showed each
+before its cure.
+
+| Ratis 3.3.0 | Seen | Cure |
+|---|---|---|
+| Takes a request for a copy if one with the same first index waits for the disk | Entries 0 to 2 acknowledged, and only 0 stored | A request with entries waits until the one before is flushed |
+| Checks a request's term at once, but queues its entries where a vote does not see them | Entry 1 acknowledged to the old leader, and a vote given to a log without it | The check and the insertion are one step, between votes |
+| Empties the log for a snapshot before it counts that snapshot | Entry 12 acknowledged, and a vote given to a log that ends at 11 | The old end counts, in votes and in reports, until then |
+
+`Turnstile` does this in front of Ratis, whose own chain of appends is off. The model did not show these, since its steps are atomic.
+
+- **Only turning the chain off** acknowledges a second copy before the first is flushed, or after the disk has refused it.
+- **Holding replies until the flush index reaches them** fails after a conflict: that index still counts the old entries until the truncation has run.
+- **One lock for everything, held until the flush**, was built first. A slow disk then also held up votes and snapshots, and
+  `CatchUpTest` failed. There are two locks.
+- **Ratis's own monitor** as the lock would deadlock, since an append waits inside it for threads that need it.
+
+The chain already began each append after the last one's flush, so nothing got slower. `ProcessTrialTest` on three cores of a busy VM, one run each:
+
+| | Before | After |
+|---|---|---|
+| 200-byte entries a second, one at a time, third round | 260 | 369 |
+| The same, 256 in flight | 39,000 | 56,000 |
+| 1 MiB entries a second; elections meanwhile | 35; none | 53; none |
+
+The machine's load changed between the two, so we claim no gain.
 
 ## Wrong guesses
 

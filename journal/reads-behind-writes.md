@@ -42,7 +42,7 @@ an empty entry as before, so the failure path is the old one. `check`, `release`
 
 Leases were ruled out because they rest on clocks. Ratis's read index was not tried: its proof would not be ours to
 test, and the report was there. With the wait for a majority planted away, `ConfirmerTest` fails; the random fault test
-of the log makes every second read this way. The model in `model/gate.pml` does not cover this path.
+of the log makes every second read this way. The model in `model/gate.pml` [covers this path](old-disks.md).
 
 We expected this to be the whole cure. It was not: the median was 2.2 ms, and the 99th percentile 134 ms (6 cores, scans
 sped up twelvefold, with a profiler attached and one heap histogram taken).
