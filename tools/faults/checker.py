@@ -5,12 +5,13 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from itertools import pairwise
 from typing import Any
 
 import conduct
 from documents import flaw, statement
 from record import Json
-from truth import Answer, Timeline, rows_below
+from truth import Spell, Timeline, rows_below
 
 STANDING = ("VERIFIED", "MISMATCH")
 GATES = ("certificate", "check", "release")
@@ -48,6 +49,9 @@ def report(entries: list[Json]) -> int:
         "Events:",
         json.dumps(Counter(event["what"] for events in histories.values() for event in events), sort_keys=True),
     )
+    statuses = sorted(entry["returned"] for entry in entries if entry["op"] == "status" and "reply" in entry)
+    silence_s, since = max(((after - before, before) for before, after in pairwise(statuses)), default=(0, 0))
+    print(f"Longest time without a status: {silence_s:.1f} s, from {since:.1f} s")
     writes = sum(entry["op"] in ("write", "delete-released") for entry in entries)
     print(f"{faults.total()} faults, {writes} file changes, {answered.total()} replies, {len(violations)} violations")
     return 1 if violations else 0
@@ -178,12 +182,9 @@ def _shard(
             )
 
     for sighting in seen:
-        refused = sighting.shown.get("verdict") == "REFUSED" and "was released" in (sighting.shown.get("reason") or "")
-        entry = sighting.entry
-        if refused and not _overwritten(sighting, timeline) and not _rewritten(sighting, timeline):
-            yield Violation("no refusal without a cause", f"{_name(entry)}: {sighting.shown}")
-        if entry.get("calm") and not sighting.stands:
-            yield Violation("progress", f"{_name(entry)}, after the faults had ended: {sighting.shown}")
+        if sighting.entry.get("calm") and not sighting.stands:
+            yield Violation("progress", f"{_name(sighting.entry)}, after the faults had ended: {sighting.shown}")
+    yield from _refusals(seen, timeline)
 
     gates = [entry for entry in replies if entry["op"] in GATES and entry["shard"] == shard]
     passes = [entry for entry in gates if not entry["reply"].get("refusal")]
@@ -209,28 +210,42 @@ def _shard(
         )
 
 
-def _overwritten(refusal: Sighting, timeline: Timeline) -> bool:
-    """Whether a released shard was refused for an extra key that it did have, after a source file was overwritten."""
-    if not (refusal.shown.get("released") and "were overwritten" in refusal.shown["reason"]):
-        return False
+def _refusals(seen: list[Sighting], timeline: Timeline) -> Iterator[Violation]:
+    """No fault is a cause: the files must have called for each refusal, at some time in its own generation."""
+    refusals = [sighting for sighting in seen if sighting.shown.get("verdict") == "REFUSED"]
+    began = {generation: _began(generation, seen) for generation in {refusal.generation for refusal in refusals}}
+    for refusal in refusals:
+        entry, reason = refusal.entry, refusal.shown.get("reason") or ""
+        spells = timeline.during(began[refusal.generation], entry["returned"])
+        if "was released" not in reason:
+            caused = any(isinstance(rows, str) and path in reason for s in spells for path, rows in s.files.items())
+        elif "were overwritten" in reason and _overwritten(spells, timeline):
+            caused = bool(refusal.shown.get("released"))
+        else:
+            listed = timeline.during(entry["invoked"], entry["returned"]) if _listed(entry) else spells
+            caused = bool(refusal.shown.get("released")) and _rewritten(listed, timeline)
+        if not caused:
+            yield Violation("no refusal without a cause", f"{_name(entry)}: {refusal.shown}")
+
+
+def _overwritten(spells: list[Spell], timeline: Timeline) -> bool:
+    """Whether the archive had a key that the source lacked, after a source file was overwritten."""
     first = {path: rows for path, rows in timeline.spells[0].files.items() if path.startswith("source/")}
-    overwritten = False
-    for spell in timeline.during(-math.inf, refusal.entry["returned"]):
-        overwritten |= any(spell.files.get(path, rows) != rows for path, rows in first.items())
-        if overwritten and any(kind == "extra" for kind, *_ in spell.answer.offenders):
-            return True
-    return False
+    overwrites = (s.start for s in timeline.spells if any(s.files.get(p, rows) != rows for p, rows in first.items()))
+    since = next(overwrites, math.inf)
+    return any(spell.start >= since and kind == "extra" for spell in spells for kind, *_ in spell.answer.offenders)
 
 
-def _rewritten(refusal: Sighting, timeline: Timeline) -> bool:
-    """Whether a released shard was refused while its sides were equal, but without a row that it began with."""
-    entry = refusal.entry
-    since = entry["invoked"] if _listed(entry) else -math.inf
+def _rewritten(spells: list[Spell], timeline: Timeline) -> bool:
+    """Whether the sides were equal, but without a row that the shard began with."""
     first = rows_below(timeline.spells[0].files, "source/")
-    return bool(refusal.shown.get("released")) and any(
-        spell.answer.verdict == "VERIFIED" and not first <= rows_below(spell.files, "archive/")
-        for spell in timeline.during(since, entry["returned"])
-    )
+    return any(s.answer.verdict == "VERIFIED" and not first <= rows_below(s.files, "archive/") for s in spells)
+
+
+def _began(generation: int, seen: list[Sighting]) -> float:
+    """The listings that bear on a generation began after the last sight of an older one."""
+    older = (s for s in seen if s.generation < generation and "atLeast" not in s.shown)
+    return max((float(sighting.entry["invoked"]) for sighting in older), default=-math.inf)
 
 
 def _one_verdict(own: list[Sighting]) -> Iterator[Violation]:
@@ -266,14 +281,11 @@ def _against_files(
     """Some one state of the files must explain the verdict, and agree with every listing made while it stood."""
     first = min(own, key=lambda sighting: sighting.entry["returned"])
     last_stood = max(sighting.entry["invoked"] for sighting in own)
-    # The listing that bore the verdict out began after the last sight of an older generation.
-    older = [s for s in others if s.generation < first.generation and "atLeast" not in s.shown]
-    not_before = max((sighting.entry["invoked"] for sighting in older), default=-math.inf)
     shown = max((sighting.shown for sighting in own), key=len)
     title = f"shard {shard}, generation {first.generation}, first in {_name(first.entry)}"
 
-    spells = timeline.during(not_before, first.entry["returned"])
-    fitting = [spell for spell in spells if _explains(spell.answer, shown)]
+    spells = timeline.during(_began(first.generation, others), first.entry["returned"])
+    fitting = [spell for spell in spells if _explains(spell, shown, timeline)]
     if not fitting:
         rule = "no wrong VERIFIED" if shown["verdict"] == "VERIFIED" else "right offenders"
         yield Violation(rule, f"{title}: {shown}, but the files gave {[spell.answer for spell in spells]}")
@@ -289,7 +301,8 @@ def _against_files(
         if not fitting:
             yield Violation(rule, f"{title}: it stood after {_name(entry)}, which met other files")
             return
-    release = next((s.entry for s in older if s.stands and s.entry["op"] == "release"), None)
+    older = (s for s in others if s.stands and s.generation < first.generation)
+    release = next((s.entry for s in older if s.entry["op"] == "release"), None)
     if release and shown["verdict"] == "VERIFIED":
         then = timeline.during(release["invoked"], release["returned"])
         released = set.intersection(*(rows_below(spell.files, "source/") for spell in then))
@@ -306,11 +319,17 @@ def _against_files(
     )
     if ended and any(last_stood < each["returned"] and each["invoked"] < ended["returned"] for each in recoveries):
         return
-    if ended and not any(fitting[0].start < spell.start < ended["returned"] for spell in timeline.spells):
+    # A write that had ended before a listing upheld the verdict cannot be what ended it.
+    upheld = max((entry["invoked"] for _, entry in passed + outlived), default=-math.inf)
+    if ended and not any(
+        fitting[0].start < spell.start < ended["returned"] and before.end > upheld
+        for before, spell in pairwise(timeline.spells)
+    ):
         yield Violation("no void without a change", f"{title}: gone in {_name(ended)}")
 
 
-def _explains(answer: Answer, shown: Json) -> bool:
+def _explains(spell: Spell, shown: Json, timeline: Timeline) -> bool:
+    answer = spell.answer
     if (answer.verdict, answer.source_rows, answer.archive_rows) != (
         shown["verdict"],
         shown["sourceRows"],
@@ -320,10 +339,11 @@ def _explains(answer: Answer, shown: Json) -> bool:
     listed = [
         (each["kind"], int(each["key"]["workspace"]), int(each["key"]["number"])) for each in shown.get("offenders", [])
     ]
-    # A released shard is compared with digests alone, and names files in place of keys.
-    return sorted(listed) == sorted(answer.offenders) or bool(
-        shown.get("released") and shown.get("reason") and not listed
-    )
+    if sorted(listed) == sorted(answer.offenders):
+        return True
+    # While its source is as released, a shard is compared with digests alone, and names files in place of keys.
+    as_released = rows_below(spell.files, "source/") == rows_below(timeline.spells[0].files, "source/")
+    return bool(as_released and shown.get("released") and shown.get("reason") and not listed)
 
 
 def _listed(entry: Json) -> bool:

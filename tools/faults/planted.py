@@ -131,6 +131,31 @@ def refused_for_no_reason(entries: Record) -> None:
     _reread(entries)["shards"][-1].update(verdict="REFUSED", reason="the shard was released, and its files are gone")
 
 
+def refused_for_a_store_that_was_down(entries: Record) -> None:
+    _reread(entries)["shards"][-1].update(verdict="REFUSED", reason="source/shard=3/part-0.parquet: no connection")
+
+
+def refused_for_an_overwrite_long_mended(entries: Record) -> None:
+    job = next(entry for entry in entries if entry["op"] == "job")
+    path = "source/shard=1/part-0.parquet"
+    for rows in (job["files"][path][1:], job["files"][path]):
+        _append(entries, {"op": "write", "job": job["job"], "path": path, "content": rows})
+    _reread(entries)
+    shown = _reread(entries)["shards"][1]
+    reason = "the shard was released, and its files were overwritten"
+    shown.update(verdict="REFUSED", released=True, reason=reason, generation=shown["generation"] + 1)
+
+
+def void_for_a_change_that_a_listing_had_passed(entries: Record) -> None:
+    final = _final(entries)
+    _reread(entries)
+    _late_file(entries, final["job"])
+    _append(entries, entries[-1] | {"content": None})
+    _append(entries, final)
+    shown = _reread(entries)["shards"][-1]
+    shown.update(verdict="VOID", generation=shown["generation"] + 1)
+
+
 def refused_for_an_overwrite_that_never_was(entries: Record) -> None:
     reason = "the shard was released, and its files were overwritten"
     _reread(entries)["shards"][0].update(verdict="REFUSED", released=True, reason=reason)
@@ -271,6 +296,9 @@ PLANTS: list[tuple[Callable[[Record], None], str]] = [
     (wipe_voids_a_half_deleted_shard, "no void without a change"),
     (refused_for_no_reason, "no refusal without a cause"),
     (refused_for_an_overwrite_that_never_was, "no refusal without a cause"),
+    (refused_for_an_overwrite_long_mended, "no refusal without a cause"),
+    (refused_for_a_store_that_was_down, "no refusal without a cause"),
+    (void_for_a_change_that_a_listing_had_passed, "no void without a change"),
     (released_row_altered_on_both_sides, "released rows kept"),
     (check_passes_lost_manifest, "no pass without a manifest"),
     (manifest_names_a_file_twice, "true manifest"),
