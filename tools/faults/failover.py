@@ -78,6 +78,9 @@ def measure(cluster: Cluster, recorder: Recorder, folder: Path, repeats: int) ->
     for _ in range(repeats):
         lose_leader("killed", Node.kill)
         lose_leader("paused", Node.pause)
+        lose_leader("muted", lambda node: cluster.cut([node], cluster.nodes))
+        lose_leader("deafened", lambda node: cluster.cut(cluster.nodes, [node]))
+        lose_leader("cut off", lambda node: cluster.separate([node], cluster.nodes))
         cut_leader_off()
         pause_followers()
     for name, seconds in times.items():
