@@ -11,6 +11,8 @@ from typing import Protocol
 from urllib.parse import quote, urlencode, urlsplit
 from xml.etree import ElementTree
 
+OUTAGE_S = 240
+
 
 class Store(Protocol):
     url: str
@@ -73,6 +75,17 @@ class S3Store:
             keys += page
 
     def _send(self, method: str, key: str, query: dict[str, str], body: bytes = b"") -> bytes:
+        """Waits for a server that is stopped. A silent one is a failure, since it might still write later."""
+        deadline = time.monotonic() + OUTAGE_S
+        while True:
+            try:
+                return self._send_once(method, key, query, body)
+            except ConnectionError:
+                if time.monotonic() > deadline:
+                    raise
+                time.sleep(0.5)
+
+    def _send_once(self, method: str, key: str, query: dict[str, str], body: bytes) -> bytes:
         path = quote(f"/{self._bucket}/{key}")
         arguments = urlencode(sorted(query.items()), quote_via=quote)
         secure = self._endpoint.scheme == "https"
@@ -86,7 +99,9 @@ class S3Store:
         finally:
             connection.close()
         if response.status >= 300:
-            raise OSError(f"{method} {path}: status {response.status}: {content[:300]!r}")
+            # MinIO answers 503 while it starts.
+            failure = ConnectionError if response.status == 503 else OSError
+            raise failure(f"{method} {path}: status {response.status}: {content[:300]!r}")
         return content
 
     def _signed(self, method: str, path: str, arguments: str, body: bytes) -> dict[str, str]:
