@@ -43,6 +43,9 @@ def run(options: argparse.Namespace) -> int:
             leaks.search(cluster, options.dir, recorder)
         except Stuck as stuck:
             recorder.note("stuck", what=str(stuck))
+            for node in cluster.nodes:
+                node.print_stacks()
+            time.sleep(2)
         finally:
             workload.stop()
             cluster.stop()
@@ -106,7 +109,7 @@ def main() -> int:
         "--kinds",
         type=lambda text: text.split(","),
         metavar="KIND[,KIND...]",
-        help="such as 'pause leader,fill *' (default: all but full disks, clock jumps and long pauses)",
+        help="such as 'pause leader,fill *' (default: the quick ones that need nothing of the machine)",
     )
     here.set_defaults(do=run)
     remote = commands.add_parser(

@@ -13,7 +13,7 @@ import parquet
 from api import Api
 from clients import HttpClient
 from dataset import COLUMNS, SHARDS, Dataset
-from machines import filled
+from machines import HUNG_S, filled
 from nodes import Cluster, Node, Stuck, wait_for
 from record import Json, Recorder
 from stores import FolderStore
@@ -21,6 +21,7 @@ from workload import PATIENCE_S
 
 # Twice the pause after which Ratis, left to itself, closes for good.
 LONG_PAUSE_S = 125
+WATCHDOG_S = 60
 HOUR_S = 3600
 # The last two lie outside the certificates' validity.
 JUMPS_S = (HOUR_S, -HOUR_S, 400 * 24 * HOUR_S, -400 * 24 * HOUR_S, 5000 * 24 * HOUR_S)
@@ -42,6 +43,20 @@ class Hardships:
         for node in nodes:
             node.pause()
         time.sleep(LONG_PAUSE_S)
+
+    def outlast(self, harm: Callable[[Node], None], minority: list[Node]) -> None:
+        """The others must take a new job to its certificate while the fault lasts."""
+        for node in minority:
+            harm(node)
+        self._certify(*self._new_job("outlasting"))
+
+    def hang_disks(self, minority: list[Node]) -> None:
+        """Only a new process can cure a log that hangs, so each of these must end itself."""
+        self.outlast(lambda node: node.delay_writes(HUNG_S), minority)
+        time.sleep(WATCHDOG_S)
+        for node in minority:
+            wait_for(f"{node.name}, whose disk hangs, to exit", node.has_failed)
+            node.kill(may_have_exited=True)
 
     def jump_clock(self, nodes: list[Node]) -> None:
         """Each jump in turn, and the last one back to the right time."""
@@ -73,15 +88,23 @@ class Hardships:
         self._cluster.replace(lost)
 
     def recover_from_empty(self, majority: list[Node]) -> None:
+        self._recover_after(partial(self._empty, majority))
+
+    def recover_on_wrong_node(self, majority: list[Node]) -> None:
+        """An empty node is asked to recover, names a better one, and is left running while the better ones are down."""
+
         def outage() -> list[Node]:
-            for node in majority:
-                node.wipe()
+            survivors = self._empty(majority)
             with self._recorder.operation("outage"):
-                for node in majority:
-                    node.start()
-                self._cluster.await_started(majority)
+                majority[0].restart("--recover=on the wrong node")
+                wait_for("a better node to be named", lambda: self._says(majority[0], "has a newer log"))
+                for node in survivors:
+                    node.kill()
                 time.sleep(8)
-            return [node for node in self._cluster.controls if node not in majority]
+                for node in survivors:
+                    node.start()
+                self._cluster.await_started(survivors)
+            return survivors
 
         self._recover_after(outage)
 
@@ -96,6 +119,16 @@ class Hardships:
         client.verify(data, PATIENCE_S)
         if refusal := _answered("check", lambda: client.gate("check", data, SHARDS - 1, certificate))["refusal"]:
             raise Stuck(f"a verify did not rebuild the evidence of {data.name}: {refusal}")
+
+    def _empty(self, majority: list[Node]) -> list[Node]:
+        for node in majority:
+            node.wipe()
+        with self._recorder.operation("outage"):
+            for node in majority:
+                node.start()
+            self._cluster.await_started(majority)
+            time.sleep(8)
+        return [node for node in self._cluster.controls if node not in majority]
 
     def _new_job(self, purpose: str) -> tuple[HttpClient, Dataset]:
         data = Dataset(f"{purpose}-{next(self._serials)}", self._inputs, self._recorder, self._folder)
@@ -141,14 +174,13 @@ class Hardships:
         return survivors
 
     def _recover_from_newest(self, survivors: list[Node], reason: str) -> None:
-        """Begins anywhere, and goes where the node points."""
+        """Begins anywhere, and goes where the node points. A node that has pointed away keeps running."""
         chosen = self._dice.choice(survivors)
         chosen.restart(f"--recover={reason}")
 
         def recovered() -> bool:
             nonlocal chosen
             if newer := next((n for n in survivors if self._says(chosen, f"{n.name} has a newer log")), None):
-                chosen.restart()
                 chosen = newer
                 chosen.restart(f"--recover={reason}")
             return all(self._cluster.serves(node) for node in survivors)

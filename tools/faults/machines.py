@@ -3,6 +3,7 @@
 import errno
 import os
 import random
+import struct
 import subprocess
 import sys
 import threading
@@ -12,6 +13,7 @@ from pathlib import Path
 
 DISK_BYTES = 400 << 20
 FILLER = "filler"
+HUNG_S = 1_000_000
 
 
 @contextmanager
@@ -68,6 +70,25 @@ def flip_byte(path: Path, dice: random.Random) -> None:
             file.write(bytes([content[position] ^ 1 << dice.randrange(8)]))
 
 
+class Throttle:
+    """The speed at which one process writes below a folder, by slow_disk.c."""
+
+    def __init__(self, file: Path, folder: Path) -> None:
+        self.library = file.with_name("slow_disk.so")
+        if not self.library.exists():
+            source = Path(__file__).with_name("slow_disk.c")
+            subprocess.run(["cc", "-shared", "-fPIC", "-Wall", "-Werror", "-o", self.library, source], check=True)
+        self._file = file
+        self.environment = {"SLOW_DISK_FOLDER": f"{folder}/", "SLOW_DISK_DELAY_FILE": str(file)}
+        file.touch()
+        self.set(0)
+
+    def set(self, delay_s: float) -> None:
+        # In place, since the process has the file mapped.
+        with self._file.open("r+b") as file:
+            file.write(struct.pack("i", round(delay_s * 1000)))
+
+
 class Clock:
     """One process's time of day, by libfaketime. Its monotonic clock goes on, as when an administrator sets the time."""
 
@@ -75,9 +96,9 @@ class Clock:
         library = next(Path("/usr").glob("lib*/**/faketime/libfaketimeMT.so.1"), None)
         if not library:
             sys.exit("the faults that set a clock need libfaketime")
+        self.library = library
         self._file = file
         self.environment = {
-            "LD_PRELOAD": str(library),
             "FAKETIME_TIMESTAMP_FILE": str(file),
             "FAKETIME_CACHE_DURATION": "1",
             "FAKETIME_DONT_FAKE_MONOTONIC": "1",

@@ -11,14 +11,14 @@ from pathlib import Path
 
 from checker import WORK_STORE_LOSSES
 from hardships import Hardships
-from machines import Clock, small_disk
+from machines import HUNG_S, Clock, Throttle, small_disk
 from nodes import Cluster, Node
 from record import Recorder
 from stores import FolderStore
 from workload import Workload, damage, wipe
 
-# These need more of the machine, or minutes each.
-ON_REQUEST = ("fill *", "jump clock *", "* for minutes")
+# These need more of the machine, or take longer.
+ON_REQUEST = ("fill *", "jump clock *", "slow *", "* for minutes", "* for a whole job", "* on the wrong node")
 
 
 class Nemesis:
@@ -51,6 +51,9 @@ class Nemesis:
         if any(kind.startswith("jump clock") for kind in kinds):
             for node in self._cluster.nodes:
                 node.clock = Clock(self._folder / f"{node.name}.clock")
+        if any(kind.startswith(("slow", "hang")) for kind in kinds):
+            for node in self._cluster.controls:
+                node.throttle = Throttle(self._folder / f"{node.name}.delay", node.disk / "log")
 
     def run(self, count: int, kinds: list[str]) -> None:
         """Deals from a shuffled deck, so that a long run has each kind of fault about equally often."""
@@ -128,8 +131,14 @@ class Nemesis:
             ("fill and restart {}", partial(hardships.fill_controls, restart=True), ["leader", "all control nodes"]),
             ("fill {}", hardships.fill_workers, ["worker", "all workers"]),
             ("pause {} for minutes", hardships.pause_for_minutes, ["minority with leader", "worker", "all nodes"]),
+            ("hang disk of {} for minutes", hardships.hang_disks, ["minority with leader", "followers"]),
+            ("slow disk of {}", self._slow_down, ["leader", "followers", "majority", "all control nodes"]),
             ("jump clock of {}", hardships.jump_clock, ["leader", "followers", "worker"]),
         ]
+        lasting = {verb: harms[verb][0] for verb in ("kill", "pause", "cut off", "mute", "deafen")}
+        lasting["hang disk of"] = lambda node: node.delay_writes(HUNG_S)
+        for verb, harm in lasting.items():
+            trials.append((verb + " {} for a whole job", partial(hardships.outlast, harm), minorities[1:3]))
         for title, hardship, targets in trials:
             faults |= {title.format(group): partial(inflict, hardship, group) for group in targets}
         return faults | {
@@ -145,6 +154,8 @@ class Nemesis:
                 hardships.lose_evidence, partial(damage, cluster.work, self._recorder, self._dice)
             ),
             "fill work store": hardships.fill_work_store,
+            "slow disks and outvote": self._outvote_slow_disks,
+            "recover on the wrong node": lambda: hardships.recover_on_wrong_node(self._followers[: self._minority + 1]),
         }
 
     def _outvote(self, lose_disk: Callable[[Node], None]) -> None:
@@ -161,6 +172,27 @@ class Nemesis:
         self._cluster.heal(lose_held_bytes=True)
         self._cluster.await_started(forgetful)
         self._wait(4, 6)
+
+    def _outvote_slow_disks(self) -> None:
+        """Leaves the latest entries only where slow followers said that they had stored them. Broken connections have
+        the leader send again what still waits for their disks."""
+        behind, slow = self._followers[: self._minority], self._followers[self._minority :]
+        self._cluster.separate(behind, self._cluster.nodes)
+        self._slow_down(slow)
+        for _ in range(self._dice.randint(1, 4)):
+            self._cluster.separate(slow, [self._leader])
+            self._wait(0.1, 0.3)
+            self._cluster.heal(lose_held_bytes=True)
+            self._cluster.separate(behind, self._cluster.nodes)
+            self._wait(0.3, 1.5)
+        for node in slow:
+            node.kill()
+        self._leader.wipe()
+
+    def _slow_down(self, nodes: list[Node]) -> None:
+        for node in nodes:
+            node.delay_writes(self._dice.uniform(0.1, 1))
+        self._wait(2, 4)
 
     def _restart_all(self, lose_disk: Callable[[Node], None]) -> None:
         self._cluster.stop()

@@ -11,7 +11,7 @@ from functools import partial
 from pathlib import Path
 
 from api import Access, Api
-from machines import Clock, flip_byte
+from machines import Clock, Throttle, flip_byte
 from network import Network
 from record import Recorder
 
@@ -30,6 +30,7 @@ class Node:
         self.name = name
         self.process: subprocess.Popen[bytes] | None = None
         self.clock: Clock | None = None
+        self.throttle: Throttle | None = None
         self.disk = folder / name
         self._copy = folder / f"{name}.copy"
         self._log = folder / f"{name}.log"
@@ -39,7 +40,11 @@ class Node:
     def start(self, *options: str) -> None:
         if self.process is None:
             command = [*self._command(), f"--dir={self.disk}", *options]
-            environment = os.environ | (self.clock.environment if self.clock else {})
+            environment = dict(os.environ)
+            for shim in (self.throttle, self.clock):
+                if shim:
+                    environment |= shim.environment
+                    environment["LD_PRELOAD"] = f"{environment.get('LD_PRELOAD', '')} {shim.library}"
             with self._log.open("ab") as log:
                 self.process = subprocess.Popen(
                     command, env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log
@@ -49,10 +54,10 @@ class Node:
         self.kill()
         self.start(*options)
 
-    def kill(self) -> None:
+    def kill(self, may_have_exited: bool = False) -> None:
         process, self.process = self.process, None
         if process:
-            if process.poll() is not None:
+            if process.poll() is not None and not may_have_exited:
                 self._recorder.note("stuck", what=f"{self.name} exited by itself with {process.returncode}")
             process.kill()
             process.wait()
@@ -66,6 +71,18 @@ class Node:
     def resume(self) -> None:
         if self.process:
             self.process.send_signal(signal.SIGCONT)
+
+    def has_failed(self) -> bool:
+        """With a status for which a supervisor restarts it."""
+        return bool(self.process and self.process.poll())
+
+    def print_stacks(self) -> None:
+        if self.process:
+            self.process.send_signal(signal.SIGQUIT)
+
+    def delay_writes(self, delay_s: float) -> None:
+        if self.throttle:
+            self.throttle.set(delay_s)
 
     def copy_disk(self) -> None:
         """Copies a running node's disk, as a nightly backup would: it may be torn."""
@@ -167,6 +184,7 @@ class Cluster:
         """Ends every fault, waits until each control node leads or follows, and returns the leader."""
         self.heal()
         for node in self.nodes:
+            node.delay_writes(0)
             node.resume()
             node.start()
         deadline = time.monotonic() + RECOVERY_PATIENCE_S
