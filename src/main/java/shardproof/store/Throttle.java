@@ -11,12 +11,12 @@ import java.util.concurrent.Semaphore;
 final class Throttle {
     static final int LEAST = 8;
 
+    private static final double STEP_UP = 1.0 / 8;
     private static final double STEP_DOWN = 1.0 / 2;
 
     private final int most;
     private final Permits permits;
     private double bound;
-    private long answersSinceCut;
 
     /** A store that has never answered well is not overloaded, and holding back would only delay the news. */
     private boolean hasServed;
@@ -43,19 +43,14 @@ final class Throttle {
 
     private synchronized void leave(int status, boolean late) {
         int before = bound();
-        answersSinceCut++;
         hasServed |= status / 100 == 2;
         if (hasServed && late) {
             // Such rounds are too long to spend on wearing down the part of the bound that is not in use.
             bound = Math.min(bound, before - permits.availablePermits() + 1) - STEP_DOWN;
         } else if (hasServed && (status == 503 || status == 429)) {
-            // Answers to requests that were already under way do not halve it again.
-            if (answersSinceCut >= bound) {
-                bound /= 2;
-                answersSinceCut = 0;
-            }
+            bound -= STEP_DOWN;
         } else if (status != Turn.NO_ANSWER) {
-            bound += 1 / bound;
+            bound += STEP_UP;
         }
         bound = Math.clamp(bound, LEAST, most);
         permits.add(1 + bound() - before);
