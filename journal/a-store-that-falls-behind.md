@@ -14,23 +14,77 @@ The set of 3 billion rows and 7 million directories lay on 11 SeaweedFS servers 
 Before the last attempt that server also got a second disk, a limit of 512 MB on uploads under way, and a higher `GOMEMLIMIT` than
 the 5 GiB that we had set. So we cannot say that fewer tasks were the cure.
 
-## What we think, and do not know
+The product gave no wrong verdict, named the object that it could not write, and kept its finished scans. But it buried a slow
+server, and refused an input that was away for 20 s.
 
-Every task touches every server. If one is slower than the rest, all tasks end up waiting there, with all their reads and their
-uploads of up to 40 MB. A request that is silent for 15 s is sent again, which adds to the load. After an outage the tasks that are left
-are those that failed on that server, and they write the same objects again.
+## Why the server grew
 
-That does not explain why both jobs failed at the same point, where the source ends and the archive begins. The uniqueness checks
-make many small ranged reads of large objects there, which may cost SeaweedFS far more memory than their size. We did not test it.
+SeaweedFS 4.18 alone on 4 cores, driven by the product's S3 client, one run each. Memory is the peak resident size, and carries
+over between loads on one server.
 
-## What the product did
+| Load | Settings | Memory | Requests a second |
+|---|---|---|---|
+| 8 PUTs of 40 MB at once | `GOGC=400`, as the run had | 2.0 GB | 7 |
+| Then 512 ranged GETs of 250 KB at once | The same | 2.7 GB | 2,450 |
+| 256 ranged GETs of 4 MB at once, half of them of absent objects | The same | 1.8 GB | 330 |
+| **64 PUTs of 40 MB at once** | The same | **14.1 GB**, 4.4 GB of it live | 5 |
+| Then 64 uploads at once, broken off after 1.5 s | The same | 14.2 GB | |
+| 64 PUTs of 40 MB at once | With uploads limited to 256 MB, and `GOMEMLIMIT=8GiB` | 1.8 GB | 8 |
+| 1,000 PUTs of 2 MB at once | Limited to 512 MB | 2.7 GB | 108 |
+| The same | And to 48 uploads | 0.9 GB | 108 |
 
-It gave no wrong verdict. It named the object that it could not write while it stalled, and went on when the server was back. Each
-resumed attempt kept the finished scans, although the server had been killed in the middle of writes.
+Uploads are the cause, and our own `GOGC` multiplied it. Every task touches every server, so all come to wait at the slowest,
+each with its upload. `tools/scale/machine.py` now sets both limits, and `GOMEMLIMIT` to 40% of the machine.
 
-Two things are weak, and both are unchanged:
+**A wrong guess** was that the uniqueness checks' small reads each load a whole chunk of a large object. A ranged GET of 250 KB made
+the server read 0.50 MB, which is once from its disk and once over its own loopback. Why both jobs failed just where the source
+ends is still not known. Source scans are what uploads, so it may only be that a growing queue was longest there.
 
-| Weakness | Why it stays |
+## Sparing a slow store
+
+A mock on loopback answers one byte after 100 ms. Each client stands for a process, and has 192 readers and the standard time limits.
+Figures are reads a second once the rate is steady, from one run each.
+
+| The store | No bound | Halve on a 503, add one a round (`9ba4615`) | **Proportional** |
+|---|---|---|---|
+| Serves 200 a second from a queue, also those given up; 20 clients, 120 s | **0**, and the queue grows past 8,800 | Not run | 199, with a queue of about 1,000 |
+| Serves 400 at once, and answers 503 to the rest; 20 clients, 30 s | 3,970; 1,561 reads failed | 3,860; none failed | 3,870; 22 failed |
+| Answers 503 to one request in ten, at random; 1 client | 1,650 | **73** | 1,620 |
+| Healthy; 1 client | 1,900 | 1,900 | 1,900 |
+
+Once a queue is longer than the 15 s for which a request waits, every answer goes to a client that has left. So the bound falls
+on answers that take over 5 s, before anything is wasted. A process starts unbounded, since a slow start would cost every small job. Its first
+burst can therefore still time out, and the queueing store took 40 s to reach its full rate.
+
+TCP's rule takes any error for congestion, and a stray 503 is none. The chosen rule takes half a request off for each bad answer and adds
+an eighth for each good one, so it settles where one in five is bad. Its price is a slower descent from 1,020: hence, we think, the 22 failed reads.
+
+`benchmark.py s3 --scale 0.1` on 8 cores, two rounds of three runs: with 100 ms a request, medians of 11.6 and 11.9 s against 11.3
+and 12.1 s before.
+
+## Waiting for a store that is down
+
+| Option | Why not, or why |
 |---|---|
-| A write that fails waits for as long as it takes, but an input that cannot be read for some 20 s refuses its shards, and for an archive file all of them. The run says so only after it has scanned everything else. | An unreadable file must end in a refusal at some point, and `verify` again redoes only the failed scans. Trying those once more at the end of the round would have saved the first job. |
-| Workers do not slow down for a store that is slow but answers. | Amazon's S3 answers 503 under load, and each request backs off on that. A limit that adapts to latency needs machines to be measured on. With a small store of your own, use fewer worker cores. |
+| More attempts | Each bad file would take minutes too, and `status` would say nothing meanwhile. |
+| Judge by the kind of error | A proxy answers 502 or 503 for a dead server, and one bad object can reset its connection. |
+| Judge by whether other reads succeed | With one of many servers down, most do. |
+| **Probe with a listing** | It needs no file and no new right, and a listing that involves every server fails with any one. |
+
+Only the last was built. A failed probe at any time during a request's attempts clears the file, since a server that has just started may list
+before it can serve. The task then stalls and starts again from its first file, so nothing half read is kept and each read is pinned as before.
+
+With one worker and 40 million rows in SeaweedFS:
+
+| Fault during the scan | Before | Now |
+|---|---|---|
+| Killed for 90 s | One of two shards REFUSED | The right answer; the cause shown after about 20 s |
+| Paused for 180 s | Not run | The right answer; the cause shown after about 150 s |
+
+What failed on the way:
+
+- Probing after a request's first failure. Against a proxy that breaks every second request the probe took each good turn.
+- The listing of a `check` waited for 10 minutes too, with its caller's request open. The gate now answers once the listing has stalled.
+- The cause was shown for 3 s after each stall, and against a silent store stalls are far apart. It now stays until a task ends.
+
+A worker that starts during an outage and is first handed a listing takes the endpoint for mistyped, and the run is refused.

@@ -30,6 +30,9 @@ small for a page, and a local file whose `stat` fails along with its read, as on
 
 ## What stays
 
+Since then a store that is down as a whole is [told from a bad file](a-store-that-falls-behind.md#waiting-for-a-store-that-is-down),
+and waited for. A doubt is recorded only when that wait ends in a refusal.
+
 While an archive file is unreadable, `status` still shows VERIFIED and exits with 0. Its exit status is fixed as a function
 of the verdicts, scripts rely on that, and it was never the gate. At first only the last run's note told of the doubt, and a
 cancelled or killed run left another note or none. So the doubt is now a field of its own, the report's last line, a warning
