@@ -87,4 +87,8 @@ What failed on the way:
 - The listing of a `check` waited for 10 minutes too, with its caller's request open. The gate now answers once the listing has stalled.
 - The cause was shown for 3 s after each stall, and against a silent store stalls are far apart. It now stays until a task ends.
 
-A worker that starts during an outage and is first handed a listing takes the endpoint for mistyped, and the run is refused.
+What stays, known from reading the code:
+
+- A worker that starts during an outage and is first handed a listing takes the endpoint for mistyped, and the run is refused.
+- Each process times the 10 minutes for itself. A few stalled tasks that hop among many workers may never reach the limit.
+- The gate reads the manifest before it lists, so it still waits without a limit for a work store that is down.
