@@ -1,6 +1,7 @@
 package shardproof.control;
 
 import com.google.common.base.CaseFormat;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -55,6 +56,9 @@ final class Session {
 
     /** Tasks whose results will be kept. Whoever asks for one again shares it, so that it counts once. */
     private final Map<String, CompletableFuture<Result>> underWay = new HashMap<>();
+
+    /** The last revision's session may have ended with a batch of results on its way to the ledger. */
+    private final Supplier<CompletableFuture<Void>> earlierResults = Suppliers.memoize(this::confirmLeading);
 
     private final Map<Long, CompletableFuture<Void>> alarms = new HashMap<>();
     private final Set<String> used = new HashSet<>();
@@ -111,8 +115,10 @@ final class Session {
 
     /** Begins a scan that no round has planned yet. If it fails before one asks for it, it runs again. */
     void scanAhead(Task.Files files) {
-        results.plan(files.chunk());
-        var _ = scan(files);
+        var _ = earlierResults.get().thenRun(() -> {
+            results.plan(files.chunk());
+            var _ = scan(files);
+        });
     }
 
     CompletableFuture<Result.Scanned> scan(Task.Files files) {

@@ -16,11 +16,13 @@ import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.job.Job;
 import shardproof.ledger.Command;
+import shardproof.ledger.KeptResult;
 import shardproof.ledger.Ledger;
 import shardproof.ledger.Run;
 import shardproof.log.Log;
 import shardproof.manifest.Span;
 import shardproof.reconcile.Digest;
+import shardproof.task.Assignment;
 import shardproof.task.Chunk;
 import shardproof.task.JobContext;
 import shardproof.task.Report;
@@ -34,6 +36,7 @@ class SessionTest extends OnSite {
     private final Scheduler scheduler = new Scheduler(Runnable::run);
     private final List<String> entries = new ArrayList<>();
     private final List<Runnable> offLoop = new ArrayList<>();
+    private CompletableFuture<Void> barrier = Futures.done();
     private Session session;
 
     @BeforeEach
@@ -47,7 +50,7 @@ class SessionTest extends OnSite {
 
             @Override
             public CompletableFuture<Void> barrier() {
-                return Futures.done();
+                return barrier;
             }
         };
         var environment = new Environment(
@@ -77,6 +80,21 @@ class SessionTest extends OnSite {
                 .satisfiesExactly(
                         first -> assertThat(first).contains("\"command\":\"Plan\""),
                         second -> assertThat(second).contains("\"command\":\"Keep\""));
+    }
+
+    @Test
+    void aScanThatTheLastRevisionIsStillCommittingIsNotBegunAgain() {
+        barrier = new CompletableFuture<>();
+        session.scanAhead(files(0));
+        var kept = Map.of(session.scanId(files(0).chunk()), new KeptResult(0, scanned(files(0))));
+        ledger.apply(Ledger.encode(new Command.Keep("notes", kept, Map.of())));
+        barrier.complete(null);
+        session.scanAhead(files(1));
+
+        var reply = scheduler.poll(new Request.Poll("worker", "worker", "", 1, 4, 4, List.of(), Map.of()));
+        assertThat(reply.resultNow().tasks())
+                .extracting(Assignment::id)
+                .containsExactly(session.scanId(files(1).chunk()));
     }
 
     @Test
