@@ -21,7 +21,10 @@ of costs, and calls that only follow a new signature are left out. The findings 
 | `LostDiskTest`: its set-up moved to `TestCluster` | The same writes. |
 | `RandomFaultsTest`: every second read is confirmed, without a barrier | The same rule now holds both kinds of read, each half as often. |
 | `ControlPlaneLoadTest` also releases | The release comes after the figures are taken, and their limits are unchanged. |
-| Simulation: the planted bug `ROSTERS_FORGOTTEN` drops the rosters of released shards, not always those of shard 0 | Not yet read by another. The same invariant must catch it within the same 1,000 seeds. The old form mostly kept shard 0 from being released: 6 seeds in 2,000 caught it, and none of the first 1,000 after an unrelated change. Now 13 in 2,000 do. |
+| Simulation: the planted bug `ROSTERS_FORGOTTEN` drops the rosters of released shards, not always those of shard 0 | No rule for the product is looser, but the bug is easier to catch: the same invariant, within the same 1,000 seeds. The old form mostly kept shard 0 from being released: 6 seeds in 2,000 caught it, and none of the first 1,000 after an unrelated change. Now 13 in 2,000 do. At `acd0270` the old form was still caught, by 7 seeds in 3,000. |
+| Load test: modelled tasks count their reads and pages while they wait | Looser for "seconds without visible progress", and true to the product, which counts each read and each listed name. Figures from before `7841b21` do not compare. |
+| Fault checker: every refusal needs a cause in its own generation, and a void needs a write that no listing had already seen | Stricter. |
+| `LocalClusterTest`: two refused starts before the recovery. `CatchUpTest`: its hook moved to `Hooks` | Stricter, and the same. |
 | Simulation: no excuse for a void after a wipe or a read error; a new invariant that released rows are kept | Stricter. |
 | Simulation: a source file rewritten with the same bytes no longer counts as lost | Looser, and right: its rows are all there. |
 | Simulation: at the end, a larger new export may be VERIFIED or REFUSED, unless the release's archive files are all kept | Looser, on progress only: the model does not follow the two proofs that rest on a later verdict. `aCompactionAndLateRowsPassOneAfterTheOther` demands VERIFIED under each. |
