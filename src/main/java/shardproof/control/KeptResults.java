@@ -72,7 +72,7 @@ final class KeptResults {
     }
 
     /** A result too large for an entry is not kept. */
-    Result keep(String id, KeptResult result) {
+    void keep(String id, KeptResult result) {
         int bytes = Json.bytes(result).length;
         if (bytes <= ENTRY_BYTES) {
             uncommitted.put(id, result);
@@ -82,7 +82,6 @@ final class KeptResults {
         if (batchBytes >= BATCH_BYTES) {
             flush();
         }
-        return result.result();
     }
 
     /** The chunk reaches the ledger before any later result, so a resumed run finds the scan that it belongs to. */

@@ -248,13 +248,17 @@ final class Session {
         }
         Result came = early.remove(id);
         if (came != null) {
-            return CompletableFuture.completedFuture(results.keep(id, new KeptResult(owner, came)));
+            results.keep(id, new KeptResult(owner, came));
+            return CompletableFuture.completedFuture(came);
         }
         CompletableFuture<Result> result = underWay.get(id);
         if (result == null) {
-            result = submit(id, task)
-                    .thenApply(value -> results.keep(id, new KeptResult(owner, value)))
-                    .whenComplete((value, failure) -> underWay.remove(id));
+            result = submit(id, task).whenComplete((value, failure) -> {
+                underWay.remove(id);
+                if (failure == null) {
+                    results.keep(id, new KeptResult(owner, value));
+                }
+            });
             if (!result.isDone()) {
                 underWay.put(id, result);
             }
