@@ -36,7 +36,7 @@ final class Drivers {
         JobDriver driver = new JobDriver(sessions.apply(ledger.state(job)));
         JobDriver old = byJob.put(job, driver);
         if (old != null) {
-            old.session.end();
+            driver.session.succeed(old.session);
         }
         driver.resume();
         return driver;

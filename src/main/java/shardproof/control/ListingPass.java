@@ -61,6 +61,11 @@ final class ListingPass {
     }
 
     CompletableFuture<Void> run() {
+        // Files whose chunk is not yet known would be cut anew, and scanned again.
+        return session.inherited().thenCompose(known -> listAll());
+    }
+
+    private CompletableFuture<Void> listAll() {
         List<Chunk> known = session.ledger.chunks(session.job.name());
         knownBytes = known.stream().mapToLong(Chunk::bytes).sum();
         long knownFiles =

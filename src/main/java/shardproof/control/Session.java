@@ -1,7 +1,6 @@
 package shardproof.control;
 
 import com.google.common.base.CaseFormat;
-import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -57,11 +56,10 @@ final class Session {
     /** Tasks whose results will be kept. Whoever asks for one again shares it, so that it counts once. */
     private final Map<String, CompletableFuture<Result>> underWay = new HashMap<>();
 
-    /** The last revision's session may have ended with a batch of results on its way to the ledger. */
-    private final Supplier<CompletableFuture<Void>> earlierResults = Suppliers.memoize(this::confirmLeading);
-
     private final Map<Long, CompletableFuture<Void>> alarms = new HashMap<>();
     private final Set<String> used = new HashSet<>();
+    private CompletableFuture<Void> inherited = Futures.done();
+    private CompletableFuture<?> lastAppend = Futures.done();
     private long ticks;
     private long finishedTasks;
     private boolean ended;
@@ -115,10 +113,8 @@ final class Session {
 
     /** Begins a scan that no round has planned yet. If it fails before one asks for it, it runs again. */
     void scanAhead(Task.Files files) {
-        var _ = earlierResults.get().thenRun(() -> {
-            results.plan(files.chunk());
-            var _ = scan(files);
-        });
+        results.plan(files.chunk());
+        var _ = scan(files);
     }
 
     CompletableFuture<Result.Scanned> scan(Task.Files files) {
@@ -230,10 +226,17 @@ final class Session {
         return environment.onLoop(log.barrier());
     }
 
-    void end() {
-        results.flush();
-        ended = true;
+    /** Ends the job's session before this one. */
+    void succeed(Session old) {
+        old.results.flush();
+        old.ended = true;
+        inherited = CompletableFuture.allOf(old.inherited, old.lastAppend).exceptionally(failure -> null);
         scheduler.cancel(job.name());
+    }
+
+    /** Completes once no chunk or result of the job's earlier sessions is on its way to the ledger any more. */
+    CompletableFuture<Void> inherited() {
+        return inherited;
     }
 
     private String id(Class<?> kind, Object identity) {
@@ -285,7 +288,8 @@ final class Session {
         if (ended) {
             return CompletableFuture.failedFuture(new CancellationException());
         }
-        return environment.onLoop(log.append(Ledger.encode(command))).thenRun(() -> {});
+        lastAppend = environment.onLoop(log.append(Ledger.encode(command)));
+        return lastAppend.thenRun(() -> {});
     }
 
     /** Whoever reads the ledger after a commit must find the job that this session is about. */

@@ -16,13 +16,11 @@ import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.job.Job;
 import shardproof.ledger.Command;
-import shardproof.ledger.KeptResult;
 import shardproof.ledger.Ledger;
 import shardproof.ledger.Run;
 import shardproof.log.Log;
 import shardproof.manifest.Span;
 import shardproof.reconcile.Digest;
-import shardproof.task.Assignment;
 import shardproof.task.Chunk;
 import shardproof.task.JobContext;
 import shardproof.task.Report;
@@ -36,21 +34,27 @@ class SessionTest extends OnSite {
     private final Scheduler scheduler = new Scheduler(Runnable::run);
     private final List<String> entries = new ArrayList<>();
     private final List<Runnable> offLoop = new ArrayList<>();
-    private CompletableFuture<Void> barrier = Futures.done();
+    private CompletableFuture<Void> majority = Futures.done();
+    private Log log;
     private Session session;
 
     @BeforeEach
     void submit() {
-        Log log = new Log() {
+        log = new Log() {
+            private CompletableFuture<?> last = Futures.done();
+
             @Override
             public CompletableFuture<byte[]> append(byte[] entry) {
                 entries.add(new String(entry, UTF_8));
-                return CompletableFuture.completedFuture(ledger.apply(entry));
+                CompletableFuture<byte[]> applied =
+                        CompletableFuture.allOf(majority, last).thenApply(reached -> ledger.apply(entry));
+                last = applied;
+                return applied;
             }
 
             @Override
             public CompletableFuture<Void> barrier() {
-                return barrier;
+                return Futures.done();
             }
         };
         var environment = new Environment(
@@ -83,18 +87,26 @@ class SessionTest extends OnSite {
     }
 
     @Test
-    void aScanThatTheLastRevisionIsStillCommittingIsNotBegunAgain() {
-        barrier = new CompletableFuture<>();
-        session.scanAhead(files(0));
-        var kept = Map.of(session.scanId(files(0).chunk()), new KeptResult(0, scanned(files(0))));
-        ledger.apply(Ledger.encode(new Command.Keep("notes", kept, Map.of())));
-        barrier.complete(null);
-        session.scanAhead(files(1));
+    void aListingWaitsForWhatAnEarlierSessionIsStillCommitting() {
+        majority = new CompletableFuture<>();
+        Task.Files files = files(site.path("source/shard=0/part").toString());
+        session.scanAhead(files);
+        finish(scanned(files));
+        for (int replaced = 0; replaced < 2; replaced++) {
+            Session next = new Session(ledger.state("notes"), session.environment, ledger, log, scheduler);
+            next.succeed(session);
+            session = next;
+        }
 
-        var reply = scheduler.poll(new Request.Poll("worker", "worker", "", 1, 4, 4, List.of(), Map.of()));
+        var _ = new ListingPass(session, List.of()).run();
+        assertThat(offLoop).isEmpty();
+        majority.complete(null);
+        offLoop.forEach(Runnable::run);
+
+        var reply = scheduler.poll(new Request.Poll("worker", "worker", "", 1, 9, 9, List.of(), Map.of()));
         assertThat(reply.resultNow().tasks())
-                .extracting(Assignment::id)
-                .containsExactly(session.scanId(files(1).chunk()));
+                .flatMap(assignment -> ((Task.ListFiles) assignment.task()).known())
+                .containsExactly(new Task.Known(files.chunk().span(), true));
     }
 
     @Test
@@ -148,7 +160,11 @@ class SessionTest extends OnSite {
     }
 
     private static Task.Files files(int number) {
-        return new Task.Files(new Chunk(0, new Span("chunk " + number, 1, "/a", "/a"), 9), null, new Ref("list", 4));
+        return files("/" + number);
+    }
+
+    private static Task.Files files(String path) {
+        return new Task.Files(new Chunk(0, new Span(path, 1, path, path), 9), null, new Ref("list", 4));
     }
 
     private static Result.Scanned scanned(Task.Files files) {
