@@ -27,6 +27,7 @@ from observer import Observation, Observer, wrong_shards
 ROOT = TOOLS.parent.parent
 PROGRAMS = ("worker", "control", "router", "store")
 DOWNLOADS_IN_FLIGHT = 48
+GENERATE_ATTEMPTS = 3
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -127,7 +128,12 @@ class Run:
             command = [machine.launcher, "generate", "--out", f"s3://{NAME}/{self.data_set}", "--part", part]
             command += ["--job-dir", str(machine.folder), *self.generator_options]
             with (machine.folder / "generate.log").open("w") as log:
-                if subprocess.run(command, env=machine.environment(), stdout=log, stderr=log, check=False).returncode:
+                # SeaweedFS can lose itself in an object's lock for minutes, and a part may be written again.
+                attempts = (
+                    subprocess.run(command, env=machine.environment(), stdout=log, stderr=log, check=False)
+                    for _ in range(GENERATE_ATTEMPTS)
+                )
+                if all(attempt.returncode for attempt in attempts):
                     raise RunError(f"generate failed; see {log.name} on {machine.me}")
         self.meetings.meet("generated")
         if machine.conducts:

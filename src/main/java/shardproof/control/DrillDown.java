@@ -19,12 +19,9 @@ import shardproof.task.Task;
  * Finds the offending keys in doubtful buckets. The shards are drilled together, so that a file that spans many of
  * them is read again only once.
  */
-record DrillDown(Session session, Troubles troubles, Sides.Scans archive) {
-    /**
-     * A side's second read is shared among about this many tasks, if it lies in fewer chunks. The number does not follow
-     * the fleet's size, or a resumed run would not find its finished tasks.
-     */
-    private static final int READS = 128;
+record DrillDown(Session session, Troubles troubles, Sides.Scans archive, long jobBytes) {
+    /** A second read of the whole job would be cut into this many tasks at least, or else one for each chunk. */
+    private static final int READS = 8192;
 
     private static final long LEAST_READ_BYTES = 4 << 20;
     private static final long LEAST_JOIN_BYTES = 8 << 20;
@@ -70,13 +67,9 @@ record DrillDown(Session session, Troubles troubles, Sides.Scans archive) {
                         .map(group -> locate(group, cells))
                         .toList())
                 .thenApply(groups -> {
-                    List<Hit> hits = groups.stream().flatMap(List::stream).toList();
-                    long partBytes = Math.max(
-                            LEAST_READ_BYTES,
-                            hits.stream().mapToLong(Hit::bytes).sum() / READS);
                     ListMultimap<Integer, Extraction> byShard =
                             MultimapBuilder.treeKeys().arrayListValues().build();
-                    hits.forEach(hit -> extract(hit, partBytes, byShard));
+                    groups.forEach(hits -> hits.forEach(hit -> extract(hit, byShard)));
                     return byShard;
                 });
     }
@@ -88,9 +81,11 @@ record DrillDown(Session session, Troubles troubles, Sides.Scans archive) {
                         .toList());
     }
 
-    private void extract(Hit hit, long partBytes, ListMultimap<Integer, Extraction> byShard) {
+    private void extract(Hit hit, ListMultimap<Integer, Extraction> byShard) {
         Result.Scanned scan = hit.scan();
         List<Integer> cells = hit.found().cells();
+        // Neither the fleet nor other shards' damage has a say, or a resumed run or a repair would redo finished tasks.
+        long partBytes = Math.max(LEAST_READ_BYTES, Long.highestOneBit(jobBytes / READS));
         int parts = Math.clamp(hit.bytes() / partBytes, 1, hit.found().files());
         for (int part = 0; part < parts; part++) {
             Task.Extract task = new Task.Extract(scan.chunk(), scan.page(), scan.digests(), cells, part, parts);

@@ -17,6 +17,12 @@ import shardproof.task.Task;
  */
 record Look(
         ListMultimap<Integer, Task.Files> chunks, Map<Integer, Digest> digests, Set<Integer> emptied, JobState state) {
+    long bytes() {
+        return chunks.values().stream()
+                .mapToLong(files -> files.chunk().bytes())
+                .sum();
+    }
+
     Digest digest(int owner) {
         return digests.getOrDefault(owner, Digest.EMPTY);
     }

@@ -140,7 +140,7 @@ final class Round {
             return CompletableFuture.completedFuture(List.of());
         }
         meter.phase("drilling down");
-        return new DrillDown(session, troubles, cases.archive().join().scans())
+        return new DrillDown(session, troubles, cases.archive().join().scans(), look.bytes())
                 .run(probes)
                 .thenApply(done -> probes.stream().map(this::judge).toList());
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import static shardproof.control.Site.archive;
 import static shardproof.control.Site.offenders;
 import static shardproof.control.Site.source;
+import static shardproof.reconcile.Verdict.MISMATCH;
 import static shardproof.reconcile.Verdict.VERIFIED;
 
 import java.io.IOException;
@@ -46,8 +47,8 @@ class LargeInputTest extends OnSite {
 
     @Test
     void aSecondReadThatIsSharedAmongTasksReadsEachFileOnce() throws IOException {
-        // Makes the job so large that each side's six files are one chunk.
-        writeMarker("archive/_SUCCESS", 64L << 30);
+        // Makes the job so large that the archive's files are one chunk.
+        writeMarker("archive/_SUCCESS", 16L << 30);
         String body = "x".repeat(1000);
         for (int file = 0; file < 6; file++) {
             List<Row> rows = new ArrayList<>(Row.range(1, 100 + 5000 * file, 5099 + 5000 * file).stream()
@@ -63,7 +64,33 @@ class LargeInputTest extends OnSite {
                         .mapToObj(file -> "altered 1/" + (107 + 5000 * file))
                         .toList());
         assertThat(site.takeReads()).filteredOn(path -> path.contains("more-")).hasSize(2 * 12);
-        assertThat(site.counter("extractTasks")).isGreaterThan(6);
+        // Each source file is a chunk of its own, and the archive's one chunk is read in three parts.
+        assertThat(site.counter("extractTasks")).isEqualTo(6 + 3);
+    }
+
+    @Test
+    void aRepairOfOneShardReadsNoFileOfAnotherThatStillDisagrees() throws IOException {
+        writeMarker("archive/_SUCCESS", 2L << 40);
+        writeMarker("archive/workspace=1/_SUCCESS", 100 << 20);
+        // Too large for one chunk, so it parts the two damaged workspaces.
+        writeMarker("archive/workspace=2/_SUCCESS", 5L << 30);
+        writeMarker("archive/workspace=5/_SUCCESS", 3900L << 20);
+        for (int id = 100; id < 106; id++) {
+            for (int workspace : List.of(1, 5)) {
+                Row row = Row.of(workspace, id);
+                site.write(source(workspace) + id, List.of(row));
+                site.write(archive(workspace) + id, List.of(row.withBody("other")));
+            }
+        }
+        assertThat(Site.verdicts(site.verify())).containsExactly(VERIFIED, MISMATCH, MISMATCH);
+        site.takeReads();
+
+        for (int id = 100; id < 106; id++) {
+            site.write(archive(5) + id, List.of(Row.of(5, id)));
+        }
+
+        assertThat(Site.verdicts(site.verify())).containsExactly(VERIFIED, MISMATCH, VERIFIED);
+        assertThat(site.takeReads()).isNotEmpty().noneMatch(path -> path.contains("workspace=1/"));
     }
 
     @Test
