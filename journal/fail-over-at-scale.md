@@ -29,7 +29,8 @@ A cluster's very first seconds have no such cure: when 1,000 workers start at on
 
 Before its listing, a leader gave each of 6,000 ranges its known chunks by halving the ranges and filtering 152,000
 chunks at every level. On a new leader that held the loop for 6 s, and no progress was published for 8.5 s. A chunk nearly
-always starts in the range that it ends in, so that is now tested first, and in the next run the gap was under 5 s.
+always starts in the range that it ends in, so that is now tested first, and in the next run the gap was under 5 s. The 3 s that were
+left, for 152,000 task ids and a sort, are now spent beside the loop.
 
 ## Running tasks
 
@@ -45,6 +46,19 @@ We expected the new leader's listing, about 25 s that the sixfold compression do
 20%. It did not: each worker holds three tasks a core, which covers most of that time. Losing the leader and a tenth of
 the workers halfway added 10%, of which about 3 points are the lost workers' share of the remaining scans. So a new
 leader still lists first, and no scan starts from a remembered listing.
+
+## A listing behind long scans
+
+A listing task needed a free slot. Sped up sixfold, a thousand come free each second, but real scans take 150 s, and those that began
+together end together. So a full worker is now handed one listing task beyond its room; it mostly waits for the store, and the
+protocol is the same. Keeping a slot free for listings was the alternative, which costs a scan's place all the time.
+
+This rests on reasoning more than on measurement. In one pair of runs at real speed (`--compression 1 --workers 25 --files 1500000
+--shards 3`) the new leader's listing took 7.6 s, against 11.4 s before, but the two kills met different tasks and neither met
+a fleet with no slot to spare.
+
+A new leader takes a worker for idle that holds only the old leader's tasks, and so once copied 1,000 of 1,460 slow listing tasks.
+Counting all that a worker holds would also count tasks that hang, and could leave no worker for a copy. It stays.
 
 ## Progress
 

@@ -20,7 +20,7 @@ waits for those results. The time goes to a dozen steps that each run once, on c
 
 ## What we changed
 
-- **A new job's sources are scanned during the listing.** Their chunks' bounds are committed first, so a resumed run finds
+- **A new job's sources are scanned during the listing.** Their chunks' bounds are [committed ahead of their results](early-scans.md), so a resumed run finds
   the same scans. Later runs do not do this: only the whole listing tells which shards need reading.
 - **Clean shards wait for a short drill-down**, as long as the first listing took and at most 5 s. One listing, begun after
   the last read of both, then serves both. At worst this costs as much as it can save.

@@ -43,3 +43,13 @@ fits that size. The earlier pause of 0.73 s may have been the same; its log is g
 Batches are now cut at 1 MB, regions have 4 MB so that such an array is an ordinary object, and a collection begins with
 15% free instead of 10%. The same run then had no pause over 12 ms. That is one run, with three changes at once. A Seal of
 29 MB still needs adjacent regions, 8 of them.
+
+## The margin at the end of the first listing
+
+On a 32-core host with a load of 50 to 70, a leader lost its term 4 s after its first listing, with no log of its collector. In a
+second run, with that log, it had degenerated collections of 166 and 310 ms at the same moment. Then it plans 75,000 chunks and asks for
+152,000 scans, and the concurrent collector did not get the cores to keep up.
+
+We suspected the [map of tasks under way](early-scans.md). But a histogram had 567 MB live, about 8 MB of them that map and its futures, and
+`1098d63` had as much in use after young collections on the same host: 690 to 890 MB, against 720 to 940. It had no such pause in its one
+run. One future for each task was removed. The heap was left at 1,300 MB, so a leader that is starved of cores can still lose a term there.
