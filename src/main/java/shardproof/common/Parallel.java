@@ -4,12 +4,15 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
-/** Runs steps that may fail with an {@link IOException} on several threads. */
+/** Runs steps that may fail with an {@link IOException} on several threads, none of which outlives the call. */
 public final class Parallel {
     private Parallel() {}
 
@@ -17,18 +20,51 @@ public final class Parallel {
         R apply(T item) throws IOException;
     }
 
-    /** The results in order. The first failure ends the rest. */
+    public interface Work {
+        void run() throws IOException;
+    }
+
+    private interface Wait {
+        void run() throws ExecutionException, InterruptedException;
+    }
+
+    /** The results in order. The first failure in that order ends the rest. */
     public static <T, R> List<R> map(List<T> items, int threads, Step<T, R> step) throws IOException {
-        try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
+        ExecutorService pool = Executors.newFixedThreadPool(threads);
+        List<R> results = new ArrayList<>();
+        runAndEnd(pool, () -> {
             List<Future<R>> futures = items.stream()
                     .map(item -> pool.submit(() -> step.apply(item)))
                     .toList();
+            for (Future<R> future : futures) {
+                results.add(future.get());
+            }
+        });
+        return results;
+    }
+
+    /** Runs copies of work that mostly waits, on virtual threads. The earliest failure ends the rest. */
+    public static void copies(int count, Work work) throws IOException {
+        ExecutorService pool = Executors.newVirtualThreadPerTaskExecutor();
+        CompletionService<Boolean> ended = new ExecutorCompletionService<>(pool);
+        Callable<Boolean> copy = () -> {
+            work.run();
+            return true;
+        };
+        runAndEnd(pool, () -> {
+            for (int started = 0; started < count; started++) {
+                var _ = ended.submit(copy);
+            }
+            for (int left = count; left > 0; left--) {
+                ended.take().get();
+            }
+        });
+    }
+
+    private static void runAndEnd(ExecutorService pool, Wait wait) throws IOException {
+        try (pool) {
             try {
-                List<R> results = new ArrayList<>();
-                for (Future<R> future : futures) {
-                    results.add(future.get());
-                }
-                return results;
+                wait.run();
             } finally {
                 pool.shutdownNow();
             }

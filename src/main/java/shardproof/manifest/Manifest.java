@@ -24,10 +24,6 @@ public final class Manifest {
         this.root = Node.parse(read(root.startsWith(PREFIX) ? root.substring(PREFIX.length()) : root));
     }
 
-    public Node root() {
-        return root;
-    }
-
     /** The SHA-256 of the archive's node. */
     public String archive() {
         return Objects.requireNonNull(root.facts().get(Node.ARCHIVE), "not the root of a manifest");

@@ -2,21 +2,15 @@ package shardproof.store;
 
 import com.google.common.primitives.Ints;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.NoSuchFileException;
 import java.util.Base64;
 import java.util.Map;
-import java.util.concurrent.CompletionService;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorCompletionService;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
-import shardproof.common.Failures;
+import shardproof.common.Parallel;
 
 /** Objects in S3. */
 final class S3Store implements Store {
@@ -60,31 +54,13 @@ final class S3Store implements Store {
         MemorySegment target =
                 into.isNative() ? MemorySegment.ofAddress(into.address()).reinterpret(into.byteSize()) : into;
         AtomicLong unclaimed = new AtomicLong();
-        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            CompletionService<Long> streams = new ExecutorCompletionService<>(threads);
-            try {
-                for (int stream = 0; stream < STREAMS_A_FILE; stream++) {
-                    var _ = streams.submit(() -> {
-                        long offset;
-                        while ((offset = unclaimed.getAndAdd(PART_BYTES)) < file.size()) {
-                            MemorySegment part = target.asSlice(offset, Math.min(PART_BYTES, file.size() - offset));
-                            new S3Download(http, path, file, offset, part).run();
-                        }
-                        return offset;
-                    });
-                }
-                for (int stream = 0; stream < STREAMS_A_FILE; stream++) {
-                    streams.take().get();
-                }
-            } finally {
-                threads.shutdownNow();
+        Parallel.copies(STREAMS_A_FILE, () -> {
+            long offset;
+            while ((offset = unclaimed.getAndAdd(PART_BYTES)) < file.size()) {
+                MemorySegment part = target.asSlice(offset, Math.min(PART_BYTES, file.size() - offset));
+                new S3Download(http, path, file, offset, part).run();
             }
-        } catch (ExecutionException e) {
-            throw Failures.unwrap(e);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException(path + ": interrupted");
-        }
+        });
     }
 
     @Override
