@@ -65,16 +65,17 @@ final class Gate {
 
     /** A run waits for a store to come back, but here a caller holds a request open. */
     private CompletableFuture<Look> unlessStoreIsDown(CompletableFuture<Look> look, long second) {
-        return CompletableFuture.anyOf(look, session.after(TICKS_PER_SECOND)).thenCompose(either -> {
-            if (look.isDone()) {
-                return look;
-            }
-            String outage = session.scheduler.listingOutage(session.job.name(), second * TICKS_PER_SECOND);
-            if (outage != null) {
-                throw new TroubleException(new Result.Refused(List.of(outage)));
-            }
-            return unlessStoreIsDown(look, second + 1);
-        });
+        return CompletableFuture.anyOf(look, session.alarms.after(TICKS_PER_SECOND))
+                .thenCompose(either -> {
+                    if (look.isDone()) {
+                        return look;
+                    }
+                    String outage = session.scheduler.listingOutage(session.job.name(), second * TICKS_PER_SECOND);
+                    if (outage != null) {
+                        throw new TroubleException(new Result.Refused(List.of(outage)));
+                    }
+                    return unlessStoreIsDown(look, second + 1);
+                });
     }
 
     private CompletableFuture<Inspected> inspect(Request.Claim claim, Evidence evidence) {

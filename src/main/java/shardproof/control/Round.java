@@ -78,7 +78,8 @@ final class Round {
                     }
                     // Clean shards wait for the drill-down of others only as long as the listing that this could save.
                     var drilled = drill(damaged);
-                    return CompletableFuture.anyOf(drilled, session.after(Math.min(listingTicks + 1, MAX_WAIT_TICKS)))
+                    return CompletableFuture.anyOf(
+                                    drilled, session.alarms.after(Math.min(listingTicks + 1, MAX_WAIT_TICKS)))
                             .thenCompose(either -> drilled.isDone()
                                     ? commit(Stream.concat(ready.stream(), drilled.join().stream())
                                             .toList())

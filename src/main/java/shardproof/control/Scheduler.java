@@ -19,7 +19,6 @@ import shardproof.api.WorkerActivity;
 import shardproof.task.Assignment;
 import shardproof.task.Report;
 import shardproof.task.Result;
-import shardproof.task.Task;
 
 /**
  * The open tasks and their leases: soft state of the leader, used only on its loop. Leases serve speed alone. A task's
@@ -41,20 +40,11 @@ final class Scheduler {
     private final Map<String, KnownWorker> unasked = new HashMap<>();
 
     private final Map<String, Activity> activity = new HashMap<>();
-
-    /** By job, when a listing last found its store down. */
-    private final Map<String, Outage> outages = new HashMap<>();
+    private final Stalls stalls = new Stalls();
 
     private long ticks;
     private long submitted;
     private int slots;
-    private @Nullable String lastStall;
-    private long lastStallAt;
-
-    /** A task may take minutes to meet the same cause again, so it stands until something has moved. */
-    private boolean movedSinceStall;
-
-    private record Outage(String cause, long at) {}
 
     Scheduler(Executor loop) {
         dispatcher = new Dispatcher(loop, () -> ticks);
@@ -186,14 +176,13 @@ final class Scheduler {
         if (workers.isEmpty() && !tasks.isEmpty() && ticks > LEASE_TICKS) {
             return "no worker is connected";
         }
-        return !movedSinceStall || ticks - lastStallAt <= 3 * STALL_TICKS ? lastStall : null;
+        return stalls.cause(ticks);
     }
 
     /** The cause, if a listing of the job has found its store down within the last ticks. */
     @Nullable
     String listingOutage(String job, long withinTicks) {
-        Outage outage = outages.get(job);
-        return outage != null && ticks - outage.at() < withinTicks ? outage.cause() : null;
+        return stalls.listingOutage(job, ticks - withinTicks);
     }
 
     int slots() {
@@ -224,12 +213,7 @@ final class Scheduler {
     private void troubled(OpenTask task, KnownWorker worker, Result.Trouble trouble) {
         switch (trouble) {
             case Result.Stalled stall -> {
-                lastStall = stall.cause();
-                lastStallAt = ticks;
-                movedSinceStall = false;
-                if (stall.storeDown() && task.assignment.task() instanceof Task.ListFiles) {
-                    outages.put(task.assignment.job(), new Outage(stall.cause(), ticks));
-                }
+                stalls.note(task, stall, ticks);
                 if (worker.release(task)) {
                     task.since = ticks;
                     stalled.add(task);
@@ -266,7 +250,7 @@ final class Scheduler {
 
     private void remove(OpenTask task) {
         tasks.remove(task.id());
-        movedSinceStall = true;
+        stalls.moved();
         dispatcher.forget(task);
         stalled.remove(task);
         for (KnownWorker worker : List.copyOf(task.holders)) {

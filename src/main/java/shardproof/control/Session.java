@@ -44,6 +44,7 @@ final class Session {
     final Environment environment;
     final Ledger ledger;
     final Scheduler scheduler;
+    final Alarms alarms = new Alarms();
 
     private final Log log;
     private final String taskSalt;
@@ -56,11 +57,9 @@ final class Session {
     /** Tasks whose results will be kept. Whoever asks for one again shares it, so that it counts once. */
     private final Map<String, CompletableFuture<Result>> underWay = new HashMap<>();
 
-    private final Map<Long, CompletableFuture<Void>> alarms = new HashMap<>();
     private final Set<String> used = new HashSet<>();
     private CompletableFuture<Void> inherited = Futures.done();
     private CompletableFuture<?> lastAppend = Futures.done();
-    private long ticks;
     private long finishedTasks;
     private boolean ended;
 
@@ -187,20 +186,8 @@ final class Session {
         }
     }
 
-    long ticks() {
-        return ticks;
-    }
-
-    /** Completes on the loop, once so many more ticks have passed. */
-    CompletableFuture<Void> after(long moreTicks) {
-        return alarms.computeIfAbsent(ticks + Math.max(1, moreTicks), _ -> new CompletableFuture<>());
-    }
-
     void tick() {
-        CompletableFuture<Void> due = alarms.remove(++ticks);
-        if (due != null) {
-            due.complete(null);
-        }
+        alarms.tick();
         results.tick();
     }
 

@@ -103,11 +103,11 @@ final class Verification {
         meter = new Meter();
         List<Integer> owners = new ArrayList<>(scope);
         owners.add(FileRole.ARCHIVE);
-        long began = session.ticks();
+        long began = session.alarms.ticks();
         CompletableFuture<Look> listed = watch.look(owners, caller);
         scanSourcesMeanwhile();
         return listed.thenCombine(besideListing.get(), (look, done) -> look).thenCompose(look -> {
-            long listingTicks = session.ticks() - began;
+            long listingTicks = session.alarms.ticks() - began;
             lastLook = look;
             List<Integer> shards = open(look.state());
             Round round = new Round(session, watch, look, meter, caller, afresh, toRelease);
