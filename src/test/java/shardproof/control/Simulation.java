@@ -21,7 +21,8 @@ import shardproof.ledger.Ledger;
 
 /**
  * One seed's run of the real ledger, coordinator, scheduler and tasks: a time of faults, a calm, and a last
- * verification. Each seed turns on its own half of the faults, since all of them at once let little be decided.
+ * verification. Each seed turns on its own half of the faults, since all of them at once let little be decided. Under a
+ * negative seed the files {@linkplain SimulationScale look large}.
  */
 final class Simulation {
     static final int MOST_FAULT_MILLIS = 10_000;
@@ -30,6 +31,7 @@ final class Simulation {
     private static final int PATIENCE_MILLIS = 300_000;
 
     private final SimulationEvents events;
+    private final SimulationScale scale;
     private final SimulationStore store = new SimulationStore();
     private final SimulationWorkStore work;
     private final SimulationFiles files;
@@ -103,6 +105,7 @@ final class Simulation {
 
     private Simulation(long seed, Bug bug, Consumer<String> listener) {
         events = new SimulationEvents(seed, listener);
+        scale = seed < 0 ? SimulationScale.large(events) : SimulationScale.TRUE_SIZE;
         work = new SimulationWorkStore(events, store);
         files = new SimulationFiles(events, store, 1 + events.below(3));
         promises = new SimulationPromises(events, files, work);
@@ -125,7 +128,7 @@ final class Simulation {
     private Outcome run() {
         controls.elect(0);
         for (int count = events.below(3); count >= 0; count--) {
-            workers.add(new SimulationWorker(events, controls, store));
+            workers.add(new SimulationWorker(events, controls, store, scale));
         }
         for (int count = events.below(3); count > 0; count--) {
             var _ = files.change();
@@ -196,7 +199,8 @@ final class Simulation {
 
         perhaps("worker dies", 6000, () -> {
             int index = events.below(workers.size());
-            workers.set(index, new SimulationWorker(events, controls, store)).kill();
+            workers.set(index, new SimulationWorker(events, controls, store, scale))
+                    .kill();
         });
         perhaps("worker paused", 8000, () -> events.any(workers).actor.pause(events.below(MOST_FAULT_MILLIS)));
         perhaps("task hangs", 3000, () -> events.any(workers).hangs = true);

@@ -23,29 +23,16 @@ import shardproof.control.Simulation.Bug;
 class SimulationTest {
     private static final int LEAST_SEEDS = 1000;
     private static final int SEEDS_PER_CORE = 125;
+    private static final long FIRST = Long.getLong("simulation.first", 0);
+    private static final int SEEDS = Integer.getInteger(
+            "simulation.seeds",
+            Math.max(LEAST_SEEDS, SEEDS_PER_CORE * Runtime.getRuntime().availableProcessors()));
 
     @Test
     void thePromisesHoldUnderEverySeed() {
-        long first = Long.getLong("simulation.first", 0);
-        int seeds = Integer.getInteger(
-                "simulation.seeds",
-                Math.max(LEAST_SEEDS, SEEDS_PER_CORE * Runtime.getRuntime().availableProcessors()));
-        Map<String, Long> counts = new ConcurrentSkipListMap<>();
+        Map<String, Long> counts = passAll(LongStream.range(FIRST, FIRST + SEEDS));
 
-        List<String> failures = LongStream.range(first, first + seeds)
-                .parallel()
-                .mapToObj(seed -> failure(
-                        seed,
-                        Bug.NONE,
-                        outcome -> outcome.counts().forEach((what, count) -> counts.merge(what, count, Long::sum))))
-                .filter(Objects::nonNull)
-                .toList();
-
-        System.out.println(seeds + " seeds: " + counts);
-        assertThat(failures.stream().limit(5))
-                .as("%d of %d seeds fail", failures.size(), seeds)
-                .isEmpty();
-        if (seeds >= LEAST_SEEDS) {
+        if (SEEDS >= LEAST_SEEDS) {
             // Invariants hold trivially in a simulation in which nothing is decided.
             assertThat(counts)
                     .containsKeys(
@@ -72,10 +59,30 @@ class SimulationTest {
     }
 
     @Test
-    void aSeedAlwaysGivesTheSameTrace() {
-        List<String> traces = traces(LongStream.range(0, 30));
+    void thePromisesHoldWhenChunksAreSplitAndReadAgainInParts() {
+        Map<String, Long> counts = passAll(LongStream.range(-FIRST - SEEDS / 2, -FIRST));
 
-        assertThat(traces(LongStream.range(0, 30).parallel())).isEqualTo(traces).doesNotHaveDuplicates();
+        if (SEEDS >= LEAST_SEEDS) {
+            assertThat(counts)
+                    .containsKeys(
+                            "chunk split into files",
+                            "chunk split into chunks",
+                            "split in trouble",
+                            "part read again",
+                            "decided VERIFIED",
+                            "decided MISMATCH",
+                            "voided",
+                            "released");
+        }
+    }
+
+    @Test
+    void aSeedAlwaysGivesTheSameTrace() {
+        List<String> traces = traces(LongStream.range(-10, 30));
+
+        assertThat(traces(LongStream.range(-10, 30).parallel()))
+                .isEqualTo(traces)
+                .doesNotHaveDuplicates();
     }
 
     @ParameterizedTest
@@ -103,6 +110,27 @@ class SimulationTest {
     @EnabledIfSystemProperty(named = "simulation.seed", matches = "-?[0-9]+")
     void replay() {
         var _ = Simulation.run(Long.getLong("simulation.seed"), Bug.NONE, System.out::println);
+    }
+
+    /** Returns how often each thing happened. */
+    private static Map<String, Long> passAll(LongStream range) {
+        long[] seeds = range.toArray();
+        Map<String, Long> counts = new ConcurrentSkipListMap<>();
+
+        List<String> failures = LongStream.of(seeds)
+                .parallel()
+                .mapToObj(seed -> failure(
+                        seed,
+                        Bug.NONE,
+                        outcome -> outcome.counts().forEach((what, count) -> counts.merge(what, count, Long::sum))))
+                .filter(Objects::nonNull)
+                .toList();
+
+        System.out.println(seeds.length + " seeds: " + counts);
+        assertThat(failures.stream().limit(5))
+                .as("%d of %d seeds fail", failures.size(), seeds.length)
+                .isEmpty();
+        return counts;
     }
 
     private static List<String> traces(LongStream seeds) {

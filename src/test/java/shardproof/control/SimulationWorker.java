@@ -36,6 +36,7 @@ final class SimulationWorker {
     private final SimulationEvents events;
     private final SimulationControls controls;
     private final SimulationStore store;
+    private final SimulationScale scale;
     private final String id;
     private final int slots;
     private final Set<String> held = new LinkedHashSet<>();
@@ -45,10 +46,12 @@ final class SimulationWorker {
     private long sequence;
     private boolean polling;
 
-    SimulationWorker(SimulationEvents events, SimulationControls controls, SimulationStore store) {
+    SimulationWorker(
+            SimulationEvents events, SimulationControls controls, SimulationStore store, SimulationScale scale) {
         this.events = events;
         this.controls = controls;
         this.store = store;
+        this.scale = scale;
         actor = events.new Actor();
         id = "worker-" + events.moment();
         slots = 1 + events.below(3);
@@ -120,13 +123,17 @@ final class SimulationWorker {
             actor.after(events.below(Simulation.MOST_FAULT_MILLIS), () -> execute(assignment, shop));
             return;
         }
-        Report report = TaskRunner.run(inSmallChunks(assignment), shop, path -> {
+        Task<?> task = scale.shrink(inSmallChunks(assignment.task()));
+        Assignment own =
+                new Assignment(assignment.id(), assignment.job(), assignment.revision(), task, assignment.careful());
+        Report report = scale.magnify(TaskRunner.run(own, shop, path -> {
             if (dropped.contains(assignment.id())) {
                 throw new CancellationException("nobody waits for this task");
             }
-        });
+        }));
         Result result = report.result();
         events.note("task " + result.getClass().getSimpleName(), id + " " + assignment.id() + " " + name(assignment));
+        noteParts(task, result);
         events.require(!(result instanceof Result.Crashed), "nothing breaks off", "%s", result);
         actor.after(events.below(mostTaskMillis), () -> finish(report));
     }
@@ -146,18 +153,32 @@ final class SimulationWorker {
                 () -> actor.after(RETRY_MILLIS, () -> handIn(report)));
     }
 
-    /** Files this small would make one chunk a side, so the listing is told of chunks that begin at some of them. */
-    private Assignment inSmallChunks(Assignment assignment) {
-        if (!(assignment.task() instanceof Task.ListFiles task)) {
-            return assignment;
+    private void noteParts(Task<?> task, Result result) {
+        if (result instanceof Result.Parts parts && parts.chunks().size() > 1) {
+            boolean several = parts.chunks().stream()
+                    .anyMatch(files -> files.chunk().span().files() > 1);
+            events.note(several ? "chunk split into chunks" : "chunk split into files", id);
         }
+        if (task instanceof Task.Split && result instanceof Result.Trouble) {
+            events.note("split in trouble", id);
+        }
+        if (task instanceof Task.Extract extract && extract.parts() > 1 && result instanceof Result.Extracted) {
+            events.note("part read again", id);
+        }
+    }
+
+    /** Files this small would make one chunk a side, so the listing is told of chunks that begin at some of them. */
+    private Task<?> inSmallChunks(Task<?> any) {
+        if (!(any instanceof Task.ListFiles task)) {
+            return any;
+        }
+        // Only a chunk of several files can be cut into parts.
+        int filesPerChunk = scale.equals(SimulationScale.TRUE_SIZE) ? 2 : 8;
         List<Task.Known> known = new ArrayList<>(task.known());
         store.paths(task.folder()).stream()
-                .filter(path -> events.oneIn(2))
+                .filter(path -> events.oneIn(filesPerChunk))
                 .forEach(path -> known.add(new Task.Known(new Span("", 1, path, path), false)));
-        Task.ListFiles cut =
-                new Task.ListFiles(task.pass(), task.folder(), task.range(), known, task.keep(), task.bytesSeen());
-        return new Assignment(assignment.id(), assignment.job(), assignment.revision(), cut, assignment.careful());
+        return new Task.ListFiles(task.pass(), task.folder(), task.range(), known, task.keep(), task.bytesSeen());
     }
 
     private static String name(Assignment assignment) {
