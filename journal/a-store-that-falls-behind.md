@@ -59,6 +59,13 @@ burst can therefore still time out, and the queueing store took 40 s to reach it
 TCP's rule takes any error for congestion, and a stray 503 is none. The chosen rule takes half a request off for each bad answer and adds
 an eighth for each good one, so it settles where one in five is bad. Its price is a slower descent from 1,020: hence, we think, the 22 failed reads.
 
+We accepted that price, and should not have. `OverloadTest`, with 400 readers and a store that takes 16, then failed in a run of the
+whole suite, and in 3 of 20 repeats. Wearing the bound down from 1,020 to the 400 in use took 1,240 refusals that held nobody back, and
+each cost a read one of its ten attempts. Now 16 more refusals than the good answers make up for drop the unused part at once, as a late
+answer already did. The unchanged test then passed 40 times of 40, with about 1,400 refusals in place of up to 3,000, and in 4.4 to
+5.4 s in place of 5.3 s and more. The table above was not measured again. Dropping on the first 503 was not built: one stray error
+would cut a quiet process to 8.
+
 `benchmark.py s3 --scale 0.1` on 8 cores, two rounds of three runs: with 100 ms a request, medians of 11.6 and 11.9 s against 11.3
 and 12.1 s before.
 

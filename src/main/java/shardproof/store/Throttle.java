@@ -14,9 +14,15 @@ final class Throttle {
     private static final double STEP_UP = 1.0 / 8;
     private static final double STEP_DOWN = 1.0 / 2;
 
+    /** A fall that stray errors do not reach. */
+    private static final double LASTING_FALL = 8;
+
     private final int most;
     private final Permits permits;
     private double bound;
+
+    /** The steps down that no steps up have undone yet, up to {@link #LASTING_FALL}. */
+    private double fall;
 
     /** A store that has never answered well is not overloaded, and holding back would only delay the news. */
     private boolean hasServed;
@@ -44,12 +50,15 @@ final class Throttle {
     private synchronized void leave(int status, boolean late) {
         int before = bound();
         hasServed |= status / 100 == 2;
-        if (hasServed && late) {
-            // Such rounds are too long to spend on wearing down the part of the bound that is not in use.
-            bound = Math.min(bound, before - permits.availablePermits() + 1) - STEP_DOWN;
-        } else if (hasServed && (status == 503 || status == 429)) {
+        if (hasServed && (late || status == 503 || status == 429)) {
+            fall = Math.min(LASTING_FALL, fall + STEP_DOWN);
+            if (late || fall == LASTING_FALL) {
+                // Requests would run out of time or attempts while they wore down the part that is not in use.
+                bound = Math.min(bound, before - permits.availablePermits() + 1);
+            }
             bound -= STEP_DOWN;
         } else if (status != Turn.NO_ANSWER) {
+            fall = Math.max(0, fall - STEP_UP);
             bound += STEP_UP;
         }
         bound = Math.clamp(bound, LEAST, most);

@@ -109,6 +109,21 @@ class OverloadTest {
         assertThat(throttle.bound()).isEqualTo(100);
     }
 
+    @Test
+    void lastingErrorsDropTheUnusedPartOfTheBoundAtOnce() throws IOException {
+        Throttle throttle = new Throttle(1000);
+        answer(throttle, 200);
+        for (int held = 0; held < 50; held++) {
+            var _ = throttle.enter(Duration.ofDays(1));
+        }
+
+        for (int request = 0; request < 16; request++) {
+            answer(throttle, 503);
+        }
+
+        assertThat(throttle.bound()).as("those held, and the one answered").isEqualTo(50 + 1);
+    }
+
     private static void answer(Throttle throttle, int status) throws IOException {
         try (Throttle.Turn turn = throttle.enter(Duration.ofDays(1))) {
             turn.answered(status);
