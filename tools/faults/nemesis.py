@@ -4,7 +4,7 @@ import random
 import sys
 import time
 from collections.abc import Callable
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
 from fnmatch import fnmatchcase
 from functools import partial
 from pathlib import Path
@@ -19,6 +19,8 @@ from workload import Workload, damage, wipe
 
 # These need more of the machine, or take longer.
 ON_REQUEST = ("fill *", "jump clock *", "slow *", "* for minutes", "* for a whole job", "* on the wrong node")
+# Nothing may be answered while these last. A cut is not among them, since a proxy may fail to find a connection's owner.
+OUTAGES = ("kill majority", "pause majority", "kill all nodes", "pause all nodes")
 
 
 class Nemesis:
@@ -75,7 +77,8 @@ class Nemesis:
                 "fault", kind=kind, leader=self._leader.name, followers=[n.name for n in self._followers]
             ):
                 faults[kind]()
-                self._wait(0.2, 3.5)
+                with self._recorder.operation("outage") if kind in OUTAGES else nullcontext():
+                    self._wait(0.2, 3.5)
             with self._recorder.operation("recovery", kind=kind):
                 self._cluster.heal(lose_held_bytes=self._dice.random() < 0.5)
                 self._cluster.recover()

@@ -7,6 +7,7 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
@@ -65,8 +66,11 @@ class Node:
                 self.clock.forget(process.pid)
 
     def pause(self) -> None:
+        """Returns once every thread has stopped."""
         if self.process:
             self.process.send_signal(signal.SIGSTOP)
+            with suppress(ChildProcessError):
+                os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
 
     def resume(self) -> None:
         if self.process:
