@@ -7,6 +7,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import shardproof.api.Reply;
 import shardproof.api.Request;
+import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.ledger.Command;
 import shardproof.ledger.Ledger;
@@ -84,6 +86,16 @@ class SessionTest extends OnSite {
                 .satisfiesExactly(
                         first -> assertThat(first).contains("\"command\":\"Plan\""),
                         second -> assertThat(second).contains("\"command\":\"Keep\""));
+    }
+
+    @Test
+    void aLargeChunkIsCutFinerOnlyWhileItIsNew() {
+        var _ = scheduler.poll(new Request.Poll("worker", "worker", "", 0, 9, 0, List.of(), Map.of()));
+        Chunk chunk = new Chunk(FileRole.ARCHIVE, new Span("large", 2, "/a", "/b"), 1L << 30);
+        List<Task.Files> files = List.of(new Task.Files(chunk, null, new Ref("list", 4)));
+
+        assertThat(FinerChunks.of(session, files, Set.of(chunk), chunk.bytes())).isCompletedWithValue(files);
+        assertThat(FinerChunks.of(session, files, Set.of(), chunk.bytes())).isNotDone();
     }
 
     @Test

@@ -54,6 +54,10 @@ final class SimulationPromises {
     static final String READS = "a read gives what was committed while it ran";
     static final String ONCE = "a finished task is not redone";
     static final String ENDS = "without faults a run ends with the right answer";
+    static final String SUMS = "no fault makes the results fail the judge's own checks";
+
+    private static final List<String> FAILED_CHECKS =
+            List.of("do not cover the listed files", "other rows than the first", "the join found no offending key");
 
     private final SimulationEvents events;
     private final SimulationFiles files;
@@ -104,6 +108,9 @@ final class SimulationPromises {
             checkChange(command, before, shard, old.get(shard), shards().get(shard));
         }
         revised |= before != null && state != null && !before.revision().equals(state.revision());
+        if (command instanceof Command.Decide decide) {
+            decide.decisions().forEach(this::checkReason);
+        }
         if (command instanceof Command.Forget forget) {
             checkForgotten(forget);
         }
@@ -330,6 +337,12 @@ final class SimulationPromises {
         if (command instanceof Command.Release release && !Objects.equals(old.release(), now.release())) {
             checkRelease(shard, old, release.stamp().by());
         }
+    }
+
+    /** Such a refusal is safe, and the next run may well pass, so nothing else would notice the miscount behind it. */
+    private void checkReason(Decision decision) {
+        String reason = Objects.requireNonNullElse(decision.reason(), "");
+        events.require(FAILED_CHECKS.stream().noneMatch(reason::contains), SUMS, "%s", decision);
     }
 
     private void checkVerdict(Decision decision) {
