@@ -12,6 +12,7 @@ import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -50,7 +51,13 @@ final class LedgerFile implements Closeable {
     /** Loads the folder into the machine, ready to append. The caller holds the folder's lock. */
     static LedgerFile open(Path folder, Machine machine) throws IOException {
         Head head = read(folder, machine);
-        PrivateFiles.replace(folder.resolve(HEAD), head.encode());
+        try {
+            PrivateFiles.replace(folder.resolve(HEAD), head.encode());
+        } catch (FileSystemException namesItsFile) {
+            throw namesItsFile;
+        } catch (IOException e) {
+            throw cannotWrite(folder, e);
+        }
         deleteAllBut(folder, head);
         FileChannel entries = PrivateFiles.open(path(folder, head.generation()));
         try {
@@ -86,6 +93,12 @@ final class LedgerFile implements Closeable {
                 return replay(path(folder, head.generation()), entries, head, machine);
             }
         }
+    }
+
+    static IOException cannotWrite(Path folder, IOException cause) {
+        return new IOException(
+                "cannot write to " + folder + ": " + cause.getMessage() + ". Fix that, and run the command again.",
+                cause);
     }
 
     /** Returns once the entries are on disk. */

@@ -79,7 +79,7 @@ public final class LocalLog implements Log, AutoCloseable {
                     file.append(entries);
                 }
             } catch (IOException e) {
-                throw cannotWrite(e);
+                throw LedgerFile.cannotWrite(folder, e);
             }
             return entries.stream().map(machine::apply).toList();
         }
@@ -89,14 +89,8 @@ public final class LocalLog implements Log, AutoCloseable {
             try {
                 file.snapshotIfDue(machine);
             } catch (IOException e) {
-                throw cannotWrite(e);
+                throw LedgerFile.cannotWrite(folder, e);
             }
-        }
-
-        private IOException cannotWrite(IOException cause) {
-            return new IOException(
-                    "cannot write to " + folder + ": " + cause.getMessage() + ". Fix that, and run the command again.",
-                    cause);
         }
     }
 }

@@ -139,6 +139,14 @@ class LocalLogTest {
         assertThat(log.barrier().exceptionNow()).isInstanceOf(NotLeaderException.class);
     }
 
+    @Test
+    void openingOnAFullDiskNamesTheFolder() throws IOException {
+        write("kept");
+        Files.createSymbolicLink(folder.resolve("head.draft"), Path.of("/dev/full"));
+
+        assertThatThrownBy(() -> write("refused")).hasMessageStartingWith("cannot write to " + folder + ": ");
+    }
+
     private void assertRefused(Path file) {
         assertThatThrownBy(() -> LocalLog.open(folder, new ListMachine()))
                 .isInstanceOf(IOException.class)
