@@ -40,6 +40,27 @@ phase counts activity from its first tick, so a listing that is reported sooner 
 the failure. The test now holds the listing until the first tick, passes under the same delay, and asserts what it did before; a second
 model read that change and agrees. `ChunkSizeTest` went with the rule that it tested.
 
+## The last changes
+
+Read by another model, which had written none of them: every file of `git diff 1098d63 62ce9e4 --diff-filter=MD -- src/test tools/faults`, the
+two tests replaced after `9f66403`, and three later commits. Rows above are not repeated. None was found looser.
+
+| Change | Finding |
+|---|---|
+| `SessionTest`: the test of a barrier before early scans gave way to one of a listing that waits | Stricter. It goes through two replaced sessions and a real listing, and demands that the chunk is known and scanned. It fails if the wait skips a session, or if the old session does not flush; both were planted. |
+| `LargeInputTest`: the shared second read has a job of 16 GB in place of 64, and exactly 9 tasks in place of over 6 | Stricter in the count, with the same offenders and reads. Only the archive is read in parts here; [large seeds](simulation.md#large-seeds) may cut either side. No test fails without the rounding of a part's size to a power of two, which only saves work. |
+| `DamagedStateTest`, `StatusPageTest`, `ApiServerTest`, `JoinTest`, `ReaderFuzzer` | Only assertions were added. |
+| Fault runs: a node that named a newer log is no longer restarted without `--recover` | Stricter: the node must drop the option by itself. |
+| Fault runs: a node whose disk hangs may have exited | Only under that new fault, which demands the exit. |
+| Fault runs: the load's own writes wait up to 240 s for a stopped S3 server | No limit of the product's. A write is recorded from its first attempt to its last. |
+| Fault runs: a connection's owner is found by `sock_diag` (`e2375bf`), after seed 602 had no leader for 240 s | As strict: no limit, seed or rule changed. A cut held in both directions for a Java client, on IPv4 and dual-stack sockets. The diagnosis is sound. In a repeat the old lookup stalled every link for 2 to 14 s, and an election times out after 0.6 s; the new one stalls 0.04 s at most. The stall was not measured in the failed run itself. As before, a connection whose owner is not found is not cut. |
+| Fault runs: no reply while a majority is killed or paused (`99f3f3a`) | Stricter. |
+| `OverloadTest` failed, and `Throttle` was changed (`0c31ca6`) | The old cases are untouched, and one is new. The change can only cost speed. In a model of 2 million answers, random 503s never reached its lasting fall at one in ten, every 160,000 at 15%, and every 1,060 at one in five. |
+
+The product's changes of `9f66403..62ce9e4` were read for a wrong VERIFIED, a miscount, a lost void, redone work and a hang. The one
+finding is [a limit](task-sizes.md#second-reads) on reusing second reads. This reader's own changes had no second reader: the
+simulation's large seeds and new invariant, `ParallelTest`, and one case of `SessionTest`.
+
 ## Before the first release
 
 These were changed by their authors after a failure.

@@ -136,3 +136,9 @@ the target's bound is 2^-84.55.
 None of the papers was read in full. The abstracts of Black and Rogaway, Clarke and others, and Dai and Krovetz were. Boneh and
 Shoup's section and bound, FCBC's definition and bound, and NH's theorem were checked against other people's summaries. The
 1999 UMAC's use of HMAC and MSet-Add-Hash's nonce are from memory. No figure in the proof depends on any of them.
+
+## Since the release `1098d63`
+
+Model-reviewed at `62ce9e4`. The encoding, the hash and the bound have not changed. In `row`, `format`, `job` and `scan` the only
+difference is that `NhKernels` no longer reads a property by which the build's training run skipped the vector kernel. The labels, key
+offsets, block count and bucket rule in [docs/encoding.md](../docs/encoding.md) were compared with the code once more, and agree.

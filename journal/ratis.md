@@ -78,3 +78,26 @@ The machine's load changed between the two, so we claim no gain.
   it sent the batch again and the followers, hearing no heartbeat, called an election. And the 30 s above counted only unbroken time as a candidate. A node that could
   not store its term became a follower at each election that its peer called, 94 in a minute, and never said what was
   wrong. Time in a term that the disk has not taken now counts too.
+
+## The first figures
+
+These are of `ce0becc`, before the changes above. [The manual](../docs/replication.md#measurements) has those of `765635c`; the starved
+case was not run again.
+
+Three processes on one AMD EPYC VM with one disk, over loopback, while other work kept its 32 cores busy. *Starved* pins
+all three to two of those cores, with two busy loops there for most of the run. The times include starting the JVM
+where a node starts. Each figure comes from one run of `mvn test -Dtest=ProcessTrialTest -Dlog.trial=true`.
+
+| | Shared cores | Starved |
+|---|---|---|
+| Leader killed, to the next write: median and worst of 10 | 0.8 s, 1.3 s | 1.0 s, 1.3 s |
+| Leader paused, to the next write | 0.8 s, 1.4 s | 1.0 s, 1.5 s |
+| 200-byte entries a second, one at a time (3 rounds, from cold) | 89 to 198 | 33 to 80 |
+| The same, 256 in flight | 25,000 to 41,000 | 8,400 to 18,000 |
+| 1 MiB entries a second, with a state of 150 MiB | 53 | 21 |
+| Longest wait for a write meanwhile; elections | 1.1 s; none | 1.7 s; none |
+| First start | 8 s | 31 s |
+| Empty disk to caught up, 150 MiB | 8 s | 51 s |
+| Restart of all, 150 MiB | 7 s | 38 s |
+| Caught up after a pause of 150 s | 4.5 s | |
+| Caught up after one to three disks take writes again | 1.7 to 2.4 s | |

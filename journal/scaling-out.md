@@ -34,7 +34,7 @@ was wrong. A listing task cuts by the bytes seen *when it was asked*, and with 1
 seen. The last repeat of the control plane's load showed it: 356,000 scans in place of 152,000, heaps full, 11 and 12 terms of office in
 two runs, and no verdict after eight minutes, when we stopped them. (Another test shared the disk for the first half of that time.) With the rule removed, the same two runs
 ended in 283 and 298 s, with no needless election. Four points of efficiency on a small job are not worth that. A second
-try should cut by the job's whole size, which is known only once the listing has ended.
+try should cut by the job's whole size, which is known only once the listing has ended. [It now does](task-sizes.md#scans).
 
 ## What is left: the drill-down
 
@@ -49,6 +49,7 @@ is 66.4 s.
 
 A second read is one task for each chunk, and only 47 chunks held doubtful buckets, for 48 places. Splitting those tasks by file is
 the next thing to try. We did not: clean shards do not wait for them, and in a job of an hour they are seconds.
+[It was done later](task-sizes.md#second-reads).
 
 ## Wrong guesses
 

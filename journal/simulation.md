@@ -79,11 +79,38 @@ replaces the voided verdict, which must stay readable, and an invariant now says
 We believe that it cannot be: it would take a void and a new VERIFIED between the proposal and its commit, and a
 leader's entries keep their order. `SimulationTest` keeps five more planted bugs, between the coordinator and its log.
 
+## Large seeds
+
+The files have a few hundred bytes, so no seed reached a `Split` or an `Extract` in [several parts](task-sizes.md).
+
+| Option | Against |
+|---|---|
+| Files of 100 MB | A seed would take minutes. |
+| Sizes that the tests can set in the product | Settings that no user has |
+| The simulated worker reports each chunk 2^15 to 2^18 times as large as it is | **Chosen**, since the leader and the tasks are unchanged. The sizes are not those of the files. |
+
+Negative seeds do this, with larger chunks, and the test runs half as many of them besides the others. Seeds 0 to 499 gave the same traces
+before and after. In 500 large seeds 491 chunks were split, 39 splits met trouble and 273 parts were read; the test demands some of each.
+
+Six bugs were planted, and run on seeds -200 to -1. The first passed every seed. The judge had refused, as it should, and the next listing
+made a new chunk of the dropped files, so the last run was right. A new invariant, for all seeds, forbids any refusal by the judge's own checks.
+
+| Edit | Seeds that fail | With the new invariant |
+|---|---|---|
+| A split drops its last part | 0 | 65 |
+| A split repeats a file | 25 | 73 |
+| Each part reads on to the last file | 30 | 36 |
+| The last part is not run | 30 | 36 |
+| The parts share one id | 13 | 17 |
+| Known chunks are split too | 0 | 0 |
+
+The last changes no answer, and `SessionTest` now catches it. Seeds -8,000 to 3,999 pass.
+
 ## What it allows, and what it leaves out
 
 At first it allowed two voids without a changed file: a partly deleted source whose manifest was lost, and a file that
 could not be read again. Both are violations now, since [rosters](released-rosters.md) and [doubts](read-errors.md).
 
 Ratis, HTTP and the threads of `Worker` are replaced by stand-ins that keep their contracts. Files are too few for a
-listing to split, there is one job, and its rule is `modulo`. `LostWorkerTest` and `RestartTest` show leases, second
+listing to hand back a range or a join to gather its slice, there is one job, and its rule is `modulo`. `LostWorkerTest` and `RestartTest` show leases, second
 runs, a file that kills workers, a full work store and resuming after SIGKILL on real threads and processes.
