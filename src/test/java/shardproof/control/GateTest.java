@@ -191,6 +191,21 @@ class GateTest extends OnSite {
     }
 
     @Test
+    void aLostManifestIsSaidToNeedASavedCopyOnlyForTheVerySourceThatWasReleased() throws IOException {
+        assertThat(site.release(0, null).refusal()).isNull();
+        assertThat(site.release(1, null).refusal()).isNull();
+        site.write(source(1) + ".late", List.of(Row.of(1, 4)));
+        site.write(archive(1) + ".late", List.of(Row.of(1, 4)));
+        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+
+        site.delete("state/work/evidence");
+
+        assertThat(site.check(0, null).refusal()).contains("unless released files are gone");
+        assertThat(site.check(1, null).refusal()).endsWith("verify rebuilds it");
+        assertThat(site.check(2, null).refusal()).endsWith("verify rebuilds it");
+    }
+
+    @Test
     void aReleaseNeedsTheDatabasesOwnCountToAgreeAndCanBeRepeated() throws Exception {
         String certificate = site.certificate(2);
 

@@ -299,10 +299,12 @@ class LedgerTest {
         new Random(1).nextBytes(part);
         apply(new Command.Enroll(NAME, "released", 0, FILES, part));
         apply(new Command.Enroll(NAME, "never released", 1, FILES, part));
+        apply(new Command.Enroll(NAME, "of other files", 0, OTHER_FILES, part));
         verifyBoth();
         release(0, shard(0).generation(), "receipt");
         observe(FILES, FILES, FILES);
         assertThat(ledger.rosterPart(NAME, "never released")).isNotNull();
+        assertThat(ledger.rosterPart(NAME, "of other files")).isNull();
         byte[] snapshot = snapshot(ledger);
         ledger = new Ledger();
         ledger.restore(new ByteArrayInputStream(snapshot));

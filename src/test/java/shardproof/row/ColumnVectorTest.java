@@ -50,6 +50,27 @@ class ColumnVectorTest {
     }
 
     @Test
+    void aVectorThatWasGatheredFromCanChangeAndBeGatheredFromAgain() {
+        ColumnVector vector = new ColumnVector(ColumnType.INT, CAPACITY);
+        ColumnVector copy = new ColumnVector(ColumnType.INT, CAPACITY);
+        int[] both = {0, 1};
+        vector.putInts(new long[] {7, 8}, 2);
+        copy.gather(vector, both, 2);
+
+        vector.spread(new int[] {0, 1, 1}, 3);
+        vector.gather(vector, both, 2);
+        assertHolds(vector, List.of(NULL, encode(BigInteger.valueOf(7))));
+
+        BigInteger wide = BigInteger.ONE.shiftLeft(200);
+        copy.clear();
+        copy.putInt(wide);
+        copy.putInt(BigInteger.ONE);
+        vector.gather(copy, both, 2);
+        copy.gather(vector, both, 2);
+        assertHolds(copy, List.of(encode(wide), encode(BigInteger.ONE)));
+    }
+
+    @Test
     void clearingGivesBackTheCopies() {
         ColumnVector vector = new ColumnVector(ColumnType.BYTES, CAPACITY);
         vector.putBytes(ColumnType.BYTES, new byte[100], 0, 100);

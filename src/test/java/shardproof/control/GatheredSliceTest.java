@@ -1,0 +1,156 @@
+package shardproof.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static shardproof.control.Site.archive;
+import static shardproof.control.Site.offenders;
+import static shardproof.control.Site.source;
+import static shardproof.control.Site.verdicts;
+import static shardproof.reconcile.Verdict.MISMATCH;
+import static shardproof.reconcile.Verdict.VERIFIED;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import shardproof.api.Api;
+import shardproof.api.JobStatus;
+import shardproof.control.WatchedStore.Moment;
+import shardproof.ledger.Ledger;
+import shardproof.log.LocalLog;
+import shardproof.reconcile.Offender;
+import shardproof.store.Listing;
+import shardproof.store.Store;
+import shardproof.store.StoredFile;
+import shardproof.store.Stores;
+import shardproof.task.Assignment;
+import shardproof.task.Report;
+import shardproof.task.Task;
+import shardproof.work.MemoryStore;
+import shardproof.worker.TaskRunner;
+import shardproof.worker.Worker;
+import shardproof.worker.Workshop;
+
+/**
+ * A worker copies a large slice from a remote work store to its own disk before it works on it. Here the tasks overstate
+ * their shard's size, which only steers that choice and the size of tables, so that a few rows go that way.
+ */
+class GatheredSliceTest extends OnSite {
+    private static final long STATED_ROWS = 1L << 26;
+    private static final long STATED_BYTES = 1L << 28;
+    private static final ThreadLocal<Task<?>> RUNNING = new ThreadLocal<>();
+
+    private final Store store = new WithRemoteWork();
+    private final Set<Class<?>> gatherers = ConcurrentHashMap.newKeySet();
+    private LocalLog log;
+    private ControlService control;
+    private Worker worker;
+
+    @BeforeEach
+    void start() throws IOException {
+        site.write("spool/gathered/of-a-killed-worker/run", "left over");
+        site.store.always(
+                Moment.AFTER_WRITE, "/spool/", () -> gatherers.add(RUNNING.get().getClass()));
+        Ledger ledger = new Ledger();
+        log = LocalLog.open(site.path("ledger"), ledger);
+        control = ControlService.start(ledger, log, store, "s3://work/", Duration.ZERO);
+        Api api = new DirectApi(control, request -> request);
+        worker = Worker.start(
+                "test", api, store, site.path("spool"), 1, Executors.newCachedThreadPool(), this::runOverstated);
+        site.use(api);
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        control.close();
+        worker.close();
+        log.close();
+    }
+
+    @Test
+    void aDuplicateOnBothSidesIsFoundInTheCopies() throws IOException {
+        site.write(source(1) + ".again", List.of(Row.of(1, 2)));
+        site.write(archive(1) + ".again", List.of(Row.of(1, 2)));
+
+        JobStatus status = site.verify();
+
+        assertThat(verdicts(status)).containsExactly(VERIFIED, MISMATCH, VERIFIED);
+        assertThat(offenders(status, 1)).containsExactly("duplicate 1/2");
+        assertThat(gatherers).containsExactlyInAnyOrder(Task.CheckUnique.class, Task.Join.class);
+        assertThat(site.filesBelow("spool")).isEmpty();
+    }
+
+    @Test
+    void copiedRecordsKeepTheirSidesAndFiles() throws IOException {
+        site.write(source(1) + ".late", List.of(Row.of(1, 8)));
+        site.write(archive(4) + ".late", List.of(Row.of(4, 9)));
+
+        JobStatus status = site.verify();
+
+        assertThat(offenders(status, 1)).containsExactlyInAnyOrder("missing 1/8", "extra 4/9");
+        List<Offender> found = status.shards().get(1).offenders();
+        assertThat(found).flatMap(Offender::sourceFiles).containsExactly(site.path(source(1)) + ".late");
+        assertThat(found).flatMap(Offender::archiveFiles).containsExactly(site.path(archive(4)) + ".late");
+        assertThat(gatherers).contains(Task.Join.class);
+    }
+
+    private Report runOverstated(Assignment given, Workshop workshop, Consumer<String> beforeFile) {
+        Task<?> task = switch (given.task()) {
+            case Task.CheckUnique check ->
+                new Task.CheckUnique(check.shard(), STATED_ROWS, check.runList(), check.slice());
+            case Task.Join join -> new Task.Join(join.shard(), STATED_BYTES, join.inputs(), join.slice(), join.cap());
+            default -> given.task();
+        };
+        RUNNING.set(task);
+        return TaskRunner.run(
+                new Assignment(given.id(), given.job(), given.revision(), task, given.careful()), workshop, beforeFile);
+    }
+
+    /** The site's store, and memory in place of S3. */
+    private final class WithRemoteWork implements Store {
+        private final Store remote = new MemoryStore();
+
+        @Override
+        public Listing listing() {
+            return (folder, range, visitor) -> of(folder).listing().visit(folder, range, visitor);
+        }
+
+        @Override
+        public void read(StoredFile file, MemorySegment into) throws IOException {
+            of(file.path()).read(file, into);
+        }
+
+        @Override
+        public byte[] read(String path, long offset, int length) throws IOException {
+            return of(path).read(path, offset, length);
+        }
+
+        @Override
+        public byte[] read(String path) throws IOException {
+            return of(path).read(path);
+        }
+
+        @Override
+        public void write(String path, MemorySegment content, Durability durability) throws IOException {
+            of(path).write(path, content, durability);
+        }
+
+        @Override
+        public void delete(String path) throws IOException {
+            of(path).delete(path);
+        }
+
+        @Override
+        public void close() {}
+
+        private Store of(String path) {
+            return Stores.isRemote(path) ? remote : site.store;
+        }
+    }
+}
