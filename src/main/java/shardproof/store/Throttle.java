@@ -6,7 +6,7 @@ import java.util.concurrent.Semaphore;
 
 /**
  * Bounds a process's requests in flight by what the store shows it can bear. A round of requests that all meet an
- * overload halves the bound, and one in which none does adds an eighth. So stray errors, up to one in five, cost nothing.
+ * overload halves the bound, and one in which none does adds an eighth. So stray errors, up to one in ten, cost nothing.
  */
 final class Throttle {
     static final int LEAST = 8;

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.grpc.GrpcTlsConfig;
@@ -80,6 +81,9 @@ final class RatisSettings {
         Snapshot.setRetentionFileNum(properties, 2);
         // No heartbeat is sent during a snapshot, so each chunk must arrive well within an election timeout.
         Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf(MEBIBYTE));
+        // After a failed attempt the next one waits three seconds for each chunk in flight, by default for eight.
+        GrpcConfigKeys.Server.setInstallSnapshotRequestElementLimit(properties, SnapshotSender.CHUNKS_IN_FLIGHT);
+        RaftConfigKeys.Rpc.setType(properties, new SnapshotSender.Transport());
         return properties;
     }
 
