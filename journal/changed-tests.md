@@ -58,8 +58,15 @@ two tests replaced after `9f66403`, and three later commits. Rows above are not 
 | `OverloadTest` failed, and `Throttle` was changed (`0c31ca6`) | The old cases are untouched, and one is new. The change can only cost speed. In a model of 2 million answers, random 503s never reached its lasting fall at one in ten, every 160,000 at 15%, and every 1,060 at one in five. |
 
 The product's changes of `9f66403..62ce9e4` were read for a wrong VERIFIED, a miscount, a lost void, redone work and a hang. The one
-finding is [a limit](task-sizes.md#second-reads) on reusing second reads. This reader's own changes had no second reader: the
-simulation's large seeds and new invariant, `ParallelTest`, and one case of `SessionTest`.
+finding is [a limit](task-sizes.md#second-reads) on reusing second reads. A further model read this reader's own changes, without
+running them:
+
+| Change | Finding |
+|---|---|
+| S3's streams end through `Parallel` (`d2eeb44`) | The same order of waiting, ending and unwrapping. The message of an interrupted download no longer names the file. |
+| `Alarms` and `Stalls` (`190fad0`) | The same conditions, bounds included. |
+| The simulation's large seeds (`40fb17c`) | Only adds. Other seeds draw the same random numbers, and keep every assertion. |
+| The invariant on the judge's own checks, and a case of `SessionTest` (`765635c`) | Stricter. The invariant matches three of `Judge`'s reasons by their words, so rewording one would silently weaken it. |
 
 ## Before the first release
 

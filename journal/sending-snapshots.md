@@ -43,3 +43,45 @@ Three nodes in one process on four cores, as in `SnapshotSenderTest`.
 
 The run that failed left no heap dump, so that this was its cause is inferred: its snapshot had 3 MB, and the rate fits.
 A dead follower still costs the leader up to 30 MB a second of reading from the page cache.
+
+## A second reading
+
+By a model that had not written the change.
+
+- **Buffers.** A buffer's turn comes again only after its chunk was answered, or its attempt was cancelled. Ratis turns gRPC's retries
+  off. At most a cancelled call could still read one. The digest is the file's own, from when it was written, and the follower checks it
+  twice: on what arrived, and on the file before it loads it.
+- **The timer.** The least rate stays 1 MiB in 3 s. What changed is the longest single stall, from 24 s to 9. The follower's flush after the
+  last chunk has no timer, since the stream is closed by then.
+- **The transport** differs from Ratis's only in the sender that it makes.
+
+Three nodes in one process, on four busy cores, one run each. Each follower ended equal to its leader.
+
+| Snapshot and link | Caught up | Parts on the follower's disk |
+|---|---|---|
+| 24 MiB at 1 MiB/s | 26 s | |
+| 48 MiB at 1 MiB/s | 86 s, since `Lag` ended the first transfer | |
+| 8 MiB at 512 and at 256 KiB/s | 21 s, 71 s | |
+| 24 MiB at 4 MiB/s, reset every 4 s for 100 s | 104 s | 109 MiB seen, dropped at each reload |
+| The same, frozen for 12 s of every 15 for 60 s | 65 s | 15 MiB stayed |
+
+## Other memory while a peer is away
+
+Real processes with heaps of 512 MB, under entries of 200 KB. Heap is after a collection.
+
+| Case | The leader, or the node that was asked |
+|---|---|
+| A follower paused for 60 to 90 s, then dead for 60, with snapshots of 0.2, 2.2 and 5.4 MiB | Level: heap 39 to 65 MiB, direct 27 to 36 MiB, under 130 files |
+| A follower cut off for 150 s (one process) | Direct level. Heap 60 to 76 MiB, and 59 once it was back; the cause was not sought. |
+| 1,000 clients that leave before the answer; a worker paused, then the other dead | Level |
+| A follower that passes requests on while both others are paused | Level at 67 to 86 waiting requests, each given up after 6 s |
+| No worker, and clients that leave a `check` | Each holds a connection until a worker is back, and on a follower that passed it on also a thread. 330 of them cost about 30 MiB. All were freed. |
+| **The leader paused** | **Its successor's direct memory grew by all that it committed: from 27 to 417 MiB in under six minutes.** |
+
+Ratis keeps two connections to a follower, for entries and for heartbeats. The successor had opened the first to ask for a vote, and
+cannot open the second. After a handshake's 10 s that one fails ten times a second. Each time Ratis starts new streams on both, and never
+closes the old one with its entries. A histogram showed 513 streams.
+
+It happened in three runs of six. In the other three the writes were so fast that a snapshot fell due about 10 s into the pause, which
+we take to be why: a sender that waits for a snapshot's answer starts no streams. In the longest run the leader stepped down at 417 MiB, one
+write failed, and the third node led a second later. With direct memory limited to 96 MiB, the leader sat at the limit for a minute and no write failed.
