@@ -85,3 +85,8 @@ closes the old one with its entries. A histogram showed 513 streams.
 It happened in three runs of six. In the other three the writes were so fast that a snapshot fell due about 10 s into the pause, which
 we take to be why: a sender that waits for a snapshot's answer starts no streams. In the longest run the leader stepped down at 417 MiB, one
 write failed, and the third node led a second later. With direct memory limited to 96 MiB, the leader sat at the limit for a minute and no write failed.
+
+A leader now replaces its connections to a follower once in each absence: when that follower answers no question, and has answered Ratis
+nothing for 10 s. Doing so at the first unanswered question, or again and again, could keep a snapshot on a slow link from ever arriving.
+`SilentPeerTest` gained 74 MiB for 80 written before the change, and passes its bound of 32 after it. Real processes stayed at 29 MiB
+while the old build beside them reached its limit.

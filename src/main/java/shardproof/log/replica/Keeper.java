@@ -49,6 +49,7 @@ final class Keeper {
     private final Stopwatch standing = Stopwatch.createStarted();
     private final Lag lag = new Lag(Ticker.systemTicker());
     private final Set<String> away = new HashSet<>();
+    private final Set<String> hungUpOn = new HashSet<>();
     private @Nullable Bequest bequest;
     private @Nullable String recover;
     private String yielded = "";
@@ -177,7 +178,7 @@ final class Keeper {
             current.admit(current.floor().get());
         }
         List<Report> reports = peers.askAll(current.isOpen() ? null : catchUp(current));
-        reconnectReturned(ratis, reports);
+        renewConnections(ratis, reports);
         Report own = current.report();
         Optional<Epoch> newer = Admission.superseding(config.majority(), own, reports);
         if (newer.isPresent()) {
@@ -282,12 +283,17 @@ final class Keeper {
         return new Question.CatchUp(current.epoch().id(), stuckAt);
     }
 
-    private void reconnectReturned(RatisServer ratis, List<Report> reports) {
+    private void renewConnections(RatisServer ratis, List<Report> reports) {
         Set<String> heard = reports.stream().map(Report::name).collect(Collectors.toSet());
         for (String peer : config.others()) {
             if (!heard.contains(peer)) {
                 away.add(peer);
+                // While one of its two connections to a follower fails, Ratis leaves every entry queued on the other.
+                if (ratis.hasSilentFollower(peer) && hungUpOn.add(peer)) {
+                    ratis.reconnect(peer);
+                }
             } else if (away.remove(peer)) {
+                hungUpOn.remove(peer);
                 ratis.reconnect(peer);
             }
         }

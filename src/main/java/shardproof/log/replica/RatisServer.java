@@ -44,6 +44,9 @@ final class RatisServer implements AutoCloseable {
     /** A committed entry may have to wait for a snapshot to be written. */
     private static final Duration APPLY_PATIENCE = Duration.ofSeconds(15);
 
+    /** Longer than a snapshot's chunk may take, so that a transfer that is only slow does not count. */
+    private static final Duration SILENCE = Duration.ofSeconds(10);
+
     private static final Duration ADMIN_PATIENCE = Duration.ofSeconds(1);
     private static final Duration POLL = Duration.ofMillis(50);
 
@@ -239,7 +242,14 @@ final class RatisServer implements AutoCloseable {
         }
     }
 
-    /** Replaces Ratis's channels to a peer that is back: their back-off has grown for as long as it was away. */
+    /** Whether this node leads, and that peer has long answered nothing that it sent. */
+    boolean hasSilentFollower(String peer) {
+        return info().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
+                .anyMatch(follower -> follower.getId().getId().toStringUtf8().equals(peer)
+                        && follower.getLastRpcElapsedTimeMs() > SILENCE.toMillis());
+    }
+
+    /** Replaces Ratis's channels to a peer, and so drops what is queued on them and their back-off. */
     void reconnect(String peer) {
         Thread.startVirtualThread(() -> server.getServerRpc()
                 .handleException(RaftPeerId.valueOf(peer), new IOException("the peer was away"), true));
