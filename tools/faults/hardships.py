@@ -17,7 +17,7 @@ from machines import HUNG_S, filled
 from nodes import Cluster, Node, Stuck, wait_for
 from record import Json, Recorder
 from stores import FolderStore
-from workload import PATIENCE_S
+from workload import PATIENCE_S, widen
 
 # Twice the pause after which Ratis, left to itself, closes for good.
 LONG_PAUSE_S = 125
@@ -27,6 +27,9 @@ HOUR_S = 3600
 JUMPS_S = (HOUR_S, -HOUR_S, 400 * 24 * HOUR_S, -400 * 24 * HOUR_S, 5000 * 24 * HOUR_S)
 # Too large for a worker to hold in memory.
 LARGE_FILE_MEBIBYTES = 70
+# These make a snapshot of about 5 MB: a few chunks, which a leader can send again and again without waiting for an answer.
+WIDE_JOBS = 20
+ABSENCE_S = 60
 
 
 class Hardships:
@@ -49,6 +52,26 @@ class Hardships:
         for node in minority:
             harm(node)
         self._certify(*self._new_job("outlasting"))
+
+    def miss_snapshots(self, harm: Callable[[Node], None], minority: list[Node]) -> None:
+        """The others purge the entries that these lack, and must then bear a minute of failing to send them a snapshot."""
+        client, data = self._new_job("missed")
+        jobs = itertools.cycle([widen(data.job, f"wide-{number}") for number in range(WIDE_JOBS)])
+        taken: dict[Node, set[str]] = {node: set() for node in self._cluster.controls if node not in minority}
+
+        def each_took_two_more() -> bool:
+            for job in itertools.islice(jobs, 5):
+                client.submit(job)
+            for node, names in taken.items():
+                names |= node.snapshots() - before[node]
+            return all(len(names) >= 2 for names in taken.values())
+
+        for node in minority:
+            harm(node)
+        before = {node: node.snapshots() for node in taken}
+        wait_for("two snapshots", each_took_two_more)
+        time.sleep(ABSENCE_S)
+        self._certify(client, data)
 
     def hang_disks(self, minority: list[Node]) -> None:
         """Only a new process can cure a log that hangs, so each of these must end itself."""

@@ -17,8 +17,10 @@ from record import Recorder
 from stores import FolderStore
 from workload import Workload, damage, wipe
 
+# These leave the ledger larger, so each deck deals them last.
+SWELLING = "* across snapshots"
 # These need more of the machine, or take longer.
-ON_REQUEST = ("fill *", "jump clock *", "slow *", "* for minutes", "* for a whole job", "* on the wrong node")
+ON_REQUEST = ("fill *", "jump clock *", "slow *", "* for minutes", "* for a whole job", "* on the wrong node", SWELLING)
 # Nothing may be answered while these last. A cut is not among them, since a proxy may fail to find a connection's owner.
 OUTAGES = ("kill majority", "pause majority", "kill all nodes", "pause all nodes")
 
@@ -63,8 +65,10 @@ class Nemesis:
             node.copy_disk()
         faults = self._faults()
         deck: list[str] = []
+        last = [kind for kind in kinds if fnmatchcase(kind, SWELLING)]
+        first = [kind for kind in kinds if kind not in last]
         for _ in range(count):
-            deck = deck or self._dice.sample(kinds, len(kinds))
+            deck = deck or self._dice.sample(last, len(last)) + self._dice.sample(first, len(first))
             kind = deck.pop()
             self._wait(0.5, 2)
             self._leader = self._cluster.recover()
@@ -142,6 +146,9 @@ class Nemesis:
         lasting["hang disk of"] = lambda node: node.delay_writes(HUNG_S)
         for verb, harm in lasting.items():
             trials.append((verb + " {} for a whole job", partial(hardships.outlast, harm), minorities[1:3]))
+        for verb in ("kill", "pause", "cut off"):
+            missing = partial(hardships.miss_snapshots, lasting[verb])
+            trials.append((verb + " {} across snapshots", missing, minorities[1:3]))
         for title, hardship, targets in trials:
             faults |= {title.format(group): partial(inflict, hardship, group) for group in targets}
         return faults | {

@@ -32,6 +32,7 @@ class Node:
         self.process: subprocess.Popen[bytes] | None = None
         self.clock: Clock | None = None
         self.throttle: Throttle | None = None
+        self.java_option = ""
         self.disk = folder / name
         self._copy = folder / f"{name}.copy"
         self._log = folder / f"{name}.log"
@@ -42,6 +43,7 @@ class Node:
         if self.process is None:
             command = [*self._command(), f"--dir={self.disk}", *options]
             environment = dict(os.environ)
+            environment["SHARDPROOF_JAVA_OPTS"] = f"{environment.get('SHARDPROOF_JAVA_OPTS', '')} {self.java_option}"
             for shim in (self.throttle, self.clock):
                 if shim:
                     environment |= shim.environment
@@ -87,6 +89,9 @@ class Node:
     def delay_writes(self, delay_s: float) -> None:
         if self.throttle:
             self.throttle.set(delay_s)
+
+    def snapshots(self) -> set[str]:
+        return {file.name for file in self.disk.glob("log/replica/*/sm/snapshot*.md5")}
 
     def copy_disk(self) -> None:
         """Copies a running node's disk, as a nightly backup would: it may be torn."""
@@ -137,6 +142,9 @@ class Cluster:
 
         self.work = folder / "work"
         self.controls = [node(name, "control", name, partial(control, name)) for name in self._ports]
+        for each in self.controls:
+            # Ratis can swallow that error, and then only an election shows it.
+            each.java_option = "-XX:+ExitOnOutOfMemoryError"
         self.workers = [node(f"worker-{n}", "worker", "worker", partial(worker, f"worker-{n}")) for n in range(WORKERS)]
         self.nodes = self.controls + self.workers
         servers = [f"https://{host}:{port}" for port in self._ports.values()]

@@ -13,7 +13,7 @@ from api import Access
 from clients import CommandClient, HttpClient
 from dataset import RELEASED_SHARDS, REWRITTEN_SHARD, SHARDS, Dataset
 from machines import flip_byte
-from record import Recorder
+from record import Json, Recorder
 from stores import FolderStore, Store
 
 NEW_JOB_EVERY_S = 25
@@ -147,11 +147,7 @@ class Workload:
 
     def _ballast(self, client: HttpClient, dice: random.Random) -> None:
         """Swells the log with a wide job that has no files, so that snapshots are taken and sent."""
-        job = self._jobs[0].job
-        wide = [{"name": f"c{number:0200}", "type": "INT"} for number in range(990)]
-        name = f"ballast-{self._seed}"
-        moved = json.loads(json.dumps(job).replace(job["name"], name))
-        client.submit(moved | {"columns": job["columns"] + wide})
+        client.submit(widen(self._jobs[0].job, f"ballast-{self._seed}"))
 
     def _audit(self, client: HttpClient, dice: random.Random) -> None:
         client.identity()
@@ -179,6 +175,13 @@ class Workload:
             client.report(op, data)
         else:
             self._gate(client, dice)
+
+
+def widen(job: Json, name: str) -> Json:
+    """Another job, of over 200 KB and without files."""
+    wide = [{"name": f"c{number:0200}", "type": "INT"} for number in range(990)]
+    moved: Json = json.loads(json.dumps(job).replace(job["name"], name))
+    return moved | {"columns": job["columns"] + wide}
 
 
 def wipe(work: Store, recorder: Recorder) -> None:
