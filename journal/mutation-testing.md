@@ -6,16 +6,26 @@ in two ways: by PIT, and by single edits where PIT does not reach.
 ## PIT
 
 `scripts/mutation-test` uses PIT's default operators, and for the verdict also removes each condition both ways. It takes
-about 5 minutes on 8 threads of a busy machine. A mutant that makes its tests time out counts as killed.
+about 10 minutes on 4 cores. A mutant that makes its tests time out counts as killed: 18 in the last run.
 
-| Part | Code | First run of the script | Last run |
-|---|---|---|---|
-| Encoding | `row` | 56 of 603 survived | 37 of 603 |
-| Reconciliation | `reconcile` | 22 of 431 | 32 of 479 |
-| Verdict | `Judge`, `JobLedger`, `ShardState`, `Gate` | 10 of 245 | 6 of 247 |
+| Part | Code | First run of the script | An earlier last run | At `29f6dcd`, old tests | The same, today's tests |
+|---|---|---|---|---|---|
+| Encoding | `row` | 56 of 603 survived | 37 of 603 | 49 of 632 | 47 of 632 |
+| Reconciliation | `reconcile` | 22 of 431 | 32 of 479 | 38 of 504 | 38 of 504 |
+| Drill-down | `DrillDown`, `Reconciliations`, `Scans`, `OwnDisk` | Not run | Not run | 14 of 100 | 8 of 100 |
+| Verdict | `Judge`, `JobLedger`, `ShardState`, `Gate` | 10 of 245 | 6 of 247 | 21 of 287 | 12 of 287 |
 
-The code grew between the two. No mutant of `Judge` survived either run. The survivors that showed a real gap, all now killed:
+The code grew between the runs. No mutant of `Judge` survived any. The survivors that showed a real gap, all now killed:
 
+- **No test in PIT's set took a task through the worker's own disk.** `Join.gather` and `Uniqueness.gather` had tests, but the
+  worker's code around them runs only for a large slice in a remote store, and the oracle's cases are small and local. `GatheredSliceTest`
+  overstates the shard's size in each task, so that a few rows go that way. It passed at once. Real sizes would have taken half a
+  million rows even at the least budget.
+- **`ColumnVector` could keep the shortest and longest length of its former values** through `gather` or `spread`. A later `gather` from
+  it would then cut values short. The random test never gathered from the vector that it reused. Our first test for this let one of the two
+  mutants live, since its wide value, 2^200, has zeros just where the cut leaves zeros.
+- `ShardState.hasReleased` could say yes to any source, and a released shard could keep the roster of files that it never released.
+  The gate's refusal after a failed read of the archive had a test, but in a class that the script did not run.
 - **The gate with its test for VERIFIED removed** passed the gate's own tests. None of them asked it about a MISMATCH.
 - **A listing's digest without its key** passed a test that asserted that digests under two keys differ. It used AssertJ's
   `doesNotHaveDuplicates`, which missed an equal pair once `Digest` had a `hashCode` that gave all four values the same
@@ -29,14 +39,18 @@ None can change a value, a verdict or a list of offenders.
 
 | Where | Mutants | Why |
 |---|---|---|
-| `NumberText.parseShort` (14), `UtcText` (5), `ColumnVector.gather` and `finishInts` (3), `NonFinite.parse` (2), `Values.floorMod` (2) | 26 | A short cut is declined, and the general way gives the same value. |
+| `NumberText.parseShort` (14), `ColumnVector` (12), `UtcText` (5), `NonFinite.parse` (2), `Values.floorMod` (2) | 35 | A short cut is declined, and the general way gives the same value. |
 | `ValueWriter.putTimestamp` | 2 | Nanoseconds that are in range are brought into range. |
 | `NonFinite.of`, `TimeText.twoDigits`, `UtcText.parse` | 3 | A boundary moves to a value that cannot occur there. |
+| `ColumnVector.hasNull` | 1 | It differs only for a vector without rows. |
 | `TimeText`: the test for ` BC` (2), and a ninth digit of a year | 3 | The text is refused either way. |
 | `Encoder.open` | 3 | The buffer grows by another amount. |
-| `DigestTable` (5), `KeyTable` (3) | 8 | A field's offset of 0 is subtracted, not added. |
+| `DigestTable` (6), `KeyTable` (3) | 9 | A field's offset of 0 is subtracted, not added. |
+| `DigestTable.add` | 2 | A check of an argument that its one caller never gets wrong. |
 | `Digest.hashCode`, `Uniqueness.insert`, `RunWriter` (3) | 5 | Another hash code, probing backwards, a lookup that was not needed, an empty block, and a length stored in the other of two equal ways. |
-| `Uniqueness` (10), `RunWriter` (5), `DigestTable.blocks`, `KeyTable.find`, `Join.run`, `Slice.read` | 19 | Sizes of tables, blocks, passes and read-ahead: they change memory and requests only. |
+| `Uniqueness` (10), `RunWriter` (5), `Join` (4), `Reconciliations` (3), `DrillDown.join` (2), `DigestTable.occupiedCells`, `KeyTable.find`, `Slice.read` | 27 | Sizes of tables, blocks, slices, passes and read-ahead: they change memory and requests only. |
+| `Reconciliations` (2), `Scans.extract` | 3 | A slice is gathered though it need not be, files are counted for a scan that is then left out, and rows are decoded that are then dropped. |
+| `Gate.unlessStoreIsDown` | 6 | It only decides when a `check` gives up. `OutageTest` covers that against a real server, and is too slow to run for each mutant. |
 | `Gate.outcome`, "the release was not recorded" | 3 | A second check that cannot be reached while commits are awaited. It answered when that wait was taken out. |
 | `Gate.refusal`, `ShardState.statement` | 2 | A test for null that the test for VERIFIED implies. |
 | `JobLedger`, on `Forget` | 1 | A short cut for an empty set. |

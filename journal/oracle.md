@@ -48,8 +48,19 @@ The value faults are caught by few cases. After a change to the reader or the en
 
 Cases have at most about 8,000 rows, so no bucket is split and nothing spills. All files are local and well formed: the only
 refusals are a NULL key, a value outside the map and an empty shard folder. Files change between runs, never during one.
-Releases and `source.rows` do not occur.
+Releases and `source.rows` do not occur. Nor does a worker gather a slice onto its own disk: see [the mutation tests](mutation-testing.md#pit).
 
-## On the fast reader and hash
+## Later runs
 
-The 10,000 cases were run again at `b9a99a0`, the last commit that changes behaviour, and all agree (20,066 runs).
+The same 10,000 cases agree each time, in 20,066 runs.
+
+| Commit | After | Took |
+|---|---|---|
+| `b9a99a0` | The fast reader and hash | |
+| `62ce9e4` | Split chunks, second reads in parts, gathered joins | 24 minutes on 2 cores that other work shared |
+| `b2ad47f` | A clean-up of the scheduler | 13 minutes on 4 cores |
+
+An earlier run took 4 minutes of wall time and 44 of CPU on a busy 32-core machine.
+
+The counts of verdicts were the same in the last two runs, but those of listed keys by kind differed by up to 8 in 10,000 to 60,000. We
+put that down to the lists that a cap cuts off: which keys they hold follows from the job's hash key, which is random.

@@ -61,13 +61,13 @@ class ColumnVectorTest {
         vector.gather(vector, both, 2);
         assertHolds(vector, List.of(NULL, encode(BigInteger.valueOf(7))));
 
-        BigInteger wide = BigInteger.ONE.shiftLeft(200);
-        copy.clear();
-        copy.putInt(wide);
-        copy.putInt(BigInteger.ONE);
-        vector.gather(copy, both, 2);
+        BigInteger wide = BigInteger.TEN.pow(60);
+        ColumnVector dictionary = new ColumnVector(ColumnType.INT, CAPACITY);
+        dictionary.putInt(BigInteger.ONE);
+        dictionary.putInt(wide);
+        vector.gather(dictionary, both, 2);
         copy.gather(vector, both, 2);
-        assertHolds(copy, List.of(encode(wide), encode(BigInteger.ONE)));
+        assertHolds(copy, List.of(encode(BigInteger.ONE), encode(wide)));
     }
 
     @Test
