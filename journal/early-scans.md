@@ -28,3 +28,9 @@ failed (2086 and 10174 at the time), both on work done twice and neither on a ve
 
 The first cure, a barrier before the early scans (`24b49aa`), came too late for the cutting, and a barrier need not wait for entries that are
 not yet committed. Now a session's listings wait for the last append of the sessions before it. 20,000 seeds pass.
+
+## At full size
+
+Six runs before made 33,597 to 33,756 entries, and [eight after](../docs/control-plane.md#figures) 802 to 925. Both meet the goal of
+120,000. The job is no faster for it: a calm run took 280, 298 and 283 s before, and 280 to 295 s after. The 99th percentile of `status`
+was 23 to 39 ms before and 19 to 29 ms after, but four of the earlier runs had 6 cores, and the two with 8 both gave 23 ms.

@@ -65,3 +65,36 @@ Counting all that a worker holds would also count tasks that hang, and could lea
 Three tasks a core also means that a job's first scans all end together, after about 150 s of real time. In the first run
 the count stood at 0.2% of the files after 20 compressed seconds. Polls now carry the number of files that running scans
 have opened, and it no longer stands still for 5 s during the scans. [Other tasks](progress-between-scans.md) got such counts later.
+
+## Losses that seemed to cost nothing
+
+Two of [four runs](../docs/control-plane.md#figures) that lost the leader and a tenth of the workers ended sooner than three of the four calm
+ones. That was too good. The modelled scans need 150 s of the fleet's cores and a calm run's took 214 to 230 s, so we suspected the
+modelled work store: workers that wait for it can be lost for free. With 256 prefixes in place of 16, a calm run's scans ended
+after 176 s and the other's after 209 s, and the losses added 13% to the job. That is one pair, and it is the figure to believe for a store
+that keeps up. The sixfold speed-up overstates the new leader's listing in it, and not the lost workers' share.
+
+## The figures of earlier code
+
+Two runs of each kind at `02e5af6` on 6 shared cores, and the third at `3abe50e` on 8. Today's differ mainly in
+[ledger entries](early-scans.md#at-full-size) and [stillness](progress-between-scans.md).
+
+| | Calm | With the losses |
+|---|---|---|
+| Leader's peak resident memory | 1.79, 1.80, 1.78 GB | 1.81, 1.80, 1.76 GB |
+| Leader's cores: mean; busiest 5 s | 1.5, 1.5, 1.7; 2.7, 2.8, 3.2 | 1.0, 1.0, 1.2; 3.1, 3.0, 3.2 |
+| A killed node is back | 6.9, 6.6, 4.6 s | 6.9, 5.7, 5.3 s; under load 13, 11, 4.9 s |
+| Last scan to last clean verdict | 44, 43, 43 s | 42, 44, 41 s |
+| `status`: 99th percentile; slowest | 30, 31, 23; 142, 124, 85 ms | 39, 38, 23; 155, 187, 121 ms |
+| `status`, slowest after the kill | | 1.4, 0.9, 0.6 s |
+| Time to the last verdict | 280, 298, 283 s | 321, 288, 298 s |
+| Joins, and the drill-down's requests to the work store | 96 and 462,000; now 192 and 780,000 | |
+
+## Is the model still the product?
+
+The leader's own code makes the tasks, so only the simulated results can be wrong. A test holds the listing's cuts equal to the real
+ones. The rest was checked by reading: a run of fingerprints still holds 8 GiB / 2 / 24 / 4 / 10 = 4.47 million rows. A chunk is cut
+finer only above 37 GB, and a second read is parted only from 137 GB, while no chunk passes 4.3 GB; no run had a `Split`.
+
+One fault was found and left. The model takes any node with 64 `Inspect` tasks for the archive's. In three of eight runs the
+`Inspect` requests were 71,000 too high, which is one shard charged as the archive. That errs on the slow side, by a thousandth of all requests.

@@ -46,7 +46,15 @@ of the full-size run showed what held the leader's loop.
 
 With the product changed and the model not (`749e378`), the same quarter-size run met a queue of 18 s at the kill, and had no pause
 over 2 s after it. Its longest was the joins', 8.2 s. So the gain after a fail-over is the product's, and the gain in a calm run is
-the model's (`7841b21`), whose times and queues did not change. [The docs](../docs/control-plane.md) have the full-size figures.
+the model's (`7841b21`), whose times and queues did not change.
+
+| Longest stillness at full size | Calm | With a kill |
+|---|---|---|
+| Before: `02e5af6` twice, and `3abe50e` | 4.7, 7.9, 4.9 s | 18, 14, 32 s |
+| [After](../docs/control-plane.md#figures), product and model both changed | 3.2 to 3.4 s | 3.2 to 3.5 s |
+
+The rows are not comparable, as the model counts more in the second. In all eight later runs the longest was the archive's seal. A new
+leader's listing took 24 to 43 s, and stood still for 2.1 s at most.
 
 Reading the sweep turned up a fault that the model had hidden. Each of its 16 tasks listed all of scratch and kept a sixteenth,
 while the model charged for a sixteenth. At the target that is some 800 pages a task, or 80 s by arithmetic. A task now lists its prefix only.
