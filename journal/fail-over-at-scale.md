@@ -68,7 +68,7 @@ have opened, and it no longer stands still for 5 s during the scans. [Other task
 
 ## Losses that seemed to cost nothing
 
-Two of [four runs](../docs/control-plane.md#figures) that lost the leader and a tenth of the workers ended sooner than three of the four calm
+Three of [five runs](../docs/control-plane.md#figures) that lost the leader and a tenth of the workers ended sooner than four of the five calm
 ones. That was too good. The modelled scans need 150 s of the fleet's cores and a calm run's took 214 to 230 s, so we suspected the
 modelled work store: workers that wait for it can be lost for free. With 256 prefixes in place of 16, a calm run's scans ended
 after 176 s and the other's after 209 s, and the losses added 13% to the job. That is one pair, and it is the figure to believe for a store
@@ -96,5 +96,5 @@ The leader's own code makes the tasks, so only the simulated results can be wron
 ones. The rest was checked by reading: a run of fingerprints still holds 8 GiB / 2 / 24 / 4 / 10 = 4.47 million rows. A chunk is cut
 finer only above 37 GB, and a second read is parted only from 137 GB, while no chunk passes 4.3 GB; no run had a `Split`.
 
-One fault was found and left. The model takes any node with 64 `Inspect` tasks for the archive's. In three of eight runs the
+One fault was found and left. The model takes any node with 64 `Inspect` tasks for the archive's. In four of ten runs the
 `Inspect` requests were 71,000 too high, which is one shard charged as the archive. That errs on the slow side, by a thousandth of all requests.

@@ -51,10 +51,10 @@ the model's (`7841b21`), whose times and queues did not change.
 | Longest stillness at full size | Calm | With a kill |
 |---|---|---|
 | Before: `02e5af6` twice, and `3abe50e` | 4.7, 7.9, 4.9 s | 18, 14, 32 s |
-| [After](../docs/control-plane.md#figures), product and model both changed | 3.2 to 3.4 s | 3.2 to 3.5 s |
+| [After](../docs/control-plane.md#figures), product and model both changed | 3.2 to 3.5 s | 3.2 to 3.9 s |
 
-The rows are not comparable, as the model counts more in the second. In all eight later runs the longest was the archive's seal. A new
-leader's listing took 24 to 43 s, and stood still for 2.1 s at most.
+The rows are not comparable, as the model counts more in the second. In nine of the ten later runs the longest came at the archive's seal. A new
+leader's listing took 24 to 43 s; twice it stood still for over 2 s, at its end, for 2.1 and 3.9 s.
 
 Reading the sweep turned up a fault that the model had hidden. Each of its 16 tasks listed all of scratch and kept a sixteenth,
 while the model charged for a sixteenth. At the target that is some 800 pages a task, or 80 s by arithmetic. A task now lists its prefix only.
