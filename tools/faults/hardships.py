@@ -54,22 +54,17 @@ class Hardships:
         self._certify(*self._new_job("outlasting"))
 
     def miss_snapshots(self, harm: Callable[[Node], None], minority: list[Node]) -> None:
-        """The others purge the entries that these lack, and must then bear a minute of failing to send them a snapshot."""
-        client, data = self._new_job("missed")
-        jobs = itertools.cycle([widen(data.job, f"wide-{number}") for number in range(WIDE_JOBS)])
-        taken: dict[Node, set[str]] = {node: set() for node in self._cluster.controls if node not in minority}
+        client, data = self._purge_without(harm, minority)
+        time.sleep(ABSENCE_S)
+        self._certify(client, data)
 
-        def each_took_two_more() -> bool:
-            for job in itertools.islice(jobs, 5):
-                client.submit(job)
-            for node, names in taken.items():
-                names |= node.snapshots() - before[node]
-            return all(len(names) >= 2 for names in taken.values())
-
-        for node in minority:
+    def interrupt_snapshot(self, harm: Callable[[Node], None], followers: list[Node]) -> None:
+        """Only once it has heard from these does the leader know that they need a snapshot. It then fails to send one."""
+        client, data = self._purge_without(Node.kill, followers)
+        for node in followers:
+            node.start()
+            wait_for(f"a snapshot to reach {node.name}", node.is_receiving_snapshot, pause_s=0.001)
             harm(node)
-        before = {node: node.snapshots() for node in taken}
-        wait_for("two snapshots", each_took_two_more)
         time.sleep(ABSENCE_S)
         self._certify(client, data)
 
@@ -142,6 +137,25 @@ class Hardships:
         client.verify(data, PATIENCE_S)
         if refusal := _answered("check", lambda: client.gate("check", data, SHARDS - 1, certificate))["refusal"]:
             raise Stuck(f"a verify did not rebuild the evidence of {data.name}: {refusal}")
+
+    def _purge_without(self, harm: Callable[[Node], None], minority: list[Node]) -> tuple[HttpClient, Dataset]:
+        """Has the others drop entries that these lack. Returns a job that is yet to be verified."""
+        client, data = self._new_job("missed")
+        jobs = itertools.cycle([widen(data.job, f"wide-{number}") for number in range(WIDE_JOBS)])
+        taken: dict[Node, set[str]] = {node: set() for node in self._cluster.controls if node not in minority}
+
+        def each_took_two_more() -> bool:
+            for job in itertools.islice(jobs, 5):
+                client.submit(job)
+            for node, names in taken.items():
+                names |= node.snapshots() - before[node]
+            return all(len(names) >= 2 for names in taken.values())
+
+        for node in minority:
+            harm(node)
+        before = {node: node.snapshots() for node in taken}
+        wait_for("two snapshots", each_took_two_more)
+        return client, data
 
     def _empty(self, majority: list[Node]) -> list[Node]:
         for node in majority:

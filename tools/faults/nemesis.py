@@ -18,7 +18,7 @@ from stores import FolderStore
 from workload import Workload, damage, wipe
 
 # These leave the ledger larger, so each deck deals them last.
-SWELLING = "* across snapshots"
+SWELLING = "* snapshot*"
 # These need more of the machine, or take longer.
 ON_REQUEST = ("fill *", "jump clock *", "slow *", "* for minutes", "* for a whole job", "* on the wrong node", SWELLING)
 # Nothing may be answered while these last. A cut is not among them, since a proxy may fail to find a connection's owner.
@@ -149,6 +149,8 @@ class Nemesis:
         for verb in ("kill", "pause", "cut off"):
             missing = partial(hardships.miss_snapshots, lasting[verb])
             trials.append((verb + " {} across snapshots", missing, minorities[1:3]))
+            interrupted = partial(hardships.interrupt_snapshot, lasting[verb])
+            trials.append((verb + " {} amid a snapshot", interrupted, ["followers"]))
         for title, hardship, targets in trials:
             faults |= {title.format(group): partial(inflict, hardship, group) for group in targets}
         return faults | {

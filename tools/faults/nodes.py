@@ -93,6 +93,9 @@ class Node:
     def snapshots(self) -> set[str]:
         return {file.name for file in self.disk.glob("log/replica/*/sm/snapshot*.md5")}
 
+    def is_receiving_snapshot(self) -> bool:
+        return any(self.disk.glob("log/replica/*/tmp/*"))
+
     def copy_disk(self) -> None:
         """Copies a running node's disk, as a nightly backup would: it may be torn."""
         shutil.rmtree(self._copy, ignore_errors=True)
@@ -235,12 +238,12 @@ class Cluster:
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 
 
-def wait_for(what: str, done: Callable[[], bool]) -> None:
+def wait_for(what: str, done: Callable[[], bool], pause_s: float = 0.1) -> None:
     deadline = time.monotonic() + RECOVERY_PATIENCE_S
     while not done():
         if time.monotonic() > deadline:
             raise Stuck(f"waited {RECOVERY_PATIENCE_S} s for {what}")
-        time.sleep(0.1)
+        time.sleep(pause_s)
 
 
 def _new_host() -> str:
