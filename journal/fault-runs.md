@@ -74,7 +74,7 @@ on open connections of a paused leader. A missing barrier alone was never caught
 
 Network namespaces need privileges that a test cannot count on. A proxy for each pair of nodes would give each node other
 addresses, and workers learn addresses from the nodes, and so would find a way round a cut. So each control node has one
-proxy, which looks up a connection's owner in `/proc` when a cut first concerns it.
+proxy, which looks up a connection's owner when a cut first concerns it.
 
 ## On separate machines
 
@@ -82,3 +82,156 @@ Power loss on all control nodes at once cost 16 to 20 s without answers, with tw
 The schedule allowed 7 s, so some faults hit a cluster that was still starting, and three that were aimed at the leader
 found none; those are not counted. Eight times a node reported damaged files and started empty. Each followed a rollback
 whose copy had not been synced before the next power loss.
+
+## The runs before 0.3.0
+
+The check was begun on five commits, since each change of behaviour voids it. [The last](../docs/faults.md#results) is in the manual, with the
+options of each seed. None of these runs broke a rule of safety.
+
+| Commit | Seeds | Faults | Result |
+|---|---|---|---|
+| `62ce9e4` | 402, 601, 603, 604, 606 | 410 | No violation |
+| | 602 | 6 of 88 | **No leader for 240 s**: the tool's fault. A repeat was stopped unchecked when the commit changed. |
+| | 605 | 79 of 88 | **A leader ran out of heap**: the system's |
+| `0c31ca6` | 402, 601, 602 | | Stopped unchecked when the commit changed |
+| `29f6dcd` | 402, 601, 602, 604, 605 | 450 | No violation, though the heap's fault was still there |
+| `b2ad47f` | 402, 601 to 608 | 598 | No violation |
+| | 611 and 612, on eight machines | 69 | No violation |
+
+A reading of `b2ad47f` then found [a second leak](sending-snapshots.md#other-memory-while-a-peer-is-away), of direct memory, which those 667
+faults had passed. No rule looks at memory until a node ends.
+
+### The proxy that stalled every link
+
+In seed 602 the leader stepped down 0.6 s after two of five nodes went deaf, and none led until the run gave up. To find a new connection's
+owner, the proxy read all of `/proc/net/tcp`, which another program had swollen to 18,000 sockets. That held up every link for 2 to 14 s,
+against an election timeout of half a second. The stall was measured in a repeat, not in that run. Asking the kernel for the one socket
+takes 0.03 s, and 15 such cuts then ended in 1 to 5 s. A second model read the change and the diagnosis.
+
+### A fault that finds the full heap each time
+
+Seed 605 met [the leader's full heap](sending-snapshots.md) once in about 950 faults, and passed on the next commit, which still had the
+bug. So a repeat of the seeds could not show a cure. Three designs were tried on `29f6dcd`, with snapshots of 5 MB and heaps of 512 MB.
+
+| The fault | Caught it | Why |
+|---|---|---|
+| A minority is away while the others take two snapshots, and for a minute more | 3 of 17 faults, in 3 of 5 runs | Ratis counts what it sent to an absent follower as delivered. It turns to a snapshot only if a purge happens to overtake that count. |
+| The same, with four writers throughout | 0 of 4 | We guessed that more purges would be more chances. Dropped. |
+| **The followers come back, and are killed when the first chunk arrives** | 3 of 3, one of them on five nodes | The leader now knows that they need a snapshot, and goes on trying. |
+
+In one of the other 14 faults of the first design the heap stood full, nothing was logged, and the leader only stepped down: the run passed it. So
+control nodes now run with `-XX:+ExitOnOutOfMemoryError`. Two of those five runs, and the runs of `b2ad47f` but for 607 and 608, were without it.
+The script that had first reproduced the failure, by pausing leaders under entries of 200 KB, ran ten rounds on `c79f52f` with under 100 MB in use.
+
+The new kinds are dealt last, so that the older seeds keep their order.
+
+### Still open
+
+Three times on `c79f52f`, with about 100 threads waiting for 32 cores, harm to a minority left no status for over 5 s.
+
+| Seed | Gap | When |
+|---|---|---|
+| 607 | 9.6 s | 3 s after a former leader woke from 90 s of pause. Its successor stepped down, and the next came 5.5 s later. |
+| 608 | 6.2 s | 11 s after two followers woke from such a pause |
+| 604 | 9 s | While two rolled-back nodes of five were starting |
+
+The same faults as 607 and 608 had left at most 4.1 s on `b2ad47f`, so `c79f52f`'s hanging up on a silent follower is a suspect, and so is
+the load. Seeds 641 and 642 repeated such pauses eight times on free cores. Their longest gaps, 2.3 and 4.3 s, came at another point: the leader
+was paused within 3 s of its followers' waking.
+
+## The runs before the last release
+
+Three commits were run, given here newest first. The second cuts a job into chunks otherwise than the oldest, and the newest checks a
+node's log for a gap before it starts it. No run broke a rule of safety, but **one run of `3abe50e` broke "progress"**, and the cause was not known then.
+It [is now](stuck-follower.md#the-node-that-stayed-at-loading-its-disk).
+
+### Commit `3ce243c`
+
+On one machine only: six runs of 36 faults side by side, with seeds 402 and 501 to 505, half on three control nodes and half on five.
+Their 31,672 replies broke no rule. Four of the runs met a snapshot that could not be found, as in the failure below. That failure
+could not be reproduced, so this does not show that it is cured.
+
+### Commit `3abe50e`
+
+| Where | Control nodes | Seeds | Faults | File changes | Replies | Violations |
+|---|---|---|---|---|---|---|
+| One machine | Three | 401, 403, 405, 407 | 255 | 4,282 | 50,908 | 0 |
+| | Five | 404, 406 | 95 | 2,292 | 27,568 | 0 |
+| | Five | 402 | 33 of 80 | 804 | 10,261 | **21, from one stuck node** |
+| Six machines | Three | 411 | 18 | 691 | 11,575 | 0 |
+| | Five | 411 | The same 18 | 677 | 11,751 | 0 |
+
+**The failure.** In seed 402, `damage followers` killed two followers and flipped bits in their files. One set its data aside and
+caught up. The other, with one bit flipped in its only snapshot's `.md5` file, still said "This node is loading its disk" after
+120 s, and had logged nothing since it began to listen. The other four were open, and the cluster went on answering. The run
+stopped there, which accounts for the other 20 violations and left its closing checks undone.
+
+The bit alone does not explain it. A copy of that disk was set aside as damaged when started alone, on either commit, and its
+node was open in 4 to 5 s in each of five starts beside copies of the other four. So restart a node that stays in this state;
+until then the cluster has one node fewer to lose. The other 18 faults that damaged log files did not show it.
+
+**One machine:** seven runs side by side on a busy AMD EPYC VM, on 16 cores for seven minutes and then on 32. Seeds 401 to 405 had
+`--faults 80`, and the others `--faults 15 --kinds 'fill*,jump*,*minutes'`. Together they had all 68 kinds. Once a fault had
+ended, every control node was open again in 0.3 s at the median and, but for that failure, 11.9 s at worst.
+
+**Six machines:** AMD EPYC VMs of two or four cores, with `load` run for 330 s. Five held the control nodes of both clusters, three
+of those a worker of each too, and one MinIO and the clients, which no fault hit. There were four power losses (two of all five
+machines), six partitions (three one way), three pauses, a killed leader, two rolled-back disks, a wiped disk and a wiped work
+store. The longest time without a status was 8.1 s, when every node lost power.
+
+The trials through the command line were repeated
+too, except the power loss under `--state`, and all held. Fail-over was not timed again.
+
+### Commit `0fdc21d`
+
+Everything in this section is of this commit. None of its runs broke a rule.
+
+| Where | Control nodes | Seeds | Faults | File changes | Replies | Violations |
+|---|---|---|---|---|---|---|
+| One machine | Three | 301, 303, 305, 307 | 386 | 6,297 | 72,088 | 0 |
+| | Five | 302, 304, 306 | 280 | 5,086 | 61,237 | 0 |
+| Eight machines | Three | 311, 312 | 62 | 1,763 | 28,495 | 0 |
+| | Five | 311, 312 | The same 62 | 1,803 | 29,735 | 0 |
+
+**One machine:** seven runs side by side on 18 cores of a busy AMD EPYC VM. Seeds 301 to 305 had `--faults 106`, which is each
+usual kind twice, and the others `--faults 68 --kinds '*'`. Once a fault had ended, every control node was open again in 0.5 s
+at the median, and 14.4 s at worst.
+
+**Eight machines:** AMD EPYC VMs of two or four cores, with `load` run for 480 s and 370 s. Five held the control nodes of both
+clusters, two the workers, and one MinIO and the clients, which no fault hit. The longest time without a status was 1.5 s in the
+first run, which harmed only minorities, and 15 s in the second, when every node lost power.
+
+| Fault | One machine | Eight machines |
+|---|---|---|
+| Kill | 96 | 4, of the leader |
+| Power loss, which drops unsynced writes | | 11, of which 4 hit a majority or all, one machine each 0.4 s |
+| Pause | 102, of which 6 for minutes | 9 |
+| Partition | 180 by proxy, of which 96 one way | 17, of which 8 one way |
+| Lost, late and reordered packets | | 1 |
+| Rolled-back disks | 72 | 7 |
+| Wiped disks | 72 | 3 |
+| Damaged log files | 36 | |
+| A lost majority, then a recovery or new machines | 60 | |
+| A wiped or damaged work store | 24 | 2 |
+| Full disks | 18 | |
+| Clock jumps | 6 series, by libfaketime | 8 of an hour or two, by `date -s` |
+
+Two costs to know of:
+
+- MinIO refused the nodes whose clocks were off. Shards were REFUSED meanwhile, and a leader went on without writing its
+  [high-water mark](../docs/replication.md#limits).
+- On an earlier commit, no node led for 29 s after a pause of all nodes and a muted leader.
+  [The cause was not known then](stuck-follower.md#the-29-s-without-a-leader). It did not recur above, nor in 420 further faults of just
+  those two kinds, which broke no rule.
+
+`failover`, with three control nodes on eight cores of the first VM, ten trials each. Requests go through a follower, which passes
+them on with the client that commands and workers use. Five nodes, timed beside them, gave the same figures within 0.2 s.
+
+| From | To | Median | Worst |
+|---|---|---|---|
+| The leader is killed | A status | 0.8 s | 1.2 s |
+| | A passed check, which needs a worker too | 0.9 s | 1.2 s |
+| The leader is paused | A status | 1.5 s | 1.5 s |
+| | A passed check | 1.5 s | 1.6 s |
+| The leader is cut off | It refuses reads, and its health says so | 0.7 s | 0.8 s |
+| All followers are paused | `./shardproof status` exits with 3 | 6.6 s | 6.8 s |

@@ -2,12 +2,11 @@
 
 ## The problem
 
-The fault checker was written with the system, and so could share its blind spots. Before the first release and again after it,
-a model that had not read `src/main` listed the promises of the README, the changelog and `docs/`, and then held that list
-against what the checker reads. This is the second list, checked on commit `0fdc21d`.
+The fault checker was written with the system, and so could share its blind spots. Before each release,
+a model that had not read `src/main` listed the promises of the README and `docs/`, and then held that list
+against what the checker reads. This is the latest list, checked on commit `c79f52f`. It was made from the last one and the manual's changes since.
 
-A name in quotes is a rule of the [fault runs](../docs/faults.md#what-is-checked), whose results are on that page. **Added**
-marks what the second comparison brought. A class is a test of the suite; those were matched by their names and by
+A name in quotes is a rule of the [fault runs](../docs/faults.md#what-is-checked), whose results are on that page. A class is a test of the suite; those were matched by their names and by
 [the table of false passes](../docs/false-pass.md), and were not read.
 
 ## The four central promises
@@ -17,7 +16,7 @@ marks what the second comparison brought. A class is a test of the suite; those 
 | 1. VERIFIED only if each source key is in the archive once, with equal content, and no other key is | "no wrong VERIFIED" | Types, encodings and large files: `OracleTest`, `VerdictRulesTest` |
 | Otherwise MISMATCH, with the offending keys | "right offenders": exactly those keys and kinds | |
 | … up to a cap | Never reached | `VerdictRulesTest`, `OracleTest` |
-| 2. A verdict is bound to a manifest of files and checksums | "re-reads agree" on its root; "released files"; "true manifest", **added** | Its tree: `ManifestTest`, `EvidenceTest` |
+| 2. A verdict is bound to a manifest of files and checksums | "re-reads agree" on its root; "released files"; "true manifest" | Its tree: `ManifestTest`, `EvidenceTest` |
 | Each file counts once | "no wrong VERIFIED", by the row counts; "true manifest" | |
 | A changed, late or removed file voids it | "no pass after a change", "change recorded" | |
 | … for good | "void kept" | |
@@ -25,6 +24,14 @@ marks what the second comparison brought. A class is a test of the suite; those 
 | … and reads the same afterwards | "re-reads agree", "same certificate", "linearizable reads" | |
 | 4. Never wrongly VERIFIED under failures | "no wrong VERIFIED" | `SimulationTest` |
 | Finished work is not redone | "finished tasks not redone": scans only, by the product's own counter | `RestartTest`, `LostWorkerTest`, `SimulationTest` |
+
+## What failures may cost
+
+| Promise | In the fault runs |
+|---|---|
+| Killing, pausing, cutting off or restarting a node may cost time, but never a right answer | Every rule of safety, under each of those |
+| A node with an old or empty disk catches up before it votes or answers | "verdict kept", "void kept" and "linearizable reads", after `… and outvote` and `… and restart all`. Votes are not seen from outside: those are left to `LostDiskTest` and the Spin model. |
+| What was confirmed as saved is never lost | The "kept" rules, also across power losses of every control node. Beyond a minority of old disks it is not promised. |
 
 ## Other promises that the fault runs check
 
@@ -37,52 +44,69 @@ marks what the second comparison brought. A class is a test of the suite; those 
 | `release` prints exactly the covered files, and may be repeated | "released files", "same certificate" |
 | Released files may be deleted one by one, and a wipe voids no half-deleted shard | "no void without a change" |
 | After the deletion, the archive is held against the released digest | "no wrong VERIFIED" |
-| A released row that is dropped, altered or swapped on both sides leaves no VERIFIED | "released rows kept", **added** with a client that does this throughout. In the seven runs on one machine, its `verify` met 1,200 refusals. |
+| A released row that is dropped, altered or swapped on both sides leaves no VERIFIED | "released rows kept", with a client that does this throughout |
 | The signing key survives, and signs each certificate and receipt for its job and shard | "same key", "genuine documents" |
 | A minority with old or empty disks catches up, also across a restart of all | "progress", and all of the above |
-| So does one with damaged files | The same. The fault is **added**. |
+| So does one with damaged files | The same |
 | A dead, paused or cut-off worker neither counts twice nor holds up the job | "no wrong VERIFIED", "progress" |
 | A wiped work store changes no verdict, and one `verify` rebuilds it | "no void without a change", "progress" |
-| So does a damaged one | The same. The fault is **added**. |
-| Until then, the gate fails | "no pass without a manifest", **added** |
-| One node lost and another restarted gives no answers; so does an empty majority (**added**) | "no answer without a majority" |
+| So does a damaged one | The same |
+| Until then, the gate fails | "no pass without a manifest" |
+| One node lost and another restarted gives no answers; so does an empty majority | "no answer without a majority" |
 | A recovery voids every verdict | "a recovery voids all" |
-| A machine can be replaced under a new name | "progress" |
+| A node that has named a newer log does not recover | "no answer without a majority", in `recover on the wrong node` |
+| A machine can be replaced under a new name, or under its own | "progress"; the latter on a real new machine |
+| A majority that is killed or paused answers nothing | "no answer without a majority" |
+| A majority carries a whole job while the others stay down, cut off or hung | "progress", in `… for a whole job` |
+| A follower acknowledges nothing that still waits for its disk | The "kept" rules, in `slow disks and outvote` |
+| A node whose log hangs for a minute exits | "progress", in `hang disk of … for minutes` |
+| A follower that is away or needs a snapshot does not fill the leader's heap, and catches up | "progress", in `… amid a snapshot` and `… across snapshots` |
 | A full disk stalls work and says why, also across a restart | "a full disk only stalls", "progress" |
 | A node paused for minutes comes back | "progress" |
 | Safety rests on no clock | All rules, under clock jumps |
 | A file that does not parse leaves its shard, or in the archive every shard, without a verdict | "no wrong VERIFIED", "right offenders" |
 | No secret is in a log, a reply or the work store | "no secret shown" |
 | Exit codes fit the verdicts; no request crashes a node | "exit code", "no crash" |
-| Fail-over takes under two seconds; a node without a majority says so | Timed by `tools/faults failover`; no rule holds a run to it |
+| Fail-over takes under two seconds; a node without a majority says so | Timed by `tools/faults failover`; no rule holds a run to it. **Missed** for a deafened leader: see below. |
 
-Each added rule has a planted bug, and the checker caught all 35 in the record of seed 301. These doctor the record, not the
+The checker caught all 38 planted bugs in the record of seed 606. These doctor the record, not the
 product.
 
 ## Promises that were tried through the command line
 
 These need a failing store, a lost entry or an idle cluster, which the fault runs do not offer. A script, which is not kept, tried
-each once, mostly against `cluster up`. All held.
+each on `c79f52f`, mostly against `cluster up`. All held.
 
 | Promise | Trial |
 |---|---|
 | A failure to read a file again voids nothing | A proxy before MinIO answered 403 or 500 during an `audit`, and 403 for either side after a wipe. |
 | An unreadable archive file shuts the gate until it has been read | `check` and `release` failed. `check` still failed after a restart of all with the store mended, and passed after one `verify`. |
-| With S3 down, verdicts stay | `check` exited with 3, after 20 s of retries. |
+| `status` and a metric show that doubt, and `status` exits by the verdicts | |
+| With S3 down, verdicts stay, a run waits, and `status` says why | Resets, 503 and silence. `check` exited with 3 after 19, 16 and 46 s. |
+| After 10 minutes the shards are refused, and the next `verify` keeps the finished scans | 613 s; it read no source file again. |
+| With the work store down, a run and a `check` wait | For 100 s, and then both passed |
+| An endpoint that has never answered is refused | |
+| A saved manifest, copied back after a wipe, opens the gate of a half-deleted shard | |
 | An old majority gives no answers, and a recovery revives no certificate | All three disks were put back to before a void. After `--recover` all was void, and the key was the same. |
 | An archive cut down to a half-deleted source does not pass; a late file still voids after a wipe | MISMATCH, and REFUSED |
 | `manifest --out` leaves nothing when it fails | |
 | An absent archive folder is refused by name | |
-| Without a worker, `verify` waits and says so, and the gate exits with 3 after 30 s | It took 34 s. |
-| A run goes on when its `verify` is killed | |
+| Without a worker, `verify` waits and says so, and the gate exits with 3 after 30 s | It took 31 s. |
+| A run goes on when its `verify` is killed, and redoes no finished work when nodes are | 20 million rows a side, through kills of one worker, one control node, all workers and all control nodes. It gave the generator's answer, and counted the same bytes read as a calm run. |
+| `cancel` stops a run that is under way | |
 | The cluster voids by itself every `--relist-every` | |
-| `cluster up` exits with 3 at once if a node is paused | |
+| `cluster up` exits with 3 at once if a node is paused, or only a recovery can help | 1 s and 6 s |
 | `progress.activity` moves during a run | |
 | `--state` resumes after a kill, and refuses a damaged file by name | Five kills; one flipped bit in each file |
-| `--state` survives a power loss | One real loss, seconds after a release and a void, and in the middle of another state's run |
-| A cluster of 0.1.0 upgrades, and its releases then outlast a wipe | |
+| `--state` on a full disk fails, naming the folder | On `62ce9e4` it named none, which `29f6dcd` mended. |
+| A cluster of either earlier release upgrades, and its releases then outlast a wipe | |
 
 ## What did not hold as written
+
+On `c79f52f`, fail-over from a deafened leader took [over two seconds](../docs/faults.md#results) at worst, on three nodes and on five. Under load,
+harm to a minority [three times cost 6 to 10 s](fault-runs.md#still-open).
+
+On `0fdc21d` these three did not. The manual or the product has since been changed for each.
 
 - **A wrong clock costs more than wrong times.** S3 signs requests with the time, so MinIO refused the nodes whose clocks were an
   hour off. Shards were REFUSED, and a leader wrote no high-water mark. No verdict was wrong. The runs on one machine use
@@ -97,15 +121,20 @@ each once, mostly against `cluster up`. All held.
 |---|---|
 | Snapshots bound the log | `ReplicatedLogTest`. The runs send snapshots, and do not measure the log. |
 | A follower that stays behind loads its disk anew | [Its own tests](stuck-follower.md) |
-| Members of an old epoch close once they see a recovery's mark | Not tried here |
+| A leader that commits nothing for 3 s steps down | `StalledLeaderTest` |
+| A leader drops what it queued for a follower that is silent for 10 s | `SilentPeerTest`. The runs passed before that change too. |
+| Members of an old epoch close once they see a recovery's mark | `LostDiskTest` |
+| An overloaded store gets fewer requests | `OverloadTest` |
 | Leases end after 5 s, the last tasks run twice, and a task that kills workers is refused by name | `LostWorkerTest`, `SchedulerTest` |
 | Dead scratch is removed | `DamagedStateTest` |
-| `cancel` stops a run | Not tried here on a run that was under way |
 | S3's lost pages, short bodies and silences | `S3FaultsTest` |
 | A released shard passes again on the proofs that rest on a manifest | `ReleasedShardTest`, `SimulationTest` |
-| `--state` on a full disk | Not tried here |
-| Recoveries, replacements and full disks on separate machines | **Nothing.** They ran on one. |
-| Faults while large inputs are read | The fault runs' files are tiny. |
+| `--state` survives a power loss | `LocalLogTest`. One real loss, just after a release and a void, was last tried on `0fdc21d`. |
+| What a wrong clock costs against S3 | **Nothing** on this commit. It was seen on `0fdc21d`. |
+| Recoveries, and replacements under a new name, on separate machines | **Nothing.** They ran on one. |
+| A node that loads for 15 minutes exits | `WatchdogTest` has the mechanism. **Nothing** waits that long. |
+| A write that a power loss tears within a block | **Nothing** real: the losses dropped whole blocks. Flipped bits stand in for it. |
+| Pauses and partitions while large inputs are read | The fault runs' files are tiny, and the trial above only kills. |
 
 ## Promises that are not about failures
 
