@@ -4,8 +4,8 @@
 
 Does anything grow with a shard's size? The test is the worst case for the bucket layout: source rows shuffled across files, half
 of all rows in one workspace, and one key duplicated on both sides, which no digest shows. [The figures](../docs/scale.md) are for
-100 million and a billion rows under a 2 GB heap. Nothing had to change: ten times the rows took 7.7 and 7.9 times as long on 8
-cores, and the answer was exact in all six runs.
+100 million and a billion rows under a 2 GB heap. Nothing had to change: in the first runs ten times the rows took 7.7 and 7.9 times as long on 8
+cores, and the answer was exact in all six. At `0fdc21d`, with seed 1, a billion rows took 105 and 107 s. [Smaller second reads](task-sizes.md#what-it-cost) later slowed that case.
 
 ## What it showed
 

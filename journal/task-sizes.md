@@ -39,6 +39,20 @@ A join that is larger than its memory fills several tables, and read every input
 the job's requests. Since `45ef0ba` it first copies its slice to the worker's disk, [as the uniqueness check does](large-task-descriptions.md),
 with two requests an input. It does not if the work store is local or two tables suffice, unless the inputs' indexes would take a quarter of its memory.
 
+## What it cost
+
+One shard of a billion unsorted rows is read again whole, so the parts turn 340 inputs into 6,414, and every join opens each.
+
+| Data | Before | After |
+|---|---|---|
+| Seed 7, 10.2 GB of scratch, on an idle machine, in turn | `1098d63`: 119, 125, 115 s | `c79f52f`: 121, 125, 121 s |
+| Seed 1, 15.3 GB of scratch, on a very busy one, in turn | `0fdc21d`: 132, 143 s | `b2ad47f`: 163, 152, 167 s |
+
+So a large drill-down in one shard is **about 17% slower**. There 128 joins in place of 32 read over 74 GB of scratch, and took about 24 s in
+place of 8. We had measured the change only on jobs of 150 shards, where no shard has more than a few hundred inputs. We left it: a job's
+parts stop growing in number at 8,192 to 16,384, and at the target a part is larger than a chunk, so nothing is cut. The next thing to try
+is to size a shard's joins by the number of its inputs too.
+
 ## Why a mistake here cannot pass
 
 `Judge.decide` compares the digest of the scanned files with the listing's, and the digest of the joined rows with the scans'. A part that
