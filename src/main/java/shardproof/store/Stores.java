@@ -18,7 +18,7 @@ public final class Stores {
 
     /** Takes S3's endpoint, region and credentials from the standard {@code AWS_*} variables and files. */
     public static Store open() {
-        return new Router(() -> S3Store.open(S3Settings.fromEnvironment(), Patience.STANDARD));
+        return new Router(new LocalStore(), () -> S3Store.open(S3Settings.fromEnvironment(), Patience.STANDARD));
     }
 
     /** Takes S3's endpoint, region and keys from {@code awsVariables} alone. */
@@ -28,15 +28,21 @@ public final class Stores {
 
     static Store open(Map<String, String> awsVariables, Patience patience) {
         Map<String, String> copy = Map.copyOf(awsVariables);
-        return new Router(() -> S3Store.open(S3Settings.fromVariables(copy), patience));
+        return new Router(new LocalStore(), () -> S3Store.open(S3Settings.fromVariables(copy), patience));
+    }
+
+    /** Sends S3's paths to {@code remote}, and all others to {@code local}. */
+    public static Store of(Store local, Store remote) {
+        return new Router(local, () -> remote);
     }
 
     private static final class Router implements Store {
-        private final Store local = new LocalStore();
+        private final Store local;
         private final Supplier<Store> connect;
         private volatile @Nullable Store remote;
 
-        Router(Supplier<Store> connect) {
+        Router(Store local, Supplier<Store> connect) {
+            this.local = local;
             this.connect = connect;
         }
 

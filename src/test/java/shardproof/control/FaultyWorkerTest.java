@@ -13,7 +13,6 @@ import static shardproof.reconcile.Verdict.VERIFIED;
 import static shardproof.scan.RowBatch.BUCKETS;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,8 +27,6 @@ import shardproof.api.JobStatus;
 import shardproof.api.Request;
 import shardproof.api.ShardStatus;
 import shardproof.common.BadInputException;
-import shardproof.ledger.Ledger;
-import shardproof.log.LocalLog;
 import shardproof.reconcile.Digest;
 import shardproof.reconcile.Uniqueness;
 import shardproof.task.JobContext;
@@ -39,18 +36,15 @@ import shardproof.worker.Worker;
 
 /** A worker whose reports are repeated, stale or wrong, as a defect or a retry would make them. */
 class FaultyWorkerTest extends OnSite {
-    private LocalLog log;
-    private ControlService control;
+    private LoneLeader leader;
     private Worker worker;
     private volatile Function<Report, List<Report>> edit = List::of;
 
     @BeforeEach
     void start() throws IOException {
-        Ledger ledger = new Ledger();
-        log = LocalLog.open(site.path("ledger"), ledger);
-        control = ControlService.start(ledger, log, site.store, site.path("work") + "/", Duration.ZERO);
+        leader = new LoneLeader(site);
         Api api = new DirectApi(
-                control,
+                leader.control,
                 request -> request instanceof Request.Finish finish
                         ? new Request.Finish(
                                 finish.worker(),
@@ -64,9 +58,8 @@ class FaultyWorkerTest extends OnSite {
 
     @AfterEach
     void stop() throws IOException {
-        control.close();
+        leader.close();
         worker.close();
-        log.close();
     }
 
     @Test

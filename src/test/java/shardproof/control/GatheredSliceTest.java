@@ -9,8 +9,6 @@ import static shardproof.reconcile.Verdict.MISMATCH;
 import static shardproof.reconcile.Verdict.VERIFIED;
 
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
-import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,12 +20,8 @@ import org.junit.jupiter.api.Test;
 import shardproof.api.Api;
 import shardproof.api.JobStatus;
 import shardproof.control.WatchedStore.Moment;
-import shardproof.ledger.Ledger;
-import shardproof.log.LocalLog;
 import shardproof.reconcile.Offender;
-import shardproof.store.Listing;
 import shardproof.store.Store;
-import shardproof.store.StoredFile;
 import shardproof.store.Stores;
 import shardproof.task.Assignment;
 import shardproof.task.Report;
@@ -46,10 +40,8 @@ class GatheredSliceTest extends OnSite {
     private static final long STATED_BYTES = 1L << 28;
     private static final ThreadLocal<Task<?>> RUNNING = new ThreadLocal<>();
 
-    private final Store store = new WithRemoteWork();
     private final Set<Class<?>> gatherers = ConcurrentHashMap.newKeySet();
-    private LocalLog log;
-    private ControlService control;
+    private LoneLeader leader;
     private Worker worker;
 
     @BeforeEach
@@ -57,10 +49,9 @@ class GatheredSliceTest extends OnSite {
         site.write("spool/gathered/of-a-killed-worker/run", "left over");
         site.store.always(
                 Moment.AFTER_WRITE, "/spool/", () -> gatherers.add(RUNNING.get().getClass()));
-        Ledger ledger = new Ledger();
-        log = LocalLog.open(site.path("ledger"), ledger);
-        control = ControlService.start(ledger, log, store, "s3://work/", Duration.ZERO);
-        Api api = new DirectApi(control, request -> request);
+        Store store = Stores.of(site.store, new MemoryStore());
+        leader = new LoneLeader(site, store, "s3://work/");
+        Api api = new DirectApi(leader.control, request -> request);
         worker = Worker.start(
                 "test", api, store, site.path("spool"), 1, Executors.newCachedThreadPool(), this::runOverstated);
         site.use(api);
@@ -68,9 +59,8 @@ class GatheredSliceTest extends OnSite {
 
     @AfterEach
     void stop() throws IOException {
-        control.close();
+        leader.close();
         worker.close();
-        log.close();
     }
 
     @Test
@@ -110,47 +100,5 @@ class GatheredSliceTest extends OnSite {
         RUNNING.set(task);
         return TaskRunner.run(
                 new Assignment(given.id(), given.job(), given.revision(), task, given.careful()), workshop, beforeFile);
-    }
-
-    /** The site's store, and memory in place of S3. */
-    private final class WithRemoteWork implements Store {
-        private final Store remote = new MemoryStore();
-
-        @Override
-        public Listing listing() {
-            return (folder, range, visitor) -> of(folder).listing().visit(folder, range, visitor);
-        }
-
-        @Override
-        public void read(StoredFile file, MemorySegment into) throws IOException {
-            of(file.path()).read(file, into);
-        }
-
-        @Override
-        public byte[] read(String path, long offset, int length) throws IOException {
-            return of(path).read(path, offset, length);
-        }
-
-        @Override
-        public byte[] read(String path) throws IOException {
-            return of(path).read(path);
-        }
-
-        @Override
-        public void write(String path, MemorySegment content, Durability durability) throws IOException {
-            of(path).write(path, content, durability);
-        }
-
-        @Override
-        public void delete(String path) throws IOException {
-            of(path).delete(path);
-        }
-
-        @Override
-        public void close() {}
-
-        private Store of(String path) {
-            return Stores.isRemote(path) ? remote : site.store;
-        }
     }
 }

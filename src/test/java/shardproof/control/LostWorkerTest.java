@@ -13,7 +13,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletionException;
@@ -37,8 +36,6 @@ import shardproof.api.ShardStatus;
 import shardproof.api.UnavailableException;
 import shardproof.common.Sha256;
 import shardproof.control.WatchedStore.Moment;
-import shardproof.ledger.Ledger;
-import shardproof.log.LocalLog;
 import shardproof.worker.TaskRunner;
 import shardproof.worker.Worker;
 
@@ -48,23 +45,19 @@ class LostWorkerTest extends OnSite {
     private static final long SCANS = Site.SHARDS + 1;
 
     private final Queue<Host> hosts = new ConcurrentLinkedQueue<>();
-    private LocalLog log;
-    private ControlService control;
+    private LoneLeader leader;
 
     @BeforeEach
     void start() throws IOException {
-        Ledger ledger = new Ledger();
-        log = LocalLog.open(site.path("ledger"), ledger);
-        control = ControlService.start(ledger, log, site.store, site.path("work") + "/", Duration.ZERO);
+        leader = new LoneLeader(site);
         site.use(this::call);
     }
 
     @AfterEach
     void stop() throws IOException {
-        control.close();
+        leader.close();
         hosts.forEach(Host::wake);
         hosts.forEach(host -> host.worker.close());
-        log.close();
     }
 
     @Test
@@ -231,7 +224,7 @@ class LostWorkerTest extends OnSite {
 
     private <R> R call(Request<R> request) {
         try {
-            return control.handle("test", request).join();
+            return leader.control.handle("test", request).join();
         } catch (CompletionException e) {
             throw new UnavailableException(e.toString());
         }

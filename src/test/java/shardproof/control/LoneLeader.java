@@ -1,0 +1,30 @@
+package shardproof.control;
+
+import java.io.IOException;
+import java.time.Duration;
+import shardproof.ledger.Ledger;
+import shardproof.log.LocalLog;
+import shardproof.store.Store;
+
+/** A control service on a site's own log, for tests that bring their workers. */
+final class LoneLeader implements AutoCloseable {
+    final ControlService control;
+
+    private final LocalLog log;
+
+    LoneLeader(Site site) throws IOException {
+        this(site, site.store, site.path("work") + "/");
+    }
+
+    LoneLeader(Site site, Store store, String work) throws IOException {
+        Ledger ledger = new Ledger();
+        log = LocalLog.open(site.path("ledger"), ledger);
+        control = ControlService.start(ledger, log, store, work, Duration.ZERO);
+    }
+
+    @Override
+    public void close() throws IOException {
+        control.close();
+        log.close();
+    }
+}
