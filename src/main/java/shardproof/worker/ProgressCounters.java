@@ -5,7 +5,7 @@ import shardproof.api.Activity;
 import shardproof.api.WorkerActivity;
 import shardproof.task.Task;
 
-/** Counts a workshop's {@link WorkerActivity} from any thread. The worker's polls carry it to the leader. */
+/** Counts one job's {@link WorkerActivity} from any thread. The worker's polls carry it to the leader. */
 public final class ProgressCounters {
     private final LongAdder listedFiles = new LongAdder();
     private final LongAdder readRows = new LongAdder();

@@ -40,7 +40,7 @@ public final class Worker implements AutoCloseable {
     private static final Duration CLOSE_WAIT = Duration.ofSeconds(2);
     private static final Duration LEAVE_WAIT = Duration.ofMillis(1500);
     private static final int MAX_REPORTS = 32;
-    private static final int MAX_WORKSHOPS = 8;
+    private static final int MAX_CONTEXTS = 8;
 
     private final String id = UUID.randomUUID().toString();
     private final String name;
@@ -58,7 +58,7 @@ public final class Worker implements AutoCloseable {
     private final BlockingQueue<Report> reports = new LinkedBlockingQueue<>();
     private final AtomicInteger executing = new AtomicInteger();
     private final Semaphore slotFreed = new Semaphore(0);
-    private final Map<String, TaskContext> workshops = new ConcurrentHashMap<>();
+    private final Map<String, TaskContext> taskContexts = new ConcurrentHashMap<>();
     private volatile int capacity;
     private volatile boolean closing;
     private long sequence;
@@ -69,7 +69,7 @@ public final class Worker implements AutoCloseable {
 
     /** Does what {@link TaskRunner#run} does. */
     public interface Runner {
-        Report run(Assignment assignment, TaskContext workshop, Consumer<String> beforeFile);
+        Report run(Assignment assignment, TaskContext taskContext, Consumer<String> beforeFile);
     }
 
     private Worker(String name, Api api, Store store, Path folder, int slots, ExecutorService threads, Runner runner) {
@@ -120,8 +120,8 @@ public final class Worker implements AutoCloseable {
         Uninterruptibles.joinUninterruptibly(leaving, LEAVE_WAIT);
         leaving.interrupt();
         var _ = Uninterruptibles.awaitTerminationUninterruptibly(threads, CLOSE_WAIT);
-        synchronized (workshops) {
-            workshops.values().forEach(TaskContext::clear);
+        synchronized (taskContexts) {
+            taskContexts.values().forEach(TaskContext::clear);
         }
     }
 
@@ -176,7 +176,7 @@ public final class Worker implements AutoCloseable {
                 slots,
                 wanted,
                 List.copyOf(held),
-                Map.copyOf(Maps.transformValues(workshops, workshop -> workshop.tally.activity())),
+                Map.copyOf(Maps.transformValues(taskContexts, taskContext -> taskContext.tally.activity())),
                 store.throttling().orElse(null)));
         dropped.clear();
         dropped.addAll(reply.dropped());
@@ -191,9 +191,9 @@ public final class Worker implements AutoCloseable {
     private void execute(Assignment assignment) {
         Report report;
         try {
-            TaskContext workshop = workshop(assignment);
-            try (var files = workshop.tally.new TaskFiles(assignment.task())) {
-                report = runner.run(assignment, workshop, path -> {
+            TaskContext taskContext = taskContext(assignment);
+            try (var files = taskContext.tally.new TaskFiles(assignment.task())) {
+                report = runner.run(assignment, taskContext, path -> {
                     beforeFile(assignment, path);
                     files.begin();
                 });
@@ -222,24 +222,24 @@ public final class Worker implements AutoCloseable {
         }
     }
 
-    private TaskContext workshop(Assignment assignment) {
-        synchronized (workshops) {
-            TaskContext workshop = workshops.get(assignment.job());
-            if (workshop == null || !workshop.revision().equals(assignment.revision())) {
+    private TaskContext taskContext(Assignment assignment) {
+        synchronized (taskContexts) {
+            TaskContext taskContext = taskContexts.get(assignment.job());
+            if (taskContext == null || !taskContext.revision().equals(assignment.revision())) {
                 Reply.Context context = api.call(new Request.Context(assignment.job()));
                 if (!context.revision().equals(assignment.revision())) {
                     throw new CancellationException("the job has changed");
                 }
-                if (workshop != null || workshops.size() >= MAX_WORKSHOPS) {
-                    workshops.values().forEach(TaskContext::clear);
-                    workshops.clear();
+                if (taskContext != null || taskContexts.size() >= MAX_CONTEXTS) {
+                    taskContexts.values().forEach(TaskContext::clear);
+                    taskContexts.clear();
                 }
-                workshop = new TaskContext(
+                taskContext = new TaskContext(
                         context, store, folder, slots, Runtime.getRuntime().maxMemory());
-                workshops.put(assignment.job(), workshop);
+                taskContexts.put(assignment.job(), taskContext);
             }
-            capacity = workshop.capacity;
-            return workshop;
+            capacity = taskContext.capacity;
+            return taskContext;
         }
     }
 

@@ -90,7 +90,7 @@ class GatheredSliceTest extends OnSite {
         assertThat(gatherers).contains(Task.Join.class);
     }
 
-    private Report runOverstated(Assignment given, TaskContext workshop, Consumer<String> beforeFile) {
+    private Report runOverstated(Assignment given, TaskContext taskContext, Consumer<String> beforeFile) {
         Task<?> task = switch (given.task()) {
             case Task.CheckUnique check ->
                 new Task.CheckUnique(check.shard(), STATED_ROWS, check.runs(), check.slice(), check.cap());
@@ -99,6 +99,6 @@ class GatheredSliceTest extends OnSite {
         };
         RUNNING.set(task);
         return TaskRunner.run(
-                new Assignment(given.id(), given.job(), given.revision(), task, given.careful()), workshop, beforeFile);
+                new Assignment(given.id(), given.job(), given.revision(), task, given.careful()), taskContext, beforeFile);
     }
 }

@@ -247,8 +247,8 @@ class LostWorkerTest extends OnSite {
                     site.path("spool"),
                     2,
                     Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory()),
-                    (assignment, workshop, beforeFile) -> TaskRunner.run(
-                            assignment, workshop, beforeFile.andThen(path -> parsing.accept(this, path))));
+                    (assignment, taskContext, beforeFile) -> TaskRunner.run(
+                            assignment, taskContext, beforeFile.andThen(path -> parsing.accept(this, path))));
             hosts.add(this);
         }
 

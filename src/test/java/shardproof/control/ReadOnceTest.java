@@ -322,15 +322,15 @@ class ReadOnceTest extends OnSite {
         // The shard is far too small for the leader to ask, so the worker is asked here with what a comparison is
         // given.
         Map<Integer, Task.Stored> scans = new ConcurrentHashMap<>();
-        Worker.Runner runner = (given, workshop, beforeFile) -> {
-            Report report = TaskRunner.run(given, workshop, beforeFile);
+        Worker.Runner runner = (given, taskContext, beforeFile) -> {
+            Report report = TaskRunner.run(given, taskContext, beforeFile);
             if (report.result() instanceof Result.Scanned scan) {
                 scans.put(scan.chunk().owner(), scan.stored());
             }
             if (given.task() instanceof Task.Compare compare && compare.shard() == 1) {
                 Task<?> task = new Task.CountCollisions(1, List.of(scans.get(1)), compare.repeated());
                 Report counted = TaskRunner.run(
-                        new Assignment("", given.job(), given.revision(), task, false), workshop, beforeFile);
+                        new Assignment("", given.job(), given.revision(), task, false), taskContext, beforeFile);
                 collisions.set(counted.filesRead() == 1 ? ((Result.Counted) counted.result()).collisions() : -2);
             }
             return report;

@@ -41,7 +41,7 @@ final class SimulationWorker {
     private final int slots;
     private final Set<String> held = new LinkedHashSet<>();
     private List<String> dropped = List.of();
-    private @Nullable TaskContext workshop;
+    private @Nullable TaskContext taskContext;
     private int executing;
     private long sequence;
     private boolean polling;
@@ -60,8 +60,8 @@ final class SimulationWorker {
 
     void kill() {
         actor.dead = true;
-        if (workshop != null) {
-            workshop.clear();
+        if (taskContext != null) {
+            taskContext.clear();
         }
     }
 
@@ -93,8 +93,8 @@ final class SimulationWorker {
     }
 
     private void prepare(Assignment assignment) {
-        if (workshop != null && workshop.revision().equals(assignment.revision())) {
-            execute(assignment, workshop);
+        if (taskContext != null && taskContext.revision().equals(assignment.revision())) {
+            execute(assignment, taskContext);
             return;
         }
         Runnable stall = () -> finish(new Report(
@@ -108,11 +108,11 @@ final class SimulationWorker {
                         stall.run();
                         return;
                     }
-                    if (workshop != null) {
-                        workshop.clear();
+                    if (taskContext != null) {
+                        taskContext.clear();
                     }
-                    workshop = new TaskContext(context, store, Path.of("unused"), 1, HEAP_BYTES);
-                    execute(assignment, workshop);
+                    taskContext = new TaskContext(context, store, Path.of("unused"), 1, HEAP_BYTES);
+                    execute(assignment, taskContext);
                 },
                 stall);
     }

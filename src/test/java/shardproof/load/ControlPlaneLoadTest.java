@@ -39,14 +39,14 @@ class ControlPlaneLoadTest {
     @ValueSource(strings = {Estate.SOURCE_ROOT, Estate.ARCHIVE_ROOT})
     void theModelledListerCutsAndSplitsLikeTheRealOne(String folder) {
         Estate estate = Estate.TARGET.scaledTo(180_000, 20);
-        TaskContext workshop = StepTimes.workshop(estate, new MemoryStore(estate), Path.of(""));
+        TaskContext taskContext = StepTimes.taskContext(estate, new MemoryStore(estate), Path.of(""));
         List<Task.Known> realKnown = new ArrayList<>();
         List<Task.Known> modelKnown = new ArrayList<>();
         // The second task meets the first one's chunks, and goes on past them.
         for (long bytesSeen : new long[] {0, estate.bytesPerSide()}) {
             List<Integer> keep = List.of(FileRole.ARCHIVE, 0);
             var real = (Result.Listed)
-                    StepTimes.run(new Task.ListFiles("", folder, PathRange.ALL, realKnown, keep, bytesSeen), workshop);
+                    StepTimes.run(new Task.ListFiles("", folder, PathRange.ALL, realKnown, keep, bytesSeen), taskContext);
             Result.Listed model = new ModelledLister(
                             estate, new Task.ListFiles("", folder, PathRange.ALL, modelKnown, keep, bytesSeen))
                     .run();

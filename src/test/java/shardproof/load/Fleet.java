@@ -69,7 +69,7 @@ final class Fleet implements AutoCloseable {
                     folder,
                     SLOTS,
                     Executors.newVirtualThreadPerTaskExecutor(),
-                    (assignment, workshop, beforeFile) -> run(assignment, computing, workshop.tally, beforeFile)));
+                    (assignment, taskContext, beforeFile) -> run(assignment, computing, taskContext.tally, beforeFile)));
         }
     }
 

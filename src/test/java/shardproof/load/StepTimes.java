@@ -58,12 +58,12 @@ final class StepTimes {
     private final MemoryStore store = new MemoryStore(ESTATE);
     private final Scratch scratch = new Scratch(store, WORK, JOB_ID);
     private final EvidenceStore evidence = new EvidenceStore(store, WORK);
-    private final TaskContext workshop;
+    private final TaskContext taskContext;
     private final Costs costs = new Costs(new Answers(ESTATE, Set.of()), 1);
     private final SplittableRandom dice = new SplittableRandom(1);
 
     private StepTimes(Path folder) {
-        workshop = workshop(ESTATE, store, folder);
+        taskContext = taskContext(ESTATE, store, folder);
     }
 
     static void main() throws IOException {
@@ -76,13 +76,13 @@ final class StepTimes {
     }
 
     /** That of a worker with 8 cores and 8 GB. */
-    static TaskContext workshop(Estate estate, Store store, Path folder) {
+    static TaskContext taskContext(Estate estate, Store store, Path folder) {
         var context = new JobContext(JOB_ID, estate.job(), Base64.getEncoder().encodeToString(new byte[32]));
         return new TaskContext(new Reply.Context(context, "", WORK), store, folder, Fleet.SLOTS, 8L << 30);
     }
 
-    static Result run(Task<?> task, TaskContext workshop) {
-        Result result = TaskRunner.run(new Assignment("", JOB_ID, "", task, false), workshop, _ -> {})
+    static Result run(Task<?> task, TaskContext taskContext) {
+        Result result = TaskRunner.run(new Assignment("", JOB_ID, "", task, false), taskContext, _ -> {})
                 .result();
         Preconditions.checkState(!(result instanceof Result.Trouble), "%s", result);
         return result;
@@ -141,14 +141,14 @@ final class StepTimes {
         long cpuNanos = 0;
         for (int repeat = 0; repeat < 3; repeat++) {
             cpuNanos = -system.getProcessCpuTime();
-            run(task, workshop);
+            run(task, taskContext);
             cpuNanos += system.getProcessCpuTime();
         }
         store.requests.reset();
         store.bytes.reset();
         store.slow = true;
         Stopwatch watch = Stopwatch.createStarted();
-        Result result = run(task, workshop);
+        Result result = run(task, taskContext);
         watch.stop();
         store.slow = false;
         Costs.Cost cost = costs.of(task, result);

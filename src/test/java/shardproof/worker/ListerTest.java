@@ -84,8 +84,8 @@ class ListerTest {
         var task =
                 new Task.ListFiles("pass", root.toRealPath() + "/archive/", PathRange.ALL, known, List.of(), JOB_BYTES);
         try (Store store = Stores.open()) {
-            var workshop = new TaskContext(context, store, root.resolve("spool"), 1, 1 << 30);
-            return new Lister(workshop, workshop.newStores().scratch(), task)
+            var taskContext = new TaskContext(context, store, root.resolve("spool"), 1, 1 << 30);
+            return new Lister(taskContext, taskContext.newStores().scratch(), task)
                     .run().chunks().stream().map(files -> files.chunk().span()).toList();
         }
     }

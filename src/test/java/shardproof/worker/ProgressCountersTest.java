@@ -38,24 +38,24 @@ class ProgressCountersTest {
             Files.createFile(scratch.resolve(name));
         }
         try (Store store = Stores.open(Map.of())) {
-            TaskContext workshop = workshop(store, folder);
+            TaskContext taskContext = taskContext(store, folder);
 
-            assertThat(run(new Task.Sweep("a", List.of("a0")), workshop)).isEqualTo(new Result.Named(List.of("af")));
-            assertThat(workshop.tally.activity().total().listedFiles()).isEqualTo(2);
+            assertThat(run(new Task.Sweep("a", List.of("a0")), taskContext)).isEqualTo(new Result.Named(List.of("af")));
+            assertThat(taskContext.tally.activity().total().listedFiles()).isEqualTo(2);
         }
     }
 
     @Test
     void eachReadOfScratchCountsAtOnce(@TempDir Path folder) throws IOException {
         try (Store store = Stores.open(Map.of())) {
-            TaskContext workshop = workshop(store, folder);
-            Scratch scratch = workshop.newStores().scratch();
+            TaskContext taskContext = taskContext(store, folder);
+            Scratch scratch = taskContext.newStores().scratch();
             Ref object = scratch.putWhole(new byte[100]);
 
             Scratch.Index index = scratch.open(object);
-            assertThat(workshop.tally.activity().total().scratchBytes()).isEqualTo(object.indexBytes());
+            assertThat(taskContext.tally.activity().total().scratchBytes()).isEqualTo(object.indexBytes());
             index.read(0);
-            assertThat(workshop.tally.activity().total().scratchBytes()).isEqualTo(object.indexBytes() + 100);
+            assertThat(taskContext.tally.activity().total().scratchBytes()).isEqualTo(object.indexBytes() + 100);
         }
     }
 
@@ -74,12 +74,12 @@ class ProgressCountersTest {
         }
     }
 
-    private static Result run(Task<?> task, TaskContext workshop) {
-        return TaskRunner.run(new Assignment("", "notes", "", task, false), workshop, _ -> {})
+    private static Result run(Task<?> task, TaskContext taskContext) {
+        return TaskRunner.run(new Assignment("", "notes", "", task, false), taskContext, _ -> {})
                 .result();
     }
 
-    private static TaskContext workshop(Store store, Path folder) {
+    private static TaskContext taskContext(Store store, Path folder) {
         var sources = List.of(new Job.Source("/source/{shard}/", null, null));
         var columns = List.of(new Column("id", ColumnType.INT));
         Job job = new Job("notes", columns, List.of("id"), "id", null, sources, "/archive/", 10);
