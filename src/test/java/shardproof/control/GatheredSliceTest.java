@@ -99,6 +99,8 @@ class GatheredSliceTest extends OnSite {
         };
         RUNNING.set(task);
         return TaskRunner.run(
-                new Assignment(given.id(), given.job(), given.revision(), task, given.careful()), taskContext, beforeFile);
+                new Assignment(given.id(), given.job(), given.revision(), task, given.careful()),
+                taskContext,
+                beforeFile);
     }
 }

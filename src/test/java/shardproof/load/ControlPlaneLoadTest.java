@@ -45,8 +45,8 @@ class ControlPlaneLoadTest {
         // The second task meets the first one's chunks, and goes on past them.
         for (long bytesSeen : new long[] {0, estate.bytesPerSide()}) {
             List<Integer> keep = List.of(FileRole.ARCHIVE, 0);
-            var real = (Result.Listed)
-                    StepTimes.run(new Task.ListFiles("", folder, PathRange.ALL, realKnown, keep, bytesSeen), taskContext);
+            var real = (Result.Listed) StepTimes.run(
+                    new Task.ListFiles("", folder, PathRange.ALL, realKnown, keep, bytesSeen), taskContext);
             Result.Listed model = new ModelledLister(
                             estate, new Task.ListFiles("", folder, PathRange.ALL, modelKnown, keep, bytesSeen))
                     .run();

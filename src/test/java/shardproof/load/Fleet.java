@@ -69,7 +69,8 @@ final class Fleet implements AutoCloseable {
                     folder,
                     SLOTS,
                     Executors.newVirtualThreadPerTaskExecutor(),
-                    (assignment, taskContext, beforeFile) -> run(assignment, computing, taskContext.tally, beforeFile)));
+                    (assignment, taskContext, beforeFile) ->
+                            run(assignment, computing, taskContext.tally, beforeFile)));
         }
     }
 

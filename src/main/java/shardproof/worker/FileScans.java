@@ -1,0 +1,196 @@
+package shardproof.worker;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
+import shardproof.format.FileFault;
+import shardproof.format.FileLayout;
+import shardproof.job.FileRole;
+import shardproof.manifest.FileEntry;
+import shardproof.reconcile.FileRecord;
+import shardproof.reconcile.KeyIndex;
+import shardproof.reconcile.Summary;
+import shardproof.scan.RowScanner;
+import shardproof.store.StoreAccessException;
+import shardproof.store.StoredFile;
+import shardproof.task.Result;
+
+/** Reads the files of one scan, each whole and once, into its summary and key index. */
+final class FileScans {
+    /** So many faulty files are read again, in case the read was at fault. More than that is no accident. */
+    private static final int MAX_CONFIRMED_FAULTS = 8;
+
+    /** Fetching parts of a smaller file saves less than the further requests cost. */
+    private static final long LEAST_DIVIDED_BYTES = 256 << 10;
+
+    /** A file this large is likely to be read again if its shard is damaged, and a CRC is then far cheaper than SHA-256. */
+    private static final long LEAST_UNDIVIDED_BYTES = 16 << 20;
+
+    private final TaskContext context;
+    private final InputReader reader;
+    private final Summary summary;
+    private final KeyIndex index;
+    private final ScanFaults faults;
+    private int confirmedFaults;
+    private int nextSerial;
+
+    /** The rows of a read that later reads have contradicted are in the sums. */
+    static final class BadRead extends RuntimeException {
+        final transient Refusal refusal;
+
+        BadRead(Refusal refusal) {
+            this.refusal = refusal;
+        }
+    }
+
+    FileScans(TaskContext context, InputReader reader, Summary summary, KeyIndex index, ScanFaults faults) {
+        this.context = context;
+        this.reader = reader;
+        this.summary = summary;
+        this.index = index;
+        this.faults = faults;
+    }
+
+    /** Returns what is known of each file, in order. Those in {@code inherited} are not read. */
+    List<ScannedFile> scan(List<StoredFile> files, Map<StoredFile, ScannedFile> inherited) throws IOException {
+        nextSerial = inherited.values().stream()
+                .mapToInt(file -> file.record().serial() + 1)
+                .max()
+                .orElse(0);
+        ScannedFile[] done = new ScannedFile[files.size()];
+        Map<Integer, FileRole.Data> toRead = new TreeMap<>();
+        for (int number = 0; number < files.size(); number++) {
+            StoredFile file = files.get(number);
+            ScannedFile known = inherited.isEmpty() ? null : inherited.get(file);
+            if (known != null) {
+                done[number] = known;
+                continue;
+            }
+            FileRole role = context.layout.classify(file);
+            if (role instanceof FileRole.Data data) {
+                toRead.put(number, data);
+            } else {
+                done[number] = withoutRows(file, examine(file, role));
+            }
+        }
+        try (FileParser parser = new FileParser(context, null)) {
+            reader.forEach(
+                    List.copyOf(toRead.entrySet()),
+                    each -> InputReader.Request.whole(files.get(each.getKey())),
+                    (each, fetched) -> done[each.getKey()] = fetched.failure() != null
+                            ? withoutRows(fetched.request().file(), fetched.failure())
+                            : read(fetched, each.getValue(), parser));
+        }
+        return List.of(done);
+    }
+
+    /** The fault of a file that is not to be parsed, if it has one. */
+    private @Nullable Refusal examine(StoredFile file, FileRole role) throws StoreAccessException {
+        try {
+            return switch (role) {
+                case FileRole.Faulty faulty -> faulty.refusal(file.path());
+                case FileRole.Skipped _ -> context.layout.examineSkipped(file, context.store);
+                default -> null;
+            };
+        } catch (StoreAccessException e) {
+            throw e;
+        } catch (IOException e) {
+            return InputReader.unreadable(e);
+        }
+    }
+
+    private ScannedFile withoutRows(StoredFile file, @Nullable Refusal fault) {
+        if (fault != null) {
+            faults.note(fault, fault.code() != Code.FILE_UNREADABLE);
+        }
+        return new ScannedFile(FileEntry.unread(file), FileRecord.withoutRows(nextSerial++, fault == null));
+    }
+
+    private ScannedFile read(InputReader.Fetched fetched, FileRole.Data role, FileParser parser) throws IOException {
+        StoredFile file = fetched.request().file();
+        String sha256 = reader.checksum(fetched);
+        int serial = nextSerial++;
+        summary.beginFile(file.size(), context.job.mapSha256() != null);
+        RowScanner.Result result;
+        try {
+            result = parser.parse(fetched, role, null, (thread, batch) -> {
+                summary.add(batch);
+                index.add(thread, serial, batch);
+            });
+        } catch (FileFault fault) {
+            if (fault.liesInFile() && ++confirmedFaults <= MAX_CONFIRMED_FAULTS) {
+                confirm(fetched, sha256);
+            }
+            faults.note(ChunkScan.refusal(file, fault), fault.liesInFile());
+            return new ScannedFile(FileEntry.unread(file), summary.endFile(serial, false, List.of(), null));
+        }
+        boolean sound = result.unmapped().isEmpty();
+        FileRecord record = summary.endFile(
+                serial, sound, extents(fetched.buffer().bytes(), result.layout()), deferredFault(file, role, result));
+        // One wrong bit in the shard column moves rows to another shard, where nothing else would have them read again.
+        if (summary.fileHasMisplacedRows()
+                || ((!sound || result.deferredFault() != null) && ++confirmedFaults <= MAX_CONFIRMED_FAULTS)) {
+            confirm(fetched, sha256);
+        }
+        faults.noteUnmapped(file, result.unmapped());
+        int shard = record.shards().size() == 1 ? record.shards().getFirst() : FileEntry.ANY_SHARD;
+        long outside = result.outsideRows();
+        return new ScannedFile(new FileEntry(file, sha256, result.rows() - outside, shard, outside), record);
+    }
+
+    /** Reads a file again before anything is concluded from it that a bad read could have caused. */
+    private void confirm(InputReader.Fetched fetched, String sha256) throws IOException {
+        Refusal failure = reader.fetchAgain(fetched);
+        if (failure != null) {
+            throw new BadRead(failure);
+        }
+        String again = reader.checksum(fetched);
+        if (!again.equals(sha256)) {
+            Refusal unstable = InputReader.unstable(fetched.request().file());
+            switch (reader.stability(fetched, sha256, again)) {
+                case AS_BEFORE -> {}
+                case AS_LATER -> throw new BadRead(unstable);
+                case UNSTABLE -> throw new RefusalException(Result.Refused.of(unstable));
+            }
+        }
+    }
+
+    private static @Nullable Refusal deferredFault(StoredFile file, FileRole.Data role, RowScanner.Result result) {
+        if (result.deferredFault() != null) {
+            return ChunkScan.refusal(file, result.deferredFault());
+        }
+        return role.emptySegment()
+                ? new Refusal(
+                        Code.READ_BACK,
+                        file.path() + ": has an empty segment in its path, which query engines cannot open")
+                : null;
+    }
+
+    /** The checksums by which a second read can fetch single row groups. */
+    private static List<FileRecord.Extent> extents(MemorySegment file, FileLayout layout) {
+        List<FileRecord.Extent> extents = new ArrayList<>();
+        if (file.byteSize() < (layout.rowGroups().size() < 2 ? LEAST_UNDIVIDED_BYTES : LEAST_DIVIDED_BYTES)) {
+            return extents;
+        }
+        long end = 0;
+        for (FileLayout.RowGroup group : layout.rowGroups()) {
+            if (group.start() < end || group.end() <= group.start() || group.end() > layout.footerStart()) {
+                return List.of();
+            }
+            end = group.end();
+            extents.add(extent(file, group.start(), end));
+        }
+        extents.add(extent(file, layout.footerStart(), file.byteSize()));
+        return extents;
+    }
+
+    private static FileRecord.Extent extent(MemorySegment file, long start, long end) {
+        return new FileRecord.Extent(start, end - start, InputReader.crc32c(file.asSlice(start, end - start)));
+    }
+}
