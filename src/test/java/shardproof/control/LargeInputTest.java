@@ -13,12 +13,14 @@ import java.io.RandomAccessFile;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import shardproof.api.JobStatus;
 import shardproof.api.Request;
 import shardproof.api.ShardStatus;
+import shardproof.control.WatchedStore.Moment;
 import shardproof.worker.Worker;
 
 /** Input that is large enough to take the paths that small tests never reach. */
@@ -120,6 +122,24 @@ class LargeInputTest extends OnSite {
         try (var sparse = new RandomAccessFile(site.path(name).toFile(), "rw")) {
             sparse.setLength(bytes);
         }
+    }
+
+    @Test
+    void anArchiveOfManySmallFilesIsScannedWhileItIsStillBeingListed() throws IOException {
+        for (int marker = 0; marker < 9000; marker++) {
+            writeMarker("archive/workspace=5/.part-" + marker + ".crc", 0);
+        }
+        var archiveRead = new AtomicBoolean();
+        site.store.always(Moment.AFTER_READ, "archive/workspace=0/", () -> archiveRead.set(true));
+        var readMeanwhile = new AtomicBoolean();
+        site.store.once(Moment.BEFORE_LISTING, "archive", 2, () -> {
+            Site.await(archiveRead::get);
+            readMeanwhile.set(true);
+        });
+
+        assertThat(Site.verdicts(site.verify())).containsOnly(VERIFIED);
+        assertThat(readMeanwhile).isTrue();
+        assertThat(site.takeReads()).hasSize(2 * Site.WORKSPACES).doesNotHaveDuplicates();
     }
 
     @Test

@@ -34,8 +34,8 @@ public final class ListingPass {
     private static final int RANGES_PER_SLOT = 4;
     private static final int MAX_STRAYS = 1000;
 
-    /** Only a job whose chunks will be at least this large has its archive scanned while it is still being listed. */
-    private static final long LEAST_EARLY_ARCHIVE_BYTES = 256 << 20;
+    /** A job whose chunks will be at least this large is likely to be far larger than the part listed so far. */
+    private static final long LARGE_CHUNK_BYTES = 256 << 20;
 
     /**
      * Scans that start during a long listing take the job for so many times what has been seen. One scan with small
@@ -64,6 +64,7 @@ public final class ListingPass {
     private int busyRanges;
     private boolean manySourceFiles;
     private boolean scansAhead;
+    private int archiveChunksOffered;
     private Consumer<Task.Files> listener = files -> {};
 
     /** A range, and known chunks that start in it and in no other. */
@@ -118,7 +119,7 @@ public final class ListingPass {
                 });
     }
 
-    /** Tells {@code listener} each chunk that is listed from now on, so that it can scan a new job's sources ahead. A large archive then follows them. */
+    /** Tells {@code listener} each chunk that is listed from now on, so that it can scan a new job's sources ahead. The archive follows them while the listing lasts. */
     public void tell(Consumer<Task.Files> listener) {
         this.listener = listener;
         scansAhead = true;
@@ -231,15 +232,17 @@ public final class ListingPass {
         long seen = Math.max(bytes, knownBytes);
         long fineBytes = FinerChunks.bytes(seen, session.scheduler.slots());
         manySourceFiles |= !listed.rest().isEmpty() && !listed.dataFiles().isEmpty();
-        boolean large = fineBytes >= LEAST_EARLY_ARCHIVE_BYTES;
+        boolean large = fineBytes >= LARGE_CHUNK_BYTES;
         session.scans.noteJobBytes(large || manySourceFiles ? UNSEEN_FACTOR * seen : seen);
         listed.chunks().forEach(listener);
         // The archive is not read before there is a source to compare it with, nor in chunks that may yet be cut finer.
-        if (large && scansAhead && session.scans.anyScannedAhead()) {
-            listed.chunks().stream()
-                    .filter(each -> each.chunk().owner() == FileRole.ARCHIVE && each.list() != null)
-                    .filter(each -> each.chunk().bytes() <= 2 * fineBytes)
+        boolean goesOn = busyRanges > 0 || !listed.rest().isEmpty();
+        if (goesOn && scansAhead && session.scans.anyScannedAhead()) {
+            List<Task.Files> archive = chunks.get(FileRole.ARCHIVE);
+            archive.subList(archiveChunksOffered, archive.size()).stream()
+                    .filter(each -> each.list() != null && each.chunk().bytes() <= 2 * fineBytes)
                     .forEach(session::scanAhead);
+            archiveChunksOffered = archive.size();
         }
     }
 

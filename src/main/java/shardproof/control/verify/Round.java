@@ -16,7 +16,6 @@ import shardproof.control.listing.ChangeDetector;
 import shardproof.control.listing.ListingSnapshot;
 import shardproof.control.listing.LiveArchive;
 import shardproof.control.release.ReleasedShard;
-import shardproof.control.session.Environment;
 import shardproof.control.session.Futures;
 import shardproof.control.session.JobLog;
 import shardproof.control.session.ManifestInspector;
@@ -36,8 +35,6 @@ import shardproof.task.Result;
  * whose files change or whose work objects are lost meanwhile gets no decision, and is left to the next round.
  */
 final class Round {
-    private static final long MAX_WAIT_TICKS = 5 * Environment.TICKS_PER_SECOND;
-
     private static final String KEEP_LATER_ROWS =
             ". An added row may be the only copy from a later release, which a bundle or a backup can lack, so keep it";
     private static final String NO_FILE_CHANGED =
@@ -142,7 +139,7 @@ final class Round {
 
         // Clean shards wait for the drill-down of others only as long as the listing that this could save.
         CompletableFuture<?> allDrilled = Futures.each(slow, each -> each);
-        return CompletableFuture.anyOf(allDrilled, session.alarms.after(Math.min(listingTicks + 1, MAX_WAIT_TICKS)))
+        return CompletableFuture.anyOf(allDrilled, session.alarms.after(listingTicks + 1))
                 .thenCompose(either -> allDrilled.isDone()
                         ? commit(Stream.concat(quick.stream(), slow.stream()).toList())
                         : CompletableFuture.allOf(commit(quick), commit(slow)));
