@@ -32,6 +32,20 @@ public interface RowReader extends AutoCloseable {
         void accept(Batch batch) throws FileFault;
     }
 
+    /** Chooses the rows of a second read by some of their columns. */
+    interface RowChoice {
+        /** Whether {@link #choose} may ask for this one of the job's columns. */
+        boolean needs(int column);
+
+        /** Lists the wanted rows of the batch in rising order, and returns how many they are. */
+        int choose(Batch batch, int[] wanted) throws FileFault;
+
+        /** Asked after each batch: whether the rest of its row group is left unread. */
+        default boolean isDoneWith(int rowGroup) {
+            return false;
+        }
+    }
+
     /** Takes one row: each column's canonical encoding, in the job's order. */
     interface RowSink {
         void accept(List<byte[]> values) throws FileFault;
@@ -63,6 +77,14 @@ public interface RowReader extends AutoCloseable {
 
     /** Reads the chosen row groups in order. A fault may come after some batches, which then count for nothing. */
     Result read(FileContent file, ReadOptions options, PathValues path, RowGroups groups, BatchSink sink)
+            throws FileFault;
+
+    /**
+     * Hands over only the chosen rows of a file that has been read before, and checks nothing else. A column that the
+     * choice does not need is touched only in a row group with a chosen row, and decompressed only in pages with one.
+     */
+    Result readAgain(
+            FileContent file, ReadOptions options, PathValues path, RowGroups groups, RowChoice choice, BatchSink sink)
             throws FileFault;
 
     /** Reads every row, one at a time, and returns how many there are. */

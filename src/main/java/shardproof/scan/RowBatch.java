@@ -7,6 +7,11 @@ public interface RowBatch {
 
     int size();
 
+    /** Whether the rows have {@link #hashes} and {@link #columnFingerprints}. A second read may ask for keys alone. */
+    default boolean hasContent() {
+        return true;
+    }
+
     /**
      * Each row's cell, {@code shard * BUCKETS + bucket}. The shard is the folder's for a source row and the rule's for
      * an archive row; the bucket depends on the key alone.

@@ -1,7 +1,9 @@
 package shardproof.scan;
 
+import static java.util.Objects.requireNonNull;
 import static shardproof.format.RowReader.BATCH_ROWS;
 
+import com.google.common.primitives.Ints;
 import java.lang.foreign.MemorySegment;
 import java.nio.LongBuffer;
 import java.util.Arrays;
@@ -58,7 +60,7 @@ public final class RowScanner implements AutoCloseable {
     private final KeyMix fingerprinter;
     private final Buckets buckets = new Buckets();
     private final Encoder encoder = new Encoder();
-    private final int[] wantedRows = new int[BATCH_ROWS];
+    private final int[] keptRows = new int[BATCH_ROWS];
 
     /** The rows of the batch that are not handed over: those outside the range, and those that the rule cannot place. */
     private final boolean[] leftOut = new boolean[BATCH_ROWS];
@@ -71,6 +73,16 @@ public final class RowScanner implements AutoCloseable {
     /** Chooses the rows of a second read. */
     public interface RowFilter {
         boolean wants(int cell, long keyFingerprint);
+
+        /** Asked of a wanted row. Without it, see {@link RowBatch#hasContent}. */
+        default boolean wantsContent(int cell, long keyFingerprint) {
+            return true;
+        }
+
+        /** Asked after each batch: whether the rest of its row group is left unread. */
+        default boolean isDoneWith(int rowGroup) {
+            return false;
+        }
     }
 
     /**
@@ -146,7 +158,10 @@ public final class RowScanner implements AutoCloseable {
                 role.owner() == FileRole.ARCHIVE,
                 formerMeanings);
         PathValues path = new PathValues(role.pathValues(), firstReadOfArchive ? role.folderValues() : Map.of());
-        RowReader.Result read = reader.read(file, options, path, groups, batch -> scan(batch, role, filter, sink));
+        RowReader.BatchSink batches = batch -> scan(batch, role, sink);
+        RowReader.Result read = filter == null
+                ? reader.read(file, options, path, groups, batches)
+                : reader.readAgain(file, options, path, groups, new Choice(role, filter, sink), batches);
         return new Result(read.rows(), outsideRows, Map.copyOf(unmapped), read.layout(), read.deferredFault());
     }
 
@@ -182,17 +197,16 @@ public final class RowScanner implements AutoCloseable {
         reader.close();
     }
 
-    private void scan(RowReader.Batch batch, FileRole.Data role, @Nullable RowFilter filter, Consumer<RowBatch> sink)
-            throws FileFault {
+    private void scan(RowReader.Batch batch, FileRole.Data role, Consumer<RowBatch> sink) throws FileFault {
         place(batch, role);
-        if (filter != null || anyLeftOut) {
-            select(filter);
+        if (anyLeftOut) {
+            dropLeftOut();
         }
         if (rows.size > 0) {
             comparePath(batch, role);
             hash(batch);
             sink.accept(rows);
-        } else if (filter == null) {
+        } else {
             // Whether a file is sound must not depend on which of its rows share a batch with compared ones.
             for (int column = 0; column < columns.size(); column++) {
                 batch.column(column);
@@ -217,7 +231,9 @@ public final class RowScanner implements AutoCloseable {
         if (range != null) {
             markOutside(batch.column(range.column()), range);
         }
-        assignShards(batch.column(shardColumn), role);
+        rows.hasContent = false;
+        rows.shardValues = batch.column(shardColumn);
+        assignShards(rows.shardValues, role);
         buckets.add(rows.key, rows.cells);
         fingerprinter.mix(rows.key, rows.key.length, rows.fingerprints);
     }
@@ -274,24 +290,31 @@ public final class RowScanner implements AutoCloseable {
         }
     }
 
-    private void select(@Nullable RowFilter filter) {
+    private void dropLeftOut() {
         int kept = 0;
         for (int row = 0; row < rows.size; row++) {
-            if (!leftOut[row] && (filter == null || filter.wants(rows.cells[row], rows.fingerprints[row]))) {
-                rows.cells[kept] = rows.cells[row];
-                rows.fingerprints[kept] = rows.fingerprints[row];
-                rows.misplaced[kept] = rows.misplaced[row];
-                wantedRows[kept++] = row;
+            if (!leftOut[row]) {
+                keptRows[kept++] = row;
             }
         }
-        rows.size = kept;
+        keep(kept);
+    }
+
+    /** Cuts the placed rows down to the first of {@link #keptRows}. */
+    private void keep(int count) {
+        for (int kept = 0; kept < count; kept++) {
+            rows.cells[kept] = rows.cells[keptRows[kept]];
+            rows.fingerprints[kept] = rows.fingerprints[keptRows[kept]];
+            rows.misplaced[kept] = rows.misplaced[keptRows[kept]];
+        }
+        rows.size = count;
     }
 
     /** A column of the batch, cut down to the selected rows. */
     private ColumnVector selected(RowReader.Batch batch, int column) throws FileFault {
         ColumnVector values = batch.column(column);
         if (values.size() > rows.size) {
-            values.gather(values, wantedRows, rows.size);
+            values.gather(values, keptRows, rows.size);
         }
         return values;
     }
@@ -320,6 +343,55 @@ public final class RowScanner implements AutoCloseable {
             hash.add(column, rows.values[column]);
         }
         hash.finish(rows.hashes);
+        rows.hasContent = true;
+    }
+
+    /** Places each row of a second read, and asks the filter. */
+    private final class Choice implements RowReader.RowChoice {
+        private final FileRole.Data role;
+        private final RowFilter filter;
+        private final Consumer<RowBatch> sink;
+
+        Choice(FileRole.Data role, RowFilter filter, Consumer<RowBatch> sink) {
+            this.sink = sink;
+            this.role = role;
+            this.filter = filter;
+        }
+
+        @Override
+        public boolean needs(int column) {
+            return Ints.contains(keyColumns, column)
+                    || column == shardColumn
+                    || role.pathValues().containsKey(names.get(column))
+                    || (range != null && column == range.column());
+        }
+
+        @Override
+        public int choose(RowReader.Batch batch, int[] wanted) throws FileFault {
+            place(batch, role);
+            int count = 0;
+            int keysOnly = 0;
+            for (int row = 0; row < rows.size; row++) {
+                if (!leftOut[row] && filter.wants(rows.cells[row], rows.fingerprints[row])) {
+                    if (filter.wantsContent(rows.cells[row], rows.fingerprints[row])) {
+                        wanted[count++] = row;
+                    } else {
+                        keptRows[keysOnly++] = row;
+                    }
+                }
+            }
+            if (keysOnly > 0) {
+                comparePath(batch, role);
+                keep(keysOnly);
+                sink.accept(rows);
+            }
+            return count;
+        }
+
+        @Override
+        public boolean isDoneWith(int rowGroup) {
+            return filter.isDoneWith(rowGroup);
+        }
     }
 
     private final class Rows implements RowBatch {
@@ -331,6 +403,11 @@ public final class RowScanner implements AutoCloseable {
         final boolean[] misplaced = new boolean[BATCH_ROWS];
         final ColumnVector[] key;
         final ColumnVector[] values = new ColumnVector[columns.size()];
+
+        @Nullable
+        ColumnVector shardValues;
+
+        boolean hasContent;
         int size;
         int rowGroup;
 
@@ -365,7 +442,17 @@ public final class RowScanner implements AutoCloseable {
 
         @Override
         public int ruleShard(int row) {
-            return RowScanner.this.ruleShard(values[shardColumn], row);
+            return RowScanner.this.ruleShard(requireNonNull(shardValues), inVectors(row));
+        }
+
+        @Override
+        public boolean hasContent() {
+            return hasContent;
+        }
+
+        /** Only hashing cuts the vectors down to the kept rows. */
+        private int inVectors(int row) {
+            return hasContent ? row : keptRows[row];
         }
 
         @Override
@@ -395,7 +482,7 @@ public final class RowScanner implements AutoCloseable {
         public byte[] key(int row) {
             encoder.clear();
             for (ColumnVector column : key) {
-                column.encode(row, encoder);
+                column.encode(inVectors(row), encoder);
             }
             return encoder.toByteArray();
         }

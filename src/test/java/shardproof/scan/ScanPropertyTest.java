@@ -19,7 +19,9 @@ import org.apache.parquet.format.Encoding;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import shardproof.format.FileContent;
 import shardproof.format.FileFault;
+import shardproof.format.RowReader;
 import shardproof.format.TestColumn;
 import shardproof.format.TestFile;
 import shardproof.job.FileRole;
@@ -47,7 +49,11 @@ class ScanPropertyTest {
     private final Random random = new Random(7);
     private final List<NhKernel> kernels = RowHashTest.kernels();
 
-    private record Row(int cell, long fingerprint, boolean misplaced, String key, BigInteger hash) {}
+    private record Row(int cell, long fingerprint, boolean misplaced, String key, BigInteger hash) {
+        Row withoutContent() {
+            return new Row(cell, fingerprint, misplaced, key, null);
+        }
+    }
 
     @ParameterizedTest
     @CsvSource({"int, 'name, owner'", "int, 'owner, name'", "uuid, 'owner, name'", "uuid, 'name, owner'"})
@@ -75,13 +81,18 @@ class ScanPropertyTest {
                         assertThat(row.hash()).isEqualTo(reference.hash(encode(job, values)));
                         expected.add(row);
                     }
-                    for (IntPredicate wanted : List.<IntPredicate>of(_ -> true, cell -> cell % 3 == 0)) {
+                    for (IntPredicate wanted : Arrays.<IntPredicate>asList(null, _ -> true, cell -> cell % 3 == 0)) {
                         assertThat(scan(scanner, file(job, table), wanted))
                                 .as("round %d, file %d", round, file)
                                 .isEqualTo(expected.stream()
-                                        .filter(row -> wanted.test(row.cell()))
+                                        .filter(row -> wanted == null || wanted.test(row.cell()))
                                         .toList());
                     }
+                    assertThat(scanSomeWithoutContent(scanner, file(job, table)))
+                            .containsExactlyInAnyOrderElementsOf(expected.stream()
+                                    .filter(row -> row.cell() % 3 != 0)
+                                    .map(row -> row.cell() % 3 == 1 ? row : row.withoutContent())
+                                    .toList());
                 }
             }
         }
@@ -161,17 +172,36 @@ class ScanPropertyTest {
 
     private static List<Row> scan(RowScanner scanner, TestFile file, IntPredicate wanted) throws FileFault {
         List<Row> rows = new ArrayList<>();
-        scanner.scan(file.segment(), ROLE, 0, 1, wanted, batch -> {
-            long[] fingerprints = batch.keyFingerprints();
-            for (int row = 0; row < batch.size(); row++) {
-                rows.add(new Row(
-                        batch.cells()[row],
-                        fingerprints[row],
-                        batch.misplaced(row),
-                        HexFormat.of().formatHex(batch.key(row)),
-                        RowHashTest.number(batch.hashes()[2 * row], batch.hashes()[2 * row + 1])));
-            }
-        });
+        scanner.scan(file.segment(), ROLE, 0, 1, wanted, batch -> add(batch, rows));
         return rows;
+    }
+
+    private static List<Row> scanSomeWithoutContent(RowScanner scanner, TestFile file) throws FileFault {
+        RowScanner.RowFilter filter = new RowScanner.RowFilter() {
+            @Override
+            public boolean wants(int cell, long keyFingerprint) {
+                return cell % 3 != 0;
+            }
+
+            @Override
+            public boolean wantsContent(int cell, long keyFingerprint) {
+                return cell % 3 == 1;
+            }
+        };
+        List<Row> rows = new ArrayList<>();
+        scanner.scan(FileContent.of(file.segment()), ROLE, RowReader.RowGroups.ALL, filter, batch -> add(batch, rows));
+        return rows;
+    }
+
+    private static void add(RowBatch batch, List<Row> rows) {
+        long[] hashes = batch.hashes();
+        for (int row = 0; row < batch.size(); row++) {
+            rows.add(new Row(
+                    batch.cells()[row],
+                    batch.keyFingerprints()[row],
+                    batch.misplaced(row),
+                    HexFormat.of().formatHex(batch.key(row)),
+                    batch.hasContent() ? RowHashTest.number(hashes[2 * row], hashes[2 * row + 1]) : null));
+        }
     }
 }

@@ -116,6 +116,18 @@ final class ChunkReader {
         entriesSkipped += entries;
     }
 
+    /** Skips any number of entries, and reads only the headers of their pages. */
+    void pass(long entries) throws FileFault {
+        for (long left = entries; left > 0; ) {
+            if (!hasEntries()) {
+                throw countsDisagree();
+            }
+            int step = (int) Math.min(left, entriesLeft);
+            skip(step);
+            left -= step;
+        }
+    }
+
     /** Reads the entries' levels, and their values or dictionary indexes. Returns how many of them have a value. */
     int read(int entries, StoredValues out) throws FileFault {
         DataPage open = content();

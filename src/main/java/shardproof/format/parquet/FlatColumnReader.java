@@ -80,6 +80,16 @@ final class FlatColumnReader implements ColumnReader {
     }
 
     @Override
+    public void pass(long rows) throws FileFault {
+        try {
+            chunk.pass(rows);
+        } catch (FileFault e) {
+            throw e.inColumn(name());
+        }
+        row += rows;
+    }
+
+    @Override
     public void read(int rows, ColumnVector out) throws FileFault {
         StoredValues values = context.values;
         out.clear();

@@ -61,12 +61,31 @@ public final class ParquetReader implements RowReader {
     @Override
     public Result read(FileContent file, ReadOptions options, PathValues path, RowGroups chosen, BatchSink sink)
             throws FileFault {
+        return read(file, options, path, chosen, null, sink);
+    }
+
+    @Override
+    public Result readAgain(
+            FileContent file, ReadOptions options, PathValues path, RowGroups chosen, RowChoice choice, BatchSink sink)
+            throws FileFault {
+        return read(file, options, path, chosen, choice, sink);
+    }
+
+    private Result read(
+            FileContent file,
+            ReadOptions options,
+            PathValues path,
+            RowGroups chosen,
+            @Nullable RowChoice choice,
+            BatchSink sink)
+            throws FileFault {
+        boolean checksWhole = file.isWhole() && choice == null;
         context.file.open(file);
-        context.startFile(options.archive() && file.isWhole());
+        context.startFile(options.archive() && checksWhole);
         Footer footer = Footer.read(context.file, schemas);
         FileFault tableFormat = footer.writer().tableFormatFault();
         refuseOrDefer(tableFormat, options);
-        refuseOrDefer(file.isWhole() ? UnlistedPages.between(context.file, footer) : null, options);
+        refuseOrDefer(checksWhole ? UnlistedPages.between(context.file, footer) : null, options);
         List<Plan> plan;
         try {
             plan = plan(new Planner(
@@ -82,7 +101,7 @@ public final class ParquetReader implements RowReader {
             for (int index = 0; index < count; index++) {
                 long rowsInGroup = footer.rowGroups().get(index).rows();
                 if (chosen.includes(index, count)) {
-                    rowGroup.read(footer, index, firstRow, plan, path, sink);
+                    rowGroup.read(new RowGroupReader.Place(footer, index, firstRow, plan, path), choice, sink);
                     rows += rowsInGroup;
                 }
                 firstRow += rowsInGroup;

@@ -1,9 +1,12 @@
 package shardproof.format.parquet;
 
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 import static shardproof.format.RowReader.BATCH_ROWS;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import shardproof.format.FileFault;
 import shardproof.format.PathValues;
@@ -18,53 +21,55 @@ final class RowGroupReader implements RowReader.Batch {
 
     private final List<Column> columns;
     private final ReadContext context;
-    private final ColumnVector[] vectors;
     private final boolean[] decoded;
 
     // Each is made when a file first needs it.
+    private final @Nullable ColumnVector[] vectors;
     private final @Nullable FlatColumnReader[] flatReaders;
     private final @Nullable NestedColumnReader[] nestedReaders;
 
-    /** For the open row group; null for a column that the file does not hold. */
+    /** For the open row group; null for a column that the file does not hold, or that this reader leaves out. */
     private final @Nullable ColumnReader[] readers;
 
+    /** Reads the other columns of the rows that a second read chooses. */
+    private @Nullable RowGroupReader others;
+
+    private @Nullable Place place;
     private PathValues path = PathValues.NONE;
-    private int number;
     private int size;
+
+    /** A row group of a file, by its own number and that of its first row. */
+    record Place(Footer footer, int index, long firstRow, List<Plan> plans, PathValues path) {
+        Footer.RowGroup group() {
+            return footer.rowGroups().get(index);
+        }
+    }
 
     RowGroupReader(List<Column> columns, ReadContext context) {
         this.columns = columns;
         this.context = context;
         vectors = new ColumnVector[columns.size()];
-        Arrays.setAll(vectors, index -> new ColumnVector(columns.get(index).type(), BATCH_ROWS));
         decoded = new boolean[columns.size()];
         flatReaders = new FlatColumnReader[columns.size()];
         nestedReaders = new NestedColumnReader[columns.size()];
         readers = new ColumnReader[columns.size()];
     }
 
-    /** Takes the number in the file of the row group, and of its first row. */
-    void read(Footer footer, int index, long firstRow, List<Plan> plans, PathValues values, RowReader.BatchSink sink)
-            throws FileFault {
-        number = index;
-        path = values;
-        Footer.RowGroup group = footer.rowGroups().get(index);
+    void read(Place rowGroup, RowReader.@Nullable RowChoice choice, RowReader.BatchSink sink) throws FileFault {
         try {
-            for (int column = 0; column < readers.length; column++) {
-                open(column, plans.get(column), footer, group, firstRow);
-            }
-            for (long left = group.rows(); left > 0; left -= size) {
-                begin(left);
-                sink.accept(this);
-                skipUndecoded();
-            }
-            for (ColumnReader reader : readers) {
-                if (reader != null) {
-                    reader.finish();
-                }
+            if (choice == null) {
+                readBatches(rowGroup, _ -> true, _ -> false, sink);
+            } else {
+                others = others != null ? others : new RowGroupReader(columns, context);
+                readBatches(
+                        rowGroup,
+                        choice::needs,
+                        choice::isDoneWith,
+                        new ChosenRows(rowGroup, choice, this, others, sink)::choose);
             }
         } finally {
             release();
+            context.release();
         }
     }
 
@@ -75,23 +80,24 @@ final class RowGroupReader implements RowReader.Batch {
 
     @Override
     public int rowGroup() {
-        return number;
+        return requireNonNull(place).index();
     }
 
     @Override
     public boolean isStored(int index) {
-        return readers[index] != null;
+        return !(requireNonNull(place).plans().get(index) instanceof Plan.Absent);
     }
 
     @Override
     public ColumnVector column(int index) throws FileFault {
-        ColumnVector vector = vectors[index];
+        ColumnVector vector = vector(index);
         if (!decoded[index]) {
             decoded[index] = true;
             ColumnReader reader = readers[index];
             if (reader != null) {
                 reader.read(size, vector);
             } else {
+                checkState(!isStored(index), "a column is asked for that was not opened");
                 vector.repeat(path.bound().getOrDefault(columns.get(index).name(), NULL), size);
             }
             if (!path.unbound().isEmpty() && context.checksReadBack()) {
@@ -99,6 +105,92 @@ final class RowGroupReader implements RowReader.Batch {
             }
         }
         return vector;
+    }
+
+    /** The vector that {@link #column} fills. */
+    ColumnVector vector(int index) {
+        ColumnVector vector = vectors[index];
+        if (vector == null) {
+            vector = vectors[index] = new ColumnVector(columns.get(index).type(), BATCH_ROWS);
+        }
+        return vector;
+    }
+
+    /** Goes to the first row of some of the job's columns. */
+    void open(Place rowGroup, IntPredicate opened) throws FileFault {
+        place = rowGroup;
+        path = rowGroup.path();
+        for (int column = 0; column < readers.length; column++) {
+            if (opened.test(column)) {
+                open(column, rowGroup.plans().get(column), rowGroup.footer(), rowGroup.group(), rowGroup.firstRow());
+            }
+        }
+    }
+
+    /** Passes over rows between two batches. */
+    void pass(long rows) throws FileFault {
+        for (ColumnReader reader : readers) {
+            if (reader != null) {
+                reader.pass(rows);
+            }
+        }
+    }
+
+    /** How many of the next rows every column can give at once; at least one. */
+    int available(int mostRows) throws FileFault {
+        int rows = mostRows;
+        for (ColumnReader reader : readers) {
+            rows = reader != null ? Math.min(rows, reader.available()) : rows;
+        }
+        return rows;
+    }
+
+    /** Makes the next rows, which are {@link #available}, the batch while {@code sink} takes {@code view}. */
+    void handOver(int rows, RowReader.Batch view, RowReader.BatchSink sink) throws FileFault {
+        size = rows;
+        Arrays.fill(decoded, false);
+        sink.accept(view);
+        for (int index = 0; index < readers.length; index++) {
+            ColumnReader reader = readers[index];
+            if (reader != null && !decoded[index]) {
+                reader.skip(size);
+            }
+        }
+    }
+
+    /** Lets go of the row group's arrays. */
+    void release() {
+        for (int index = 0; index < readers.length; index++) {
+            ColumnReader reader = readers[index];
+            if (reader != null) {
+                reader.release();
+            }
+            readers[index] = null;
+            ColumnVector vector = vectors[index];
+            if (vector != null) {
+                vector.release();
+            }
+        }
+        if (others != null) {
+            others.release();
+        }
+        place = null;
+    }
+
+    private void readBatches(Place rowGroup, IntPredicate opened, IntPredicate doneWith, RowReader.BatchSink sink)
+            throws FileFault {
+        open(rowGroup, opened);
+        for (long left = rowGroup.group().rows(); left > 0; left -= size) {
+            handOver(available((int) Math.min(left, BATCH_ROWS)), this, sink);
+            if (doneWith.test(rowGroup.index())) {
+                return;
+            }
+        }
+        for (ColumnReader reader : readers) {
+            if (reader != null) {
+                reader.finish();
+            }
+        }
     }
 
     private void open(int column, Plan plan, Footer footer, Footer.RowGroup group, long firstRow) throws FileFault {
@@ -114,23 +206,6 @@ final class RowGroupReader implements RowReader.Batch {
             reader = reader != null ? reader : new NestedColumnReader(context);
             readers[column] = nestedReaders[column] = reader;
             reader.open(nested, footer, group, firstRow);
-        }
-    }
-
-    private void begin(long rowsLeft) throws FileFault {
-        size = (int) Math.min(rowsLeft, BATCH_ROWS);
-        for (ColumnReader reader : readers) {
-            size = reader != null ? Math.min(size, reader.available()) : size;
-        }
-        Arrays.fill(decoded, false);
-    }
-
-    private void skipUndecoded() {
-        for (int index = 0; index < readers.length; index++) {
-            ColumnReader reader = readers[index];
-            if (reader != null && !decoded[index]) {
-                reader.skip(size);
-            }
         }
     }
 
@@ -153,17 +228,5 @@ final class RowGroupReader implements RowReader.Batch {
                     "a folder in the file's path is named after it, and a row holds another value than that folder."
                             + " Query engines take the column from the folder, so give the folder another name");
         }
-    }
-
-    private void release() {
-        for (int index = 0; index < readers.length; index++) {
-            ColumnReader reader = readers[index];
-            if (reader != null) {
-                reader.release();
-            }
-            readers[index] = null;
-            vectors[index].release();
-        }
-        context.release();
     }
 }
