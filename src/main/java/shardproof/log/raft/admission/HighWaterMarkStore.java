@@ -43,7 +43,8 @@ public final class HighWaterMarkStore implements AutoCloseable {
     private static final Duration READ_GAP = Duration.ofSeconds(5);
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
 
-    private final ReplicaConfig config;
+    private final String name;
+    private final MarkFiles files;
     private final ScheduledExecutorService writer = thread("log-mark-writer");
     private final ScheduledExecutorService reader = thread("log-mark-reader");
     private final AtomicBoolean hurried = new AtomicBoolean();
@@ -63,7 +64,8 @@ public final class HighWaterMarkStore implements AutoCloseable {
     private long coveredTerm;
 
     public HighWaterMarkStore(ReplicaConfig config) {
-        this.config = config;
+        name = config.name();
+        files = new MarkFiles(config);
         var _ = writer.scheduleWithFixedDelay(this::write, 0, WRITE_GAP.toMillis(), TimeUnit.MILLISECONDS);
         var _ = reader.scheduleWithFixedDelay(this::refresh, 0, READ_GAP.toMillis(), TimeUnit.MILLISECONDS);
     }
@@ -157,7 +159,7 @@ public final class HighWaterMarkStore implements AutoCloseable {
         hurried.set(false);
         try {
             if (mustReadOwn()) {
-                load(readOne(config.name()).orElse(Mark.NONE));
+                load(files.readOwn());
             }
             Mark mark;
             long term;
@@ -172,11 +174,7 @@ public final class HighWaterMarkStore implements AutoCloseable {
                     return;
                 }
             }
-            config.workStore()
-                    .write(
-                            path(config.name()),
-                            MemorySegment.ofArray(Checksummed.encode(mark)),
-                            Store.Durability.SYNCED);
+            files.writeOwn(mark);
             written(mark, term);
         } catch (IOException | RuntimeException e) {
             String cause = Objects.toString(e.getMessage(), e.toString());
@@ -207,20 +205,13 @@ public final class HighWaterMarkStore implements AutoCloseable {
 
     private Marks refresh() {
         Mark expected = storedMark();
-        Map<String, Mark> found = new HashMap<>();
-        for (String name : config.names()) {
-            try {
-                readOne(name).ifPresent(mark -> found.put(name, mark));
-            } catch (IOException | RuntimeException e) {
-                LOG.debug("The mark of {} counts as missing: {}", name, e.getMessage());
-            }
-        }
-        Mark own = found.getOrDefault(config.name(), Mark.NONE);
+        Marks found = files.readAll();
+        Mark own = found.byNode().getOrDefault(name, Mark.NONE);
         if (expected != null && !own.merge(expected).equals(own)) {
             rewrite();
         }
-        lastRead = new Marks(found);
-        return lastRead;
+        lastRead = found;
+        return found;
     }
 
     private synchronized @Nullable Mark storedMark() {
@@ -230,19 +221,6 @@ public final class HighWaterMarkStore implements AutoCloseable {
     /** The work store was wiped, or has gone back in time. */
     private synchronized void rewrite() {
         stored = Mark.NONE;
-    }
-
-    private Optional<Mark> readOne(String name) throws IOException {
-        try {
-            return Checksummed.decode(path(name), config.workStore().read(path(name)), Mark.class);
-        } catch (NoSuchFileException e) {
-            return Optional.empty();
-        }
-    }
-
-    /** Each node has its own file, since a store cannot keep a deposed leader's late write from lowering a shared one. */
-    private String path(String name) {
-        return config.markFolder() + "log-" + config.group() + "/" + name + ".json";
     }
 
     private static ScheduledExecutorService thread(String name) {

@@ -18,7 +18,9 @@ import shardproof.common.FileTrees;
 import shardproof.log.raft.Epoch;
 import shardproof.log.raft.Position;
 import shardproof.log.raft.admission.Floor;
+import shardproof.log.raft.ReplicaConfig;
 import shardproof.log.raft.admission.HighWaterMarkStore;
+import shardproof.log.raft.admission.Mark;
 import shardproof.log.raft.replica.TestCluster.Node;
 
 @Tag("slow")
@@ -305,6 +307,27 @@ class LostDiskTest {
                         () -> cluster.nodes.stream().noneMatch(node -> node.isOpen() || node.log != null));
             }
             leader.awaitDetail("work store");
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void anOldNamesakeCannotWriteOverTheMarkOfARecoveredNode() throws Exception {
+        try (var cluster = new TestCluster(root, 3)) {
+            ReplicaConfig config = cluster.nodes.getFirst().config(null);
+            Epoch old = Epoch.first(config.group());
+            var recovered = new Epoch(1, UUID.randomUUID(), "elsewhere", Position.EMPTY);
+            try (var namesake = new HighWaterMarkStore(config)) {
+                namesake.raise(old, 1, new Position(1, 5));
+                cluster.await("the old mark", () -> namesake.holds(old, new Position(1, 5)));
+                try (var marks = new HighWaterMarkStore(config)) {
+                    marks.raise(recovered, 2, new Position(2, 7));
+                }
+                namesake.raise(old, 1, new Position(1, 6));
+            }
+            try (var reader = new HighWaterMarkStore(cluster.nodes.getLast().config(null))) {
+                assertThat(reader.read().byNode()).containsEntry(config.name(), new Mark(1, new Position(2, 7), 2L));
+            }
         }
     }
 
