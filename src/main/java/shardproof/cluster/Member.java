@@ -47,6 +47,11 @@ public record Member(String name, HostAndPort api) {
         throw new BadInputException("'" + text + "' is not of the form HOST or HOST:PORT");
     }
 
+    static Member ofLog(String name, String address) {
+        HostAndPort log = HostAndPort.fromString(address);
+        return new Member(name, HostAndPort.fromParts(log.getHost(), log.getPort() - 1));
+    }
+
     static String format(List<Member> members) {
         return members.stream().map(member -> member.name + "=" + member.api).collect(Collectors.joining(","));
     }

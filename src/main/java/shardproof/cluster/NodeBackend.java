@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -42,7 +43,6 @@ final class NodeBackend implements LeadershipListener, Backend, Closeable {
     private final String name;
     private final ControlNode.Config config;
     private final Store store;
-    private final List<String> servers;
     private final LoadingCache<Token, Api> leaderClients;
     volatile @Nullable ReplicatedLog replica;
     private final RevocationList revoked;
@@ -60,11 +60,10 @@ final class NodeBackend implements LeadershipListener, Backend, Closeable {
         this.name = name;
         this.config = config;
         this.store = store;
-        servers = config.controls().stream().map(Member::url).toList();
         leaderClients = CacheBuilder.newBuilder()
                 .maximumSize(MAX_LEADER_CLIENTS)
                 .build(CacheLoader.from(caller -> ClusterClient.toLeader(
-                        String.join(",", servers), new HttpTransport(config.credential(), caller))));
+                        String.join(",", servers()), new HttpTransport(config.credential(), caller))));
         revocations.start();
     }
 
@@ -103,7 +102,7 @@ final class NodeBackend implements LeadershipListener, Backend, Closeable {
             return waiting("is starting", false);
         }
         if (service != null) {
-            return new NodeHealth(name, NodeHealth.State.LEADER, "leads", servers, null);
+            return new NodeHealth(name, NodeHealth.State.LEADER, "leads", servers(), null);
         }
         ReplicaHealth health = running.health();
         if (!health.open()) {
@@ -111,12 +110,24 @@ final class NodeBackend implements LeadershipListener, Backend, Closeable {
         }
         return running.leader()
                 .filter(leader -> !leader.equals(name))
-                .map(leader -> new NodeHealth(name, NodeHealth.State.FOLLOWER, "follows " + leader, servers, null))
+                .map(leader -> new NodeHealth(name, NodeHealth.State.FOLLOWER, "follows " + leader, servers(), null))
                 .orElseGet(() -> waiting(health.detail().isEmpty() ? "knows no leader" : health.detail(), false));
     }
 
+    /** With the addresses that the log has learnt, so that clients and this node's own relay find a replacement. */
+    private List<String> servers() {
+        ReplicatedLog running = replica;
+        Map<String, String> logs = running == null ? Map.of() : running.addresses();
+        return config.controls().stream()
+                .map(given -> Member.ofLog(
+                        given.name(),
+                        logs.getOrDefault(given.name(), given.log().toString())))
+                .map(Member::url)
+                .toList();
+    }
+
     private NodeHealth waiting(String detail, boolean needsRecovery) {
-        return new NodeHealth(name, NodeHealth.State.WAITING, detail, servers, needsRecovery ? true : null);
+        return new NodeHealth(name, NodeHealth.State.WAITING, detail, servers(), needsRecovery ? true : null);
     }
 
     private void watchRevocations() {

@@ -1,6 +1,7 @@
 package shardproof.log.raft;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSortedMap;
 import java.net.InetSocketAddress;
@@ -42,6 +43,15 @@ public record ReplicaConfig(
         checkArgument(peers.containsKey(name), "%s is not one of the control nodes %s", name, peers.keySet());
         checkArgument(recover == null || !recover.isBlank(), "a recovery needs a reason");
         checkArgument(markFolder.endsWith("/"), "%s does not end in a slash", markFolder);
+    }
+
+    public ReplicaConfig withPeers(Map<String, String> moved) {
+        return new ReplicaConfig(
+                name, bind, moved, folder, group, keyManager, trustManager, revoked, workStore, markFolder, recover);
+    }
+
+    public String address() {
+        return requireNonNull(peers.get(name));
     }
 
     public List<String> names() {

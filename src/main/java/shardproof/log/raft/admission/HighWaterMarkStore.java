@@ -2,8 +2,6 @@ package shardproof.log.raft.admission;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
-import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,11 +16,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import shardproof.log.raft.Checksummed;
 import shardproof.log.raft.Epoch;
 import shardproof.log.raft.Position;
 import shardproof.log.raft.ReplicaConfig;
-import shardproof.store.Store;
 
 /**
  * Writes this node's {@link Mark} to the work store, and reads those of all nodes. Every vote and every reported entry

@@ -12,6 +12,11 @@ public record PeerStateRequest(
         int version, String cluster, String from, @Nullable CatchUp catchUp) {
     static final int VERSION = 1;
 
-    /** {@code stuckAt} is the index at which the asker's log has stopped growing, or null if it grows. */
-    public record CatchUp(UUID epoch, @Nullable Long stuckAt) {}
+    /**
+     * What a node that is not open says of itself.
+     *
+     * @param stuckAt the index at which its log has stopped growing, or null if it grows
+     * @param address where its own settings say that its peers reach it
+     */
+    public record CatchUp(UUID epoch, @Nullable Long stuckAt, String address) {}
 }

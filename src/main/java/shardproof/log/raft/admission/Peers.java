@@ -1,5 +1,8 @@
 package shardproof.log.raft.admission;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableSortedMap;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.time.Duration;
@@ -8,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.apache.ratis.grpc.GrpcUtil;
@@ -23,14 +27,20 @@ import org.apache.ratis.thirdparty.io.grpc.stub.ServerCalls;
 import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContext;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import shardproof.common.Json;
 import shardproof.log.raft.ReplicaConfig;
 import shardproof.log.raft.ratis.RatisSettings;
 
-/** Asks the other control nodes for their states, on Ratis's port and under its TLS. */
+/**
+ * Asks the other control nodes for their states, on Ratis's port and under its TLS. It also finds a node that has been
+ * replaced at a new address, since the only node that can win an election may have been started with the old one.
+ */
 public final class Peers implements AutoCloseable {
     public static final String SERVICE = "shardproof.Gate";
 
+    private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
     private static final MethodDescriptor<PeerStateRequest, PeerState> ASK = MethodDescriptor.newBuilder(
                     json(PeerStateRequest.class), json(PeerState.class))
@@ -41,19 +51,33 @@ public final class Peers implements AutoCloseable {
     private final ReplicaConfig config;
     private final SslContext tls;
     private final Map<String, ManagedChannel> channels = new HashMap<>();
+
+    /** The addresses that peers gave when they last asked to catch up, and that have not been tried since. */
+    private final Map<String, String> announced = new ConcurrentHashMap<>();
+
+    private final Map<String, String> addresses;
     private boolean closed;
 
     public Peers(ReplicaConfig config) {
         this.config = config;
+        this.addresses = new ConcurrentHashMap<>(config.peers());
         this.tls = GrpcUtil.buildSslContextForClient(RatisSettings.tls(config));
     }
 
-    public static ServerServiceDefinition service(ReplicaConfig config, Function<PeerStateRequest, PeerState> answer) {
+    /** {@code host:port} by name: those of the settings, but for the replacements that have been found. */
+    public Map<String, String> addresses() {
+        return ImmutableSortedMap.copyOf(addresses);
+    }
+
+    public ServerServiceDefinition service(Function<PeerStateRequest, PeerState> answer) {
         ServerCalls.UnaryMethod<PeerStateRequest, PeerState> method = (request, reply) -> {
             if (request.version() != PeerStateRequest.VERSION
                     || !config.cluster().equals(request.cluster())) {
                 reply.onError(Status.FAILED_PRECONDITION.asException());
                 return;
+            }
+            if (request.catchUp() != null) {
+                announced.put(request.from(), request.catchUp().address());
             }
             try {
                 reply.onNext(answer.apply(request));
@@ -84,12 +108,41 @@ public final class Peers implements AutoCloseable {
 
     public synchronized CompletableFuture<Optional<PeerState>> ask(
             String name, PeerStateRequest.@Nullable CatchUp catchUp) {
-        var answer = new CompletableFuture<Optional<PeerState>>();
         if (closed || !config.others().contains(name) || config.revoked().test(name)) {
-            answer.complete(Optional.empty());
-            return answer;
+            return CompletableFuture.completedFuture(Optional.empty());
         }
-        ManagedChannel channel = channels.computeIfAbsent(name, this::connect);
+        ManagedChannel channel = channels.computeIfAbsent(name, _ -> connect(requireNonNull(addresses.get(name))));
+        return call(name, channel, catchUp).thenApply(answer -> {
+            if (answer.isEmpty()) {
+                drop(name, channel);
+                tryAnnounced(name);
+            }
+            return answer;
+        });
+    }
+
+    /**
+     * Takes a silent peer's announced address if it answers there, under a certificate for that host, with an empty disk.
+     * A node that has been a member may be the machine that was replaced, and two nodes under one name could form two
+     * majorities.
+     */
+    private void tryAnnounced(String name) {
+        String address = announced.remove(name);
+        if (address == null || address.equals(addresses.get(name))) {
+            return;
+        }
+        ManagedChannel channel = connect(address);
+        var _ = call(name, channel, null).thenAccept(answer -> {
+            channel.shutdownNow();
+            if (answer.filter(peer -> !peer.joined()).isPresent() && !address.equals(addresses.put(name, address))) {
+                LOG.warn("{} has been replaced at {}. Change --controls before this node's next start.", name, address);
+            }
+        });
+    }
+
+    private CompletableFuture<Optional<PeerState>> call(
+            String name, ManagedChannel channel, PeerStateRequest.@Nullable CatchUp catchUp) {
+        var answer = new CompletableFuture<Optional<PeerState>>();
         var options = CallOptions.DEFAULT.withDeadlineAfter(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         var request = new PeerStateRequest(PeerStateRequest.VERSION, config.cluster(), config.name(), catchUp);
         var observer = new StreamObserver<PeerState>() {
@@ -100,7 +153,6 @@ public final class Peers implements AutoCloseable {
 
             @Override
             public void onError(Throwable error) {
-                drop(name, channel);
                 answer.complete(Optional.empty());
             }
 
@@ -120,8 +172,8 @@ public final class Peers implements AutoCloseable {
         channels.values().forEach(ManagedChannel::shutdownNow);
     }
 
-    private ManagedChannel connect(String name) {
-        return NettyChannelBuilder.forTarget("dns:///" + config.peers().get(name))
+    private ManagedChannel connect(String address) {
+        return NettyChannelBuilder.forTarget("dns:///" + address)
                 .proxyDetector(_ -> null)
                 .sslContext(tls)
                 .disableRetry()

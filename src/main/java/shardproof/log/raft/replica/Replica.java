@@ -52,7 +52,7 @@ final class Replica implements AutoCloseable {
                 epoch,
                 machine,
                 minSnapshotGapBytes,
-                server -> server.addService(Peers.service(config, this::answer)).intercept(fence));
+                server -> server.addService(peers.service(this::answer)).intercept(fence));
     }
 
     RatisServer ratis() {

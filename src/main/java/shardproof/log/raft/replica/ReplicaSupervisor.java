@@ -9,6 +9,7 @@ import java.nio.file.AccessDeniedException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.apache.ratis.util.ExitUtils;
@@ -63,6 +64,7 @@ final class ReplicaSupervisor {
     private @Nullable RestartState restartState;
     private @Nullable Position previousLast;
     private List<String> revokedAtLoad = List.of();
+    private Map<String, String> addressesAtLoad = Map.of();
     private boolean founding;
     private boolean suspectDisk;
     private boolean failedToLoad;
@@ -137,7 +139,9 @@ final class ReplicaSupervisor {
         if (suspectDisk) {
             folder.checkWritable();
         }
-        var loading = new Replica(config, folder, machine, peers, marks, minSnapshotGapBytes);
+        addressesAtLoad = peers.addresses();
+        var loading =
+                new Replica(config.withPeers(addressesAtLoad), folder, machine, peers, marks, minSnapshotGapBytes);
         try {
             watchdog.allow(STUCK_LOAD);
             loading.ratis().start();
@@ -192,6 +196,12 @@ final class ReplicaSupervisor {
         if (!revokedNodes().equals(revokedAtLoad)) {
             // Only a handshake checks a certificate, so every connection must be made anew.
             say("This node drops its connections, since a control node has been revoked.");
+            stop();
+            return Duration.ZERO;
+        }
+        if (!peers.addresses().equals(addressesAtLoad)) {
+            // Ratis keeps a peer's first address for as long as it runs.
+            say("This node drops its connections, since a control node has a new address.");
             stop();
             return Duration.ZERO;
         }
@@ -310,7 +320,7 @@ final class ReplicaSupervisor {
         Position last = current.ratis().last();
         Long stuckAt = last.equals(previousLast) ? last.index() : null;
         previousLast = last;
-        return new PeerStateRequest.CatchUp(current.epoch().id(), stuckAt);
+        return new PeerStateRequest.CatchUp(current.epoch().id(), stuckAt, config.address());
     }
 
     private void say(String reason) {

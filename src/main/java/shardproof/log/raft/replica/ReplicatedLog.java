@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -93,6 +94,11 @@ public final class ReplicatedLog implements AutoCloseable {
     public Optional<String> leader() {
         return Optional.ofNullable(supervisor.replica())
                 .flatMap(replica -> replica.ratis().leader());
+    }
+
+    /** Where each node's log is reached now, as {@code host:port} by name. */
+    public Map<String, String> addresses() {
+        return peers.addresses();
     }
 
     /** Never blocks. */

@@ -77,6 +77,7 @@ public final class TestCluster implements AutoCloseable {
         public volatile ListMachine machine;
         public volatile ReplicatedLog replica;
         public volatile Log log;
+        private boolean moved;
 
         Node(int index) {
             this.index = index;
@@ -114,7 +115,8 @@ public final class TestCluster implements AutoCloseable {
         }
 
         void aim(InetSocketAddress address) {
-            nodes.forEach(peer -> links[peer.index][index].aim(address));
+            // A node announces the address of its link to itself, which must be no way round a frozen link.
+            (moved ? nodes : besides(this)).forEach(peer -> links[peer.index][index].aim(address));
         }
 
         public void stop() throws IOException {
@@ -125,8 +127,9 @@ public final class TestCluster implements AutoCloseable {
             }
         }
 
-        /** The others reach it at a new address after their next start. */
+        /** The others are given its new address at their next start. */
         void move() throws IOException {
+            moved = true;
             for (Node peer : nodes) {
                 links[peer.index][index].close();
                 links[peer.index][index] = new Link();
