@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** One thread's decompressors. Each is made at its first page, since that loads a native library, and then kept. */
 public final class Codecs implements AutoCloseable {
     /** An output array has this much room after the page, which a decoder may overwrite. */
-    public static final int SLACK_BYTES = 64;
+    public static final int SLACK_BYTES = Snappy.STAGE_BYTES + 2 * Snappy.ELEMENT_BYTES;
 
     private static final ValueLayout.OfInt LITTLE_INT = JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
     private static final ValueLayout.OfInt BIG_INT = JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);

@@ -12,9 +12,9 @@ import java.util.Objects;
  * One thread's Snappy decoder, twice as fast as the published builds of the C++ library (journal/snappy.md).
  *
  * <p>A block is a series of elements, each a literal or a copy of earlier output, and a processor cannot predict which
- * comes next. So the input is first staged at the end of the output array. A literal is then a copy within that array
- * too, and {@link #decodeShort} treats both alike, without a branch. The output catches up with the staged input only
- * where the rest is incompressible. That rest, and every unusual element, goes to {@link #decodeOne}.
+ * comes next. So the input is staged, a piece at a time, after the page in the output array. A literal is then a copy
+ * within that array too, and {@link #decodeShort} treats both alike, without a branch. Every unusual element goes to
+ * {@link #decodeOne}.
  */
 sealed class Snappy permits VectorSnappy {
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -32,6 +32,9 @@ sealed class Snappy permits VectorSnappy {
 
     /** A copy or a short literal takes and gives at most 64 bytes, and its last word may be written past them. */
     static final int ELEMENT_BYTES = 64 + Long.BYTES;
+
+    /** The input that is staged at once. Its output must stay below 64 KiB for {@link VectorSnappy}. */
+    static final int STAGE_BYTES = 2048;
 
     // Five tables by tag, in one array so that one register addresses them.
     private static final int LENGTH = 0;
@@ -60,13 +63,14 @@ sealed class Snappy permits VectorSnappy {
 
     private MemorySegment input = MemorySegment.NULL;
 
-    /** Where the input's first byte lies once it is staged. Input positions count from here even if it is not. */
-    private int staged;
+    /** What a position in the stage exceeds the same byte's in the input by. */
+    private int shift;
 
     // The output is array[start, end), and in and out are the places of the next element in that array.
     byte[] array = NOTHING;
     int start;
     int end;
+    int stageEnd;
     int in;
     int out;
 
@@ -80,8 +84,8 @@ sealed class Snappy permits VectorSnappy {
         array = output;
         start = offset;
         end = offset + length;
-        staged = end - Math.toIntExact(block.byteSize());
-        in = staged;
+        shift = 0;
+        in = 0;
         out = start;
         try {
             return decode();
@@ -96,47 +100,45 @@ sealed class Snappy permits VectorSnappy {
         if (readDeclaredLength() != end - start) {
             return false;
         }
-        if (staged - start >= ELEMENT_BYTES) {
-            MemorySegment.copy(input, JAVA_BYTE, 0, array, staged, end - staged);
+        for (int left; (left = (int) input.byteSize() - (in - shift)) > 0; ) {
+            int position = in - shift;
+            in = end + ELEMENT_BYTES;
+            shift = in - position;
+            stageEnd = in + Math.min(left, STAGE_BYTES);
+            MemorySegment.copy(input, JAVA_BYTE, position, array, in, stageEnd - in);
             decodeStaged();
         }
-        while (in < end) {
-            decodeOne();
-        }
-        return out == end;
+        return out == end && in - shift == input.byteSize();
     }
 
-    /** Goes on until the output is about to overwrite the staged input, or the input is about to end. */
+    final boolean isLastStage() {
+        return stageEnd - shift == input.byteSize();
+    }
+
+    /** Decodes at least one element, and goes on until about the stage's end. */
     void decodeStaged() {
         // Where elements are long, copying 32 bytes of each costs less than guessing which need it.
-        int narrowBytes = (end - start) / 3 > end - staged ? 0 : 2 * Long.BYTES;
-        for (int count; (count = Math.min(in - out, end - in) / ELEMENT_BYTES) > 0; ) {
-            if (!decodeShort(count, narrowBytes)) {
-                decodeUnusual();
+        int narrowBytes = (end - start) / 3 > input.byteSize() ? 0 : 2 * Long.BYTES;
+        int limit = isLastStage() ? stageEnd : stageEnd - ELEMENT_BYTES;
+        while (in < limit) {
+            if (!decodeShort(limit, narrowBytes) && !decodeRun()) {
+                decodeOne();
             }
         }
     }
 
-    /** Decodes the staged element at which a fast loop has stopped. */
-    final void decodeUnusual() {
-        if (!decodeRun()) {
-            decodeOne();
-        }
-    }
-
     /** Returns false if it stops early, at an element that is long, overlaps its own output, or is damaged. */
-    private boolean decodeShort(int count, int narrowBytes) {
+    private boolean decodeShort(int limit, int narrowBytes) {
         byte[] bytes = array;
         int read = in;
         int write = out;
-        int left = count;
-        for (; left > 0; left--) {
+        while (read < limit) {
             int head = (int) (long) WORD.get(bytes, read);
             int tag = head & 0xff;
             int length = TAGS[LENGTH + tag];
             int offset = ((head >>> Byte.SIZE) & TAGS[OFFSET_MASK + tag]) + TAGS[OFFSET_BASE + tag];
             int from = write - offset + ((read + 1 + ELEMENT_BYTES - write) & TAGS[LITERAL_MASK + tag]);
-            if (offset < length || from < start) {
+            if (offset < length || from < start || write > end) {
                 break;
             }
             copy16(bytes, from, write);
@@ -152,7 +154,7 @@ sealed class Snappy permits VectorSnappy {
         }
         in = read;
         out = write;
-        return left == 0;
+        return read >= limit;
     }
 
     private static void copy16(byte[] bytes, int from, int to) {
@@ -168,7 +170,7 @@ sealed class Snappy permits VectorSnappy {
         int tag = head & 0xff;
         int length = TAGS[LENGTH + tag];
         int offset = ((head >>> Byte.SIZE) & TAGS[OFFSET_MASK + tag]) + TAGS[OFFSET_BASE + tag];
-        if (offset == 0 || offset > out - start) {
+        if (offset == 0 || offset >= length || offset > out - start || out > end) {
             return false;
         }
         if (offset >= Long.BYTES) {
@@ -191,14 +193,14 @@ sealed class Snappy permits VectorSnappy {
     }
 
     /** The plain decoder of any element, which reads the original input and writes nothing but the element's bytes. */
-    private void decodeOne() {
+    final void decodeOne() {
         int tag = (int) read(1);
         int kind = tag & 3;
         long length = TAGS[LENGTH + tag];
         if (kind == LITERAL) {
             length = length > SHORT_LITERAL_BYTES ? 1 + read((int) length - SHORT_LITERAL_BYTES) : length;
             Objects.checkFromIndexSize(out, length, end);
-            MemorySegment.copy(input, JAVA_BYTE, in - staged, array, out, (int) length);
+            MemorySegment.copy(input, JAVA_BYTE, in - shift, array, out, (int) length);
             in += (int) length;
         } else {
             long offset = read(1 << (kind - 1)) + TAGS[OFFSET_BASE + tag];
@@ -214,9 +216,9 @@ sealed class Snappy permits VectorSnappy {
     /** Seven bits a byte, in at most five bytes. */
     private long readDeclaredLength() {
         long length = 0;
-        for (int shift = 0; shift < Integer.SIZE; shift += 7) {
+        for (int bits = 0; bits < Integer.SIZE; bits += 7) {
             long next = read(1);
-            length |= (next & 0x7f) << shift;
+            length |= (next & 0x7f) << bits;
             if (next < 0x80) {
                 return length;
             }
@@ -228,7 +230,7 @@ sealed class Snappy permits VectorSnappy {
     private long read(int bytes) {
         long number = 0;
         for (int index = 0; index < bytes; index++) {
-            number |= (input.get(JAVA_BYTE, in++ - staged) & 0xffL) << (index * Byte.SIZE);
+            number |= (input.get(JAVA_BYTE, in++ - shift) & 0xffL) << (index * Byte.SIZE);
         }
         return number;
     }

@@ -17,20 +17,25 @@ final class SnappyDecoders {
 
     private SnappyDecoders() {}
 
-    /** Mostly short elements, as in prose, and a few long, overlapping and incompressible ones. */
+    /** Short elements as in prose, then long and overlapping ones as in logs, and a few long literals among both. */
     private static Function<Supplier<Snappy>, Object> sample() {
         Random random = new Random(0);
         var elements = new ByteArrayOutputStream();
         int produced = 0;
         for (int count = 0; count < 6000; count++) {
-            int length = 1 + random.nextInt(random.nextInt(40) == 0 ? Snappy.SHORT_LITERAL_BYTES : 8);
+            int length = 1 + random.nextInt(count > 5000 || random.nextInt(40) == 0 ? Snappy.SHORT_LITERAL_BYTES : 8);
             if (count % 3 == 0) {
                 byte[] literal = new byte[length];
                 random.nextBytes(literal);
-                elements.write(((length - 1) << 2) | Snappy.LITERAL);
+                if (count % 900 == 0) {
+                    elements.write((Snappy.SHORT_LITERAL_BYTES << 2) | Snappy.LITERAL);
+                    elements.write(length - 1);
+                } else {
+                    elements.write(((length - 1) << 2) | Snappy.LITERAL);
+                }
                 elements.writeBytes(literal);
             } else {
-                int offset = 1 + random.nextInt(produced);
+                int offset = 1 + random.nextInt(Math.min(produced, 1 << 15));
                 elements.writeBytes(
                         new byte[] {(byte) (((length - 1) << 2) | Snappy.COPY_2), (byte) offset, (byte) (offset >> 8)});
             }

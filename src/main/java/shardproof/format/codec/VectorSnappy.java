@@ -1,111 +1,212 @@
 package shardproof.format.codec;
 
+import static jdk.incubator.vector.VectorOperators.GE;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
+import static jdk.incubator.vector.VectorOperators.ULT;
 import static jdk.incubator.vector.VectorOperators.ZERO_EXTEND_B2I;
 
+import java.util.Objects;
+import java.util.function.IntUnaryOperator;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorMask;
-import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
- * Snappy's fast loop in two steps. Nobody knows where an element starts before the one before it is read, so vectors
- * first parse a stretch of the input as if one started at every byte. The loop then only looks up and copies.
+ * Snappy's fast loop in three passes over the staged input: find the elements, work out the source and the target of
+ * each, and copy. Only the last pass takes one element at a time.
+ *
+ * <p>The passes are written out without helpers, since a vector that meets a call which is not inlined goes to the heap.
  */
 final class VectorSnappy extends Snappy {
-    private static final int LANES = IntVector.SPECIES_PREFERRED.length() >= 16 ? 16 : 8;
-    private static final VectorSpecies<Integer> INTS =
-            VectorShape.forBitSize(LANES * Integer.SIZE).withLanes(int.class);
-    private static final VectorSpecies<Byte> BYTES =
-            VectorShape.forBitSize(LANES * Byte.SIZE).withLanes(byte.class);
+    private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_512;
+    private static final VectorSpecies<Byte> NARROW = ByteVector.SPECIES_256;
+    private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_512;
+    private static final int WINDOW_BYTES = 64;
+    private static final int NARROW_BYTES = 32;
+    private static final int LANES = 16;
+
+    /** An element takes at least two bytes, and the last vector is stored whole. */
+    private static final int MOST_ELEMENTS = STAGE_BYTES / 2 + WINDOW_BYTES;
+
+    /** From this share of wide elements on, copying all as wide costs less than mispredicting which are. */
+    private static final int ELEMENTS_PER_WIDE = 16;
+
+    private static final ByteVector PLACES = bytes(lane -> lane);
     private static final IntVector LANE_NUMBERS = IntVector.zero(INTS).addIndex(1);
-    private static final VectorSpecies<Byte> COPIED = ByteVector.SPECIES_256;
-    private static final int COPIED_BYTES = 32;
-    private static final int STRETCH_BYTES = 1024;
 
-    /** The length that is noted for an element which the fast loop must leave alone. */
-    private static final int UNUSUAL = 255;
+    // The input that an element takes, by the low and by the high six bits of its tag. Negative for an unusual one.
+    private static final ByteVector COPY_STEPS = bytes(low -> (low & 3) == COPY_4 ? Byte.MIN_VALUE : (low & 3) + 1);
+    private static final ByteVector LITERAL_STEPS =
+            bytes(high -> high < SHORT_LITERAL_BYTES ? high + 2 : Byte.MIN_VALUE);
 
-    /**
-     * For each byte of the stretch, first the element's length times 256 plus the input that it takes. Then, for a
-     * literal the position of its bytes, and for a copy its offset, negated.
-     */
-    private final int[] elements = new int[2 * STRETCH_BYTES];
+    /** For each offset up to 64, the lanes that repeat so many bytes. */
+    private static final byte[] PATTERNS = new byte[(WINDOW_BYTES + 1) * WINDOW_BYTES];
 
-    private int stretch;
+    static {
+        for (int at = WINDOW_BYTES; at < PATTERNS.length; at++) {
+            PATTERNS[at] = (byte) (at % WINDOW_BYTES % (at / WINDOW_BYTES));
+        }
+    }
 
-    /** With narrower registers the JVM would only emulate these loops. */
+    /** Each element's first byte, then each one's second, then each one's third. */
+    private final byte[] heads = new byte[3 * MOST_ELEMENTS];
+
+    /** Each element's target, then each one's source, whose bits are inverted if the element is wide. */
+    private final int[] places = new int[2 * MOST_ELEMENTS];
+
     static boolean suitsProcessor() {
-        return IntVector.SPECIES_PREFERRED.length() >= LANES;
+        return ByteVector.SPECIES_PREFERRED.length() >= WINDOW_BYTES;
     }
 
     @Override
     void decodeStaged() {
-        stretch = in - STRETCH_BYTES;
-        while (in - out > 2 * ELEMENT_BYTES && end - in > STRETCH_BYTES + ELEMENT_BYTES) {
-            if (in - stretch >= STRETCH_BYTES) {
-                stretch = in;
-                parse(array, stretch, elements);
+        while (stageEnd - in >= 2 * WINDOW_BYTES) {
+            int first = in;
+            int count = find(array, heads);
+            int wide = parse(heads, count, first, places);
+            out = places[count];
+            Objects.checkIndex(out, end + 1);
+            if (wide * ELEMENTS_PER_WIDE > count) {
+                copyWide(array, places, count);
+            } else {
+                copy(array, places, count);
             }
-            if (!copy(array, elements, start, in - ELEMENT_BYTES)) {
-                decodeUnusual();
+            if (stageEnd - in >= 2 * WINDOW_BYTES) {
+                decodeOne();
             }
         }
-        super.decodeStaged();
+        if (isLastStage()) {
+            super.decodeStaged();
+        }
     }
 
-    private static void parse(byte[] bytes, int from, int[] elements) {
-        for (int at = 0; at < STRETCH_BYTES; at += LANES) {
-            IntVector tag = widened(bytes, from + at);
+    /**
+     * Collects elements up to an unusual one or the stage's end, and returns their number. Nobody knows where an element
+     * starts before the one before it is read, so each byte of a window is taken for a tag, and points to the next tag.
+     * Pointer jumping then gives the 2nd, 4th, 8th and 16th successor of each, and lane n composes them into the nth.
+     */
+    private int find(byte[] bytes, byte[] found) {
+        int count = 0;
+        int window = in;
+        int last = stageEnd - 2 * WINDOW_BYTES;
+        ByteVector entries = ByteVector.zero(BYTES);
+        int entry;
+        do {
+            ByteVector tags = ByteVector.fromArray(BYTES, bytes, window);
+            ByteVector high = tags.reinterpretAsInts().lanewise(LSHR, 2).reinterpretAsBytes();
+            ByteVector next = tags.selectFrom(COPY_STEPS)
+                    .blend(high.selectFrom(LITERAL_STEPS), tags.and((byte) 3).eq((byte) LITERAL))
+                    .add(PLACES);
+            // The window's last element points to itself.
+            ByteVector after1 = PLACES.blend(next, next.compare(ULT, (byte) WINDOW_BYTES));
+            ByteVector after2 = after1.selectFrom(after1);
+            ByteVector after4 = after2.selectFrom(after2);
+            ByteVector after8 = after4.selectFrom(after4);
+            ByteVector after16 = after8.selectFrom(after8);
+            ByteVector starts = entries.and((byte) (WINDOW_BYTES - 1));
+            entries = starts.selectFrom(after16.selectFrom(after16.selectFrom(next)));
+            entry = entries.lane(0);
+            starts = starts.blend(starts.selectFrom(after1), VectorMask.fromLong(BYTES, 0xaaaa_aaaaL));
+            starts = starts.blend(starts.selectFrom(after2), VectorMask.fromLong(BYTES, 0xcccc_ccccL));
+            starts = starts.blend(starts.selectFrom(after4), VectorMask.fromLong(BYTES, 0xf0f0_f0f0L));
+            starts = starts.blend(starts.selectFrom(after8), VectorMask.fromLong(BYTES, 0xff00_ff00L));
+            starts = starts.blend(starts.selectFrom(after16), VectorMask.fromLong(BYTES, 0xffff_0000L));
+            starts.selectFrom(tags).intoArray(found, count);
+            starts.selectFrom(ByteVector.fromArray(BYTES, bytes, window + 1)).intoArray(found, MOST_ELEMENTS + count);
+            starts.selectFrom(ByteVector.fromArray(BYTES, bytes, window + 2))
+                    .intoArray(found, 2 * MOST_ELEMENTS + count);
+            count += Integer.bitCount((int) starts.lt(starts.selectFrom(after1)).toLong());
+            if (entry < 0) {
+                break;
+            }
+            count++;
+            window += WINDOW_BYTES;
+        } while (window <= last);
+        in = window + (entry & (WINDOW_BYTES - 1));
+        return count;
+    }
+
+    /** Also gives the target after the last element. Returns about how many are long, or overlap their own output. */
+    private int parse(byte[] found, int count, int first, int[] placed) {
+        int wideCount = 0;
+        int before = 0;
+        int write = out;
+        int least = start;
+        for (int at = 0; at <= count; at += LANES) {
+            IntVector tag = widened(found, at);
             IntVector kind = tag.and(3);
             VectorMask<Integer> literal = kind.eq(LITERAL);
             VectorMask<Integer> near = kind.eq(COPY_1);
-            IntVector upper = tag.lanewise(LSHR, 2);
-            IntVector length = upper.add(1).blend(upper.and(7).add(4), near);
-            IntVector offset = widened(bytes, from + at + 2)
+            IntVector high = tag.lanewise(LSHR, 2);
+            IntVector length = high.add(1).blend(high.and(7).add(4), near);
+            IntVector offset = widened(found, 2 * MOST_ELEMENTS + at)
                     .blend(tag.lanewise(LSHR, 5), near)
                     .lanewise(LSHL, Byte.SIZE)
-                    .or(widened(bytes, from + at + 1));
-            VectorMask<Integer> unusual =
-                    offset.blend(SHORT_LITERAL_BYTES, literal).lt(length).or(kind.eq(COPY_4));
-            length.blend(UNUSUAL, unusual)
-                    .lanewise(LSHL, Byte.SIZE)
-                    .or(kind.blend(length, literal).add(1))
-                    .intoArray(elements, at);
-            offset.neg().blend(LANE_NUMBERS.add(from + at + 1), literal).intoArray(elements, STRETCH_BYTES + at);
+                    .or(widened(found, MOST_ELEMENTS + at));
+            // One prefix sum adds up the input in the high half, and the output in the low one.
+            IntVector sizes = kind.blend(length, literal)
+                    .add(1)
+                    .lanewise(LSHL, Short.SIZE)
+                    .or(length);
+            IntVector sums = sizes;
+            sums = sums.add(LANE_NUMBERS.sub(1).selectFrom(sums), LANE_NUMBERS.compare(GE, 1));
+            sums = sums.add(LANE_NUMBERS.sub(2).selectFrom(sums), LANE_NUMBERS.compare(GE, 2));
+            sums = sums.add(LANE_NUMBERS.sub(4).selectFrom(sums), LANE_NUMBERS.compare(GE, 4));
+            sums = sums.add(LANE_NUMBERS.sub(8).selectFrom(sums), LANE_NUMBERS.compare(GE, 8));
+            IntVector starts = sums.sub(sizes).add(before);
+            before += sums.lane(LANES - 1);
+            IntVector target = starts.and(0xffff).add(write);
+            IntVector source =
+                    target.sub(offset).blend(starts.lanewise(LSHR, Short.SIZE).add(first + 1), literal);
+            offset = offset.blend(WINDOW_BYTES, literal);
+            VectorMask<Integer> wide = offset.min(NARROW_BYTES).lt(length);
+            wideCount += wide.trueCount();
+            // A damaged copy gets a source that fails the array's own bounds check.
+            source = source.blend(Integer.MAX_VALUE, source.lt(least).or(offset.eq(0)));
+            target.intoArray(placed, at);
+            source.blend(source.not(), wide).intoArray(placed, MOST_ELEMENTS + at);
         }
+        return wideCount;
     }
 
     private static IntVector widened(byte[] bytes, int at) {
-        return (IntVector) ByteVector.fromArray(BYTES, bytes, at).convertShape(ZERO_EXTEND_B2I, INTS, 0);
+        return (IntVector)
+                ByteVector.fromArray(ByteVector.SPECIES_128, bytes, at).convertShape(ZERO_EXTEND_B2I, INTS, 0);
     }
 
-    /** Goes on to the stretch's end or the output's limit, and returns false if an unusual element comes before. */
-    private boolean copy(byte[] bytes, int[] parsed, int first, int limit) {
-        int at = in - stretch;
-        int write = out;
-        while (at < STRETCH_BYTES && write < limit) {
-            int sizes = parsed[at];
-            int place = parsed[STRETCH_BYTES + at];
-            int length = sizes >>> Byte.SIZE;
-            int from = place + (write & (place >> 31));
-            if (from < first) {
-                break;
+    private static void copy(byte[] bytes, int[] placed, int count) {
+        for (int at = 0; at < count; at++) {
+            int source = placed[MOST_ELEMENTS + at];
+            if (source >= 0) {
+                ByteVector.fromArray(NARROW, bytes, source).intoArray(bytes, placed[at]);
+            } else {
+                copyPattern(bytes, ~source, placed[at]);
             }
-            if (length > COPIED_BYTES) {
-                if (length == UNUSUAL) {
-                    break;
-                }
-                ByteVector.fromArray(COPIED, bytes, from + COPIED_BYTES).intoArray(bytes, write + COPIED_BYTES);
-            }
-            ByteVector.fromArray(COPIED, bytes, from).intoArray(bytes, write);
-            write += length;
-            at += sizes & 0xff;
         }
-        in = stretch + at;
-        out = write;
-        return at >= STRETCH_BYTES || write >= limit;
+    }
+
+    private static void copyWide(byte[] bytes, int[] placed, int count) {
+        for (int at = 0; at < count; at++) {
+            int source = placed[MOST_ELEMENTS + at];
+            copyPattern(bytes, source ^ (source >> 31), placed[at]);
+        }
+    }
+
+    /** A literal's source lies after its target. */
+    private static void copyPattern(byte[] bytes, int source, int target) {
+        int period = Math.min((target - source) & Integer.MAX_VALUE, WINDOW_BYTES);
+        ByteVector.fromArray(BYTES, PATTERNS, period * WINDOW_BYTES)
+                .selectFrom(ByteVector.fromArray(BYTES, bytes, source))
+                .intoArray(bytes, target);
+    }
+
+    private static ByteVector bytes(IntUnaryOperator byLane) {
+        byte[] lanes = new byte[WINDOW_BYTES];
+        for (int lane = 0; lane < lanes.length; lane++) {
+            lanes[lane] = (byte) byLane.applyAsInt(lane);
+        }
+        return ByteVector.fromArray(BYTES, lanes, 0);
     }
 }

@@ -7,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
+import shardproof.format.codec.Codecs;
 import shardproof.row.ColumnVector;
 
 /**
@@ -15,6 +16,9 @@ import shardproof.row.ColumnVector;
  */
 final class Memory implements AutoCloseable {
     static final byte[] EMPTY = new byte[ColumnVector.SLACK_BYTES];
+
+    /** What follows a buffer's content, for decompressors to work in and for loads of whole vectors. */
+    private static final int SLACK_BYTES = Math.max(Codecs.SLACK_BYTES, ColumnVector.SLACK_BYTES);
 
     /** Up to this size a buffer keeps its array and is not counted, so that tiny files never meet the budget's lock. */
     static final int SMALL_BYTES = 8 << 10;
@@ -141,13 +145,13 @@ final class Memory implements AutoCloseable {
         private byte[] small = EMPTY;
         private byte[] large = EMPTY;
 
-        /** Room for {@code length} bytes and {@link ColumnVector#SLACK_BYTES} more, with any content. */
+        /** Room for {@code length} bytes and {@link #SLACK_BYTES} more, with any content. */
         byte[] take(int length) throws FileFault {
-            int needed = length + ColumnVector.SLACK_BYTES;
+            int needed = length + SLACK_BYTES;
             if (length <= SMALL_BYTES) {
                 giveBack();
                 if (needed > small.length) {
-                    small = new byte[Math.min(2 * needed, SMALL_BYTES + ColumnVector.SLACK_BYTES)];
+                    small = new byte[Math.min(2 * needed, SMALL_BYTES + SLACK_BYTES)];
                 }
                 return small;
             }
@@ -160,7 +164,7 @@ final class Memory implements AutoCloseable {
         }
 
         private byte[] largeArray(int length) throws FileFault {
-            Map.Entry<Integer, List<byte[]>> fit = spare.ceilingEntry(length + ColumnVector.SLACK_BYTES);
+            Map.Entry<Integer, List<byte[]>> fit = spare.ceilingEntry(length + SLACK_BYTES);
             if (fit != null && fit.getKey() / MOST_WASTE <= length) {
                 byte[] array = takeSpare(fit);
                 use(footprint(array.length));
@@ -207,7 +211,7 @@ final class Memory implements AutoCloseable {
     /** Rounds up by at most an eighth, so that pages of about one size share an array. */
     private static int arrayLength(int length) {
         int step = Integer.highestOneBit(length) / 8;
-        return Math.ceilDiv(length + ColumnVector.SLACK_BYTES + ARRAY_HEADER_BYTES, step) * step - ARRAY_HEADER_BYTES;
+        return Math.ceilDiv(length + SLACK_BYTES + ARRAY_HEADER_BYTES, step) * step - ARRAY_HEADER_BYTES;
     }
 
     private long footprint(int arrayLength) {
