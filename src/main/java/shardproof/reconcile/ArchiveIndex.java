@@ -90,7 +90,7 @@ public final class ArchiveIndex extends KeyIndex {
     }
 
     @Override
-    List<Block> takeBlocks() {
+    List<Block> takeBlocks(long bytes) {
         List<Block> blocks = new ArrayList<>();
         shards.forEach((shard, segments) -> blocks.add(new Block(shard, segments.content())));
         shards.clear();

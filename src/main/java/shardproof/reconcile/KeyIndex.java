@@ -113,8 +113,8 @@ public abstract sealed class KeyIndex permits SourceIndex, ArchiveIndex {
     /** Where the segments of a group are gathered. */
     abstract Packer segmentsOf(int group);
 
-    /** Gives up the gathered segments. */
-    abstract List<Block> takeBlocks();
+    /** Gives up the gathered segments, which take so many bytes. */
+    abstract List<Block> takeBlocks(long bytes);
 
     /** Starts a segment, and returns the buffer into which the caller must put exactly its payload. */
     final ByteBuffer begin(int group, Place place, int payloadBytes) {
@@ -141,9 +141,10 @@ public abstract sealed class KeyIndex permits SourceIndex, ArchiveIndex {
     }
 
     private void store() {
+        List<Block> blocks = takeBlocks(heldBytes);
         heldBytes = 0;
         try {
-            runs.add(scratch.put(takeBlocks()));
+            runs.add(scratch.put(blocks));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -2,6 +2,7 @@ package shardproof.reconcile;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 
 /** Builds the content of a scratch block. Counts take seven bits a byte, as in LEB128. */
 final class Packer {
@@ -58,6 +59,16 @@ final class Packer {
 
     ByteBuffer content() {
         return ByteBuffer.wrap(buffer.array(), 0, size());
+    }
+
+    static ByteBuffer join(List<ByteBuffer> parts) {
+        if (parts.size() == 1) {
+            return parts.getFirst();
+        }
+        ByteBuffer whole = ByteBuffer.allocate(
+                parts.stream().mapToInt(ByteBuffer::remaining).sum());
+        parts.forEach(whole::put);
+        return whole.flip();
     }
 
     static long readCount(ByteBuffer stored) {

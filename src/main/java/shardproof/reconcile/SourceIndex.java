@@ -8,6 +8,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import shardproof.workstore.Block;
@@ -35,7 +36,7 @@ public final class SourceIndex extends KeyIndex {
     /** A request costs about as much as reading this many bytes more. */
     private static final int REQUEST_BYTES = 256 << 10;
 
-    /** Groups share a block until it has this size. */
+    /** Groups share a block until it has about this size. */
     private static final int BLOCK_BYTES = 16 << 10;
 
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -120,22 +121,17 @@ public final class SourceIndex extends KeyIndex {
         return segments;
     }
 
-    /** A block's id is its first group. */
+    /** A block's id is its first group. Blocks are aligned as slices are, so that a slice reads no other's groups. */
     @Override
-    List<Block> takeBlocks() {
+    List<Block> takeBlocks(long bytes) {
+        int groupsPerBlock = Integer.highestOneBit(Math.clamp(2L * BLOCK_BYTES * GROUPS / bytes, 1, GROUPS));
         List<Block> blocks = new ArrayList<>();
-        Packer block = null;
-        int id = 0;
-        for (int group = 0; group < GROUPS; group++) {
-            Packer segments = groups[group];
-            if (segments != null) {
-                id = block == null ? group : id;
-                block = block == null ? segments : block.raw(segments.content());
-            }
-            if (block != null && (block.size() >= BLOCK_BYTES || group == GROUPS - 1)) {
-                blocks.add(new Block(id, block.content()));
-                block = null;
-            }
+        for (int first = 0; first < GROUPS; first += groupsPerBlock) {
+            List<ByteBuffer> parts = Arrays.stream(groups, first, first + groupsPerBlock)
+                    .filter(Objects::nonNull)
+                    .map(Packer::content)
+                    .toList();
+            blocks.add(new Block(first, Packer.join(parts)));
         }
         Arrays.fill(groups, null);
         return blocks;

@@ -4,7 +4,6 @@ import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -19,19 +18,21 @@ import shardproof.workstore.Scratch;
  */
 public final class Uniqueness {
     /** What one read may take from each run; less would only add requests. */
-    private static final int SLICE_ROWS_PER_RUN = 4096;
+    private static final int SLICE_ROWS_PER_RUN = 8192;
 
-    private static final int LEAST_SLICE_ROWS = 1 << 14;
+    private static final int LEAST_SLICE_ROWS = 1 << 18;
+
+    /** Neighbouring groups of fewer rows are searched together. */
+    private static final int BIN_ROWS = 1 << 15;
+
     private static final int TABLE_BYTES_PER_ROW = 32;
 
     private final int mostNamed;
     private final int rotation;
     private final SortedSet<Long> named = new TreeSet<>();
+    private final RepeatSearch search = new RepeatSearch(this::noteRepeat);
     private long rows;
     private long repeats;
-    private long[] table = new long[0];
-    private int held;
-    private boolean holdsZero;
 
     /**
      * What a slice of a shard holds.
@@ -135,7 +136,7 @@ public final class Uniqueness {
             throws IOException {
         List<Scratch.Index> runs = scratch.open(refs);
         long tableRows = budgetBytes / TABLE_BYTES_PER_ROW;
-        // A small table stays in the processor's cache, and a large one saves requests.
+        // A small part reuses little memory, and a large one saves requests.
         long wantedRows = Math.max(
                 LEAST_SLICE_ROWS,
                 (long) runs.size() * SLICE_ROWS_PER_RUN * scratch.readAhead().requests());
@@ -144,19 +145,25 @@ public final class Uniqueness {
             int last = lastGroup(part);
             // A group that is too large for the table is read several times, for the fingerprints of each remainder.
             int passes = Math.clamp(Math.ceilDiv(part.share(allRows), tableRows), 1, Integer.MAX_VALUE);
+            int partRows = (int) (part.share(allRows) / passes);
+            int groups = last - first + 1;
+            int bins = Math.clamp(partRows / BIN_ROWS, 1, groups);
+            int groupsPerBin = Math.ceilDiv(groups, Integer.highestOneBit(bins));
             for (int pass = 0; pass < passes; pass++) {
                 int remainder = pass;
-                clear(4 * Integer.highestOneBit((int) (part.share(allRows) / passes) + 1));
+                search.begin(Math.ceilDiv(groups, groupsPerBin), (int) ((long) partRows * groupsPerBin / groups));
+                SourceIndex.Sink sink = (segment, values, size) -> {
+                    int kept = passes == 1 ? size : keep(values, size, passes, remainder);
+                    rows += kept;
+                    search.add((segment.group - first) / groupsPerBin, values, kept);
+                };
                 scratch.readAhead()
                         .forEach(
                                 runs,
                                 run -> run.bytes(run.floor(0, first), last),
                                 run -> SourceIndex.read(run, first, last),
-                                (_, blocks) -> SourceIndex.forEach(
-                                        blocks,
-                                        first,
-                                        last,
-                                        (_, values, size) -> add(values, size, passes, remainder)));
+                                (_, blocks) -> SourceIndex.forEach(blocks, first, last, sink));
+                search.finish();
             }
         }
         return this;
@@ -168,65 +175,21 @@ public final class Uniqueness {
         return new Finding(rows, repeats, named.isEmpty() ? null : scratch.put(List.of(new Block(0, out.content()))));
     }
 
-    private void clear(int slots) {
-        if (table.length == slots) {
-            Arrays.fill(table, 0);
-        } else {
-            table = new long[slots];
-        }
-        held = 0;
-        holdsZero = false;
-    }
-
-    private void add(long[] values, int size, int passes, int remainder) {
+    /** Moves the values with that remainder to the front, and returns their number. */
+    private static int keep(long[] values, int size, int passes, int remainder) {
+        int kept = 0;
         for (int row = 0; row < size; row++) {
-            long value = values[row];
-            if (passes == 1 || Long.remainderUnsigned(value, passes) == remainder) {
-                rows++;
-                if (!insert(value)) {
-                    noteRepeat(value);
-                }
+            if (Long.remainderUnsigned(values[row], passes) == remainder) {
+                values[kept++] = values[row];
             }
         }
+        return kept;
     }
 
     private void noteRepeat(long value) {
         repeats++;
         if (named.size() < mostNamed) {
             named.add(DifferenceTable.shortFingerprint(Long.rotateRight(value, rotation)));
-        }
-    }
-
-    private boolean insert(long value) {
-        if (value == 0) {
-            boolean isNew = !holdsZero;
-            holdsZero = true;
-            return isNew;
-        }
-        int mask = table.length - 1;
-        // Not the lowest byte, which a copy's slice fixes.
-        int slot = (int) (value >>> Byte.SIZE) & mask;
-        while (table[slot] != 0) {
-            if (table[slot] == value) {
-                return false;
-            }
-            slot = (slot + 1) & mask;
-        }
-        table[slot] = value;
-        if (++held > table.length / 4 * 3) {
-            grow();
-        }
-        return true;
-    }
-
-    private void grow() {
-        long[] old = table;
-        table = new long[2 * old.length];
-        held = 0;
-        for (long value : old) {
-            if (value != 0) {
-                insert(value);
-            }
         }
     }
 }
