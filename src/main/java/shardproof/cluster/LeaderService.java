@@ -1,12 +1,16 @@
 package shardproof.cluster;
 
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import shardproof.api.Request;
 import shardproof.api.Role;
 import shardproof.api.Service;
+import shardproof.api.UnavailableException;
 import shardproof.cluster.access.RevocationList;
 import shardproof.control.ControlService;
 import shardproof.ledger.Command;
@@ -19,6 +23,8 @@ import shardproof.log.NotLeaderException;
  * reply waits until what it shows is settled in the log, and nothing is appended after {@link #close}.
  */
 final class LeaderService implements Service, AutoCloseable {
+    private static final Executor IN_A_SECOND = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
+
     private final Log log;
     private final RevocationList revoked;
     private final ControlService control;
@@ -59,8 +65,29 @@ final class LeaderService implements Service, AutoCloseable {
                     .computeIfAbsent(caller, this::admit)
                     .thenCompose(_ -> control.handle(caller, request));
         }
-        return control.handle(caller, request)
-                .thenCompose(reply -> log.settled().thenApply(_ -> reply));
+        var reply = new CompletableFuture<R>();
+        if (!(request instanceof Request.Read)) {
+            failOnStall(reply);
+        }
+        if (!reply.isDone()) {
+            var _ = control.handle(caller, request)
+                    .thenCompose(value -> log.settled().thenApply(_ -> value))
+                    .whenComplete((value, failure) -> {
+                        var _ = failure == null ? reply.complete(value) : reply.completeExceptionally(failure);
+                    });
+        }
+        return reply;
+    }
+
+    /** A stalled log may wait for hours, and an operator should hear why. */
+    private void failOnStall(CompletableFuture<?> reply) {
+        Optional<String> stall = log.stall();
+        if (stall.isPresent()) {
+            reply.completeExceptionally(new UnavailableException(
+                    "the cluster answers only reads: " + stall.get() + ". Bring the node back, or mend the store."));
+        } else if (!reply.isDone()) {
+            IN_A_SECOND.execute(() -> failOnStall(reply));
+        }
     }
 
     @Override

@@ -1,10 +1,11 @@
 package shardproof.log;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * The right to extend a durable log and to read its {@link Machine}, for one spell of leadership. No call blocks.
- * Futures complete on any thread, within seconds, and fail only with {@link NotLeaderException}.
+ * Futures complete on any thread, within seconds unless there is a {@link #stall}, and fail only with {@link NotLeaderException}.
  */
 public interface Log {
     /** The largest entry. */
@@ -28,10 +29,15 @@ public interface Log {
     }
 
     /**
-     * Completes once no restart can lose an entry that the local machine had applied before this call. The machine runs a
+     * Completes once no restart can lose an entry that the local machine had applied before this call. The machine may run a
      * moment ahead of that, so whatever was read from it waits for this before it is shown to anyone.
      */
     default CompletableFuture<Void> settled() {
         return CompletableFuture.completedFuture(null);
+    }
+
+    /** Why appends and barriers have been waiting for long, if they have. Reads are confirmed meanwhile. */
+    default Optional<String> stall() {
+        return Optional.empty();
     }
 }

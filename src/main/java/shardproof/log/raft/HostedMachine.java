@@ -8,7 +8,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import shardproof.log.Machine;
 
 /** The caller's machine, one call at a time, and the last epoch in which it applied anything. Outlives restarts of Ratis. */
@@ -24,10 +26,32 @@ public final class HostedMachine {
         }
     }
 
+    /** Keeps one committed batch from the machine, so that reads need not wait for what they cannot see. */
+    public final class Deferral {
+        private final long term;
+        private @Nullable Batch batch;
+        private @Nullable List<byte[]> replies;
+
+        private Deferral(long term) {
+            this.term = term;
+        }
+
+        /** Applies the batch, if that is still to do. Empty if it never came, or a snapshot has taken its place. */
+        public Optional<List<byte[]>> end() {
+            synchronized (HostedMachine.this) {
+                if (equals(deferral)) {
+                    applyDeferred();
+                }
+                return Optional.ofNullable(replies);
+            }
+        }
+    }
+
     private final Machine machine;
     private final ByteArrayOutputStream empty = new ByteArrayOutputStream();
     private long epoch;
     private boolean touched;
+    private @Nullable Deferral deferral;
     private final AtomicLong batches = new AtomicLong();
 
     public HostedMachine(Machine machine) throws IOException {
@@ -35,11 +59,36 @@ public final class HostedMachine {
         freeze().write(empty);
     }
 
+    /** Defers the next batch of that term. A later batch or a snapshot ends the deferral early. */
+    public synchronized Deferral deferNext(long term) {
+        applyDeferred();
+        deferral = new Deferral(term);
+        return deferral;
+    }
+
+    /** Returns no replies for a batch that is deferred. */
     public synchronized List<byte[]> apply(Batch batch) {
         if (batch.items().isEmpty()) {
             return List.of();
         }
         touched = true;
+        if (deferral != null && deferral.batch == null && deferral.term == batch.term()) {
+            deferral.batch = batch;
+            return List.of();
+        }
+        applyDeferred();
+        return applyNow(batch);
+    }
+
+    private void applyDeferred() {
+        Deferral ended = deferral;
+        deferral = null;
+        if (ended != null && ended.batch != null) {
+            ended.replies = applyNow(ended.batch);
+        }
+    }
+
+    private List<byte[]> applyNow(Batch batch) {
         batches.incrementAndGet();
         epoch = batch.epoch();
         try {
@@ -56,10 +105,14 @@ public final class HostedMachine {
 
     /** What a new leader must commit before it serves. Any leader does, since the one that recovered may have died. */
     public synchronized List<byte[]> openingEntries(Epoch current) {
+        applyDeferred();
         return epoch == current.number() ? List.of() : List.of(machine.recoveryEntry(current.cause()));
     }
 
     public synchronized Machine.Frozen freeze() throws IOException {
+        if (deferral != null && deferral.batch != null) {
+            applyDeferred();
+        }
         long frozenEpoch = epoch;
         Machine.Frozen state = machine.freeze();
         return out -> {
@@ -71,6 +124,7 @@ public final class HostedMachine {
     }
 
     public synchronized void restore(InputStream in) {
+        deferral = null;
         touched = true;
         try {
             var header = new DataInputStream(in);

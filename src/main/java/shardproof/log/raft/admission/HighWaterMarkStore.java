@@ -132,6 +132,16 @@ public final class HighWaterMarkStore implements AutoCloseable {
         }
     }
 
+    /** Whether this node can read marks now. If so, a failure to write one is most likely the store's, and every node's. */
+    public boolean reachesStore() {
+        try {
+            return read().byNode().values().stream().anyMatch(mark -> mark.term() != null);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return false;
+        }
+    }
+
     @Override
     public void close() {
         reader.shutdownNow();

@@ -55,7 +55,7 @@ public final class RatisServer implements AutoCloseable {
     private static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration POLL = Duration.ofMillis(50);
 
-    /** A batch that a majority holds, and this node has applied. */
+    /** A batch that a majority holds, and this node has applied or {@linkplain HostedMachine#deferNext deferred}. */
     public record Committed(Position position, List<byte[]> replies) {}
 
     private final List<String> others;
@@ -182,6 +182,12 @@ public final class RatisServer implements AutoCloseable {
                 && held.length == others.size()
                 && Arrays.stream(held).allMatch(last -> last >= index)
                 && leads(term);
+    }
+
+    /** Whether the followers that have acknowledged the entry would be a majority without this node. */
+    public boolean isOnMajorityOfFollowers(long index) {
+        long[] held = info().getFollowerMatchIndices();
+        return held != null && Arrays.stream(held).filter(last -> last >= index).count() > (others.size() + 1) / 2;
     }
 
     /** Appends a batch and waits for it. Throws {@link NotLeaderException} if the outcome is unknown. */

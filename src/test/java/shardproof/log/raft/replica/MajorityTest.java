@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.log.ListMachine;
 import shardproof.log.Log;
 import shardproof.log.NotLeaderException;
@@ -88,7 +89,7 @@ class MajorityTest {
         }
     }
 
-    /** Ratis has committed and applied the entry, and yet a restart can lose it, since its mark comes too late. */
+    /** Ratis has committed the entry, and yet a restart can lose it, since its mark comes too late. */
     @Test
     void anEntryIsNeitherAnsweredNorShownBeforeItsMarkAndItsLeaderRejoinsWithoutIt() throws IOException {
         try (var cluster = started(3)) {
@@ -100,8 +101,8 @@ class MajorityTest {
             cluster.holdWrites(leader, true);
             Log log = leader.log;
             CompletableFuture<byte[]> appended = log.append(ListMachine.entry("lost"));
-            cluster.await("the entry", () -> leader.machine.entries().contains("lost"));
-            CompletableFuture<Void> shown = log.settled();
+            cluster.await("the entry", () -> forgetful.machine.entries().contains("lost"));
+            assertThat(leader.machine.entries()).containsExactly("verdict");
 
             leader.isolate(true);
             restart(forgetful, Disk.OLD);
@@ -111,8 +112,62 @@ class MajorityTest {
             cluster.heal();
 
             assertThatThrownBy(appended::join).hasCauseInstanceOf(NotLeaderException.class);
-            assertThatThrownBy(shown::join).hasCauseInstanceOf(NotLeaderException.class);
+            assertThatThrownBy(log.settled()::join).hasCauseInstanceOf(NotLeaderException.class);
             assertThat(cluster.agreed()).containsExactly("verdict", "after");
+        }
+    }
+
+    @Test
+    void anEntryThatASnapshotTakesInIsNotShownBeforeItsMark() throws IOException {
+        try (var cluster = started(3)) {
+            Node leader = cluster.write();
+            cluster.besides(leader).getFirst().stop();
+            cluster.holdWrites(leader, true);
+            Log log = leader.log;
+            var _ = log.append(ListMachine.padded("large", TestCluster.SNAPSHOT_GAP_BYTES));
+            cluster.await("the snapshot", () -> leader.machine.entries().contains("large"));
+            CompletableFuture<Void> shown = log.settled();
+            TestCluster.sleep(500);
+            assertThat(shown).isNotDone();
+
+            leader.isolate(true);
+            assertThatThrownBy(shown::join).hasCauseInstanceOf(NotLeaderException.class);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void readsGoOnWhileANodeIsDownAndTheWorkStoreTakesNoWrites(int size) throws IOException {
+        try (var cluster = started(size)) {
+            Node leader = cluster.write();
+            cluster.besides(leader).getFirst().stop();
+            cluster.nodes.forEach(node -> cluster.holdWrites(node, true));
+            Log log = leader.log;
+            CompletableFuture<byte[]> appended = log.append(ListMachine.entry("void"));
+            cluster.await("the stall", () -> {
+                log.confirm().join();
+                assertThat(leader.machine.entries()).containsExactly("verdict");
+                assertThat(log.settled()).isCompleted();
+                return log.stall().isPresent();
+            });
+            TestCluster.sleep(1000);
+            log.confirm().join();
+            assertThat(appended).isNotDone();
+
+            cluster.holdWrites(leader, false);
+            appended.join();
+            assertThat(log.stall()).isEmpty();
+            assertThat(leader.machine.entries()).containsExactly("verdict", "void");
+        }
+    }
+
+    @Test
+    void aLeaderThatIsCutOffFromTheWorkStoreGivesWayToAMajorityThatIsNot() throws IOException {
+        try (var cluster = started(5)) {
+            Node leader = cluster.write();
+            cluster.besides(leader).getFirst().stop();
+            cluster.cutFromStore(leader);
+            assertThat(cluster.write("void")).isNotSameAs(leader);
         }
     }
 

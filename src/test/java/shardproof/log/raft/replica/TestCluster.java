@@ -53,6 +53,7 @@ public final class TestCluster implements AutoCloseable {
     final Set<String> revoked = ConcurrentHashMap.newKeySet();
 
     private final Set<Node> writesHeld = ConcurrentHashMap.newKeySet();
+    private final Set<Node> readsHeld = ConcurrentHashMap.newKeySet();
     private final Path root;
     private final UUID group = UUID.randomUUID();
     private final Link[][] links;
@@ -247,8 +248,16 @@ public final class TestCluster implements AutoCloseable {
         }
     }
 
+    void cutFromStore(Node node) {
+        holdWrites(node, true);
+        readsHeld.add(node);
+    }
+
     private Store storeOf(Node node) {
         return Reflection.newProxy(Store.class, (_, method, arguments) -> {
+            if (method.getName().equals("read") && readsHeld.contains(node)) {
+                throw new IOException("the test holds this read back");
+            }
             if (method.getName().equals("write") && writesHeld.contains(node)) {
                 throw new IOException("the test holds this write back");
             }
