@@ -35,6 +35,7 @@ public final class Session {
     final String hashKey;
     public final Environment environment;
     public final Ledger ledger;
+    public final Log log;
     public final Scheduler scheduler;
     public final Alarms alarms = new Alarms();
     public final TaskCache tasks;
@@ -53,6 +54,7 @@ public final class Session {
         this.hashKey = state.context().hashKey();
         this.environment = environment;
         this.ledger = ledger;
+        this.log = log;
         this.scheduler = scheduler;
         writer = new LedgerWriter(environment, log);
         results = new KeptResults(job.name(), ledger, writer::append);
