@@ -37,7 +37,7 @@ class LeaderServiceTest {
                 var service = new LeaderService(
                         ledger,
                         stallable(log),
-                        new Authenticator(controls.credential(Role.OPERATOR)).revoked(),
+                        new Authenticator(controls.credential(Role.CONTROL)).revoked(),
                         own -> ControlService.start(ledger, own, store, folder + "/work/", Duration.ZERO))) {
             String id =
                     service.handle("operator", new Request.Overview()).join().id();
