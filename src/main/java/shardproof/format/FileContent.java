@@ -1,54 +1,35 @@
 package shardproof.format;
 
 import java.lang.foreign.MemorySegment;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import shardproof.common.Code;
 
-/** A file's bytes: all of them, or only the ranges that were fetched. */
-public final class FileContent {
-    private final long size;
-    private final MemorySegment whole;
-    private final NavigableMap<Long, MemorySegment> ranges;
-
-    private FileContent(long size, MemorySegment whole, Map<Long, MemorySegment> ranges) {
-        this.size = size;
-        this.whole = whole;
-        this.ranges = new TreeMap<>(ranges);
+/** A file's bytes, in memory or fetched as they are asked for. */
+public interface FileContent {
+    static FileContent of(MemorySegment file) {
+        return new InMemory(file);
     }
 
-    public static FileContent of(MemorySegment file) {
-        return new FileContent(file.byteSize(), file, Map.of());
-    }
+    long size();
 
-    /**
-     * Takes ranges by their offsets. The footer and each row group that is read must lie within one range. Such a file
-     * is not checked for read-back faults.
-     */
-    public static FileContent ofRanges(long size, Map<Long, MemorySegment> ranges) {
-        return new FileContent(size, MemorySegment.NULL, ranges);
-    }
+    /** Whether all of the file is meant to be read. If not, it is not checked for read-back faults. */
+    boolean isWhole();
 
-    public long size() {
-        return size;
-    }
+    /** Some bytes within the file's size, valid until the next call. A failed fetch throws an unchecked exception. */
+    MemorySegment slice(long offset, long length);
 
-    public boolean isWhole() {
-        return whole.byteSize() == size;
-    }
-
-    /** Some bytes within the file's size. */
-    public MemorySegment slice(long offset, long length) throws FileFault {
-        if (isWhole()) {
-            return whole.asSlice(offset, length);
+    record InMemory(MemorySegment bytes) implements FileContent {
+        @Override
+        public long size() {
+            return bytes.byteSize();
         }
-        for (Map.Entry<Long, MemorySegment> range :
-                ranges.headMap(offset, true).descendingMap().entrySet()) {
-            if (offset + length <= range.getKey() + range.getValue().byteSize()) {
-                return range.getValue().asSlice(offset - range.getKey(), length);
-            }
+
+        @Override
+        public boolean isWhole() {
+            return true;
         }
-        throw new FileFault(Code.FILE_UNSTABLE, "the footer points to other bytes than it did in the first read");
+
+        @Override
+        public MemorySegment slice(long offset, long length) {
+            return bytes.asSlice(offset, length);
+        }
     }
 }

@@ -19,7 +19,6 @@ import shardproof.workstore.Scratch;
  * @param sound false if a fault ended the read; the record then covers the rows up to the fault, so that they can be
  *     subtracted again
  * @param shards those whose compared rows it holds, ascending
- * @param extents each row group and then the footer, or none if the file is only ever read whole
  * @param misplaced the first of its misplaced keys
  * @param deferredFault a fault that kept no row from being compared
  */
@@ -28,17 +27,14 @@ public record FileRecord(
         boolean sound,
         List<Integer> shards,
         FileCells cells,
-        List<Extent> extents,
+        BlockChecksums checksums,
         List<MisplacedKey> misplaced,
         @Nullable Refusal deferredFault) {
     /** The id of the block, which lies before those of the shards. */
     private static final int BLOCK = -1;
 
-    /** Some bytes of a file, with the CRC-32C that they had in the first read. */
-    public record Extent(long offset, long length, int checksum) {}
-
     public static FileRecord withoutRows(int serial, boolean sound) {
-        return new FileRecord(serial, sound, List.of(), FileCells.EMPTY, List.of(), List.of(), null);
+        return new FileRecord(serial, sound, List.of(), FileCells.EMPTY, BlockChecksums.NONE, List.of(), null);
     }
 
     public boolean canBeSubtracted() {
@@ -52,12 +48,7 @@ public record FileRecord(
             out.count(file.serial).count(file.sound ? 1 : 0);
             writeList(file.shards, out, shard -> out.count(shard));
             out.count(file.cells.detail().ordinal()).sized(file.cells.stored());
-            writeList(
-                    file.extents,
-                    out,
-                    extent -> out.count(extent.offset)
-                            .count(extent.length)
-                            .count(Integer.toUnsignedLong(extent.checksum)));
+            out.sized(file.checksums.stored());
             writeList(file.misplaced, out, key -> key.write(out));
             out.sized(ByteBuffer.wrap(file.deferredFault == null ? new byte[0] : Json.bytes(file.deferredFault)));
         });
@@ -74,10 +65,7 @@ public record FileRecord(
                         Packer.readInt(in) == 1,
                         readList(in, () -> Packer.readInt(in)),
                         new FileCells(FileCells.Detail.values()[Packer.readInt(in)], Packer.readSized(in)),
-                        readList(
-                                in,
-                                () -> new Extent(
-                                        Packer.readCount(in), Packer.readCount(in), (int) Packer.readCount(in))),
+                        new BlockChecksums(Packer.readSized(in)),
                         readList(in, () -> MisplacedKey.read(in)),
                         refusal(Packer.readSized(in))));
     }

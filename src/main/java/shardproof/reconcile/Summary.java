@@ -120,8 +120,7 @@ public final class Summary {
         return fileHasMisplacedRows;
     }
 
-    public FileRecord endFile(
-            int serial, boolean sound, List<FileRecord.Extent> extents, @Nullable Refusal deferredFault) {
+    public FileRecord endFile(int serial, boolean sound, BlockChecksums checksums, @Nullable Refusal deferredFault) {
         FileCells cells = digests.endFile(sound ? fileDigests : Integer.MAX_VALUE, MANY_CELLS);
         fileMisplaced.forEach(key -> shard(key.shard()).note(key));
         return new FileRecord(
@@ -129,7 +128,7 @@ public final class Summary {
                 sound,
                 fileShards.stream().boxed().toList(),
                 cells,
-                extents,
+                checksums,
                 List.copyOf(fileMisplaced),
                 deferredFault);
     }

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.format.FileContent;
@@ -23,7 +24,7 @@ import shardproof.workstore.ReadAhead;
 /** Turns one task's fetched files into rows, sharing a large file's row groups among as many threads as are free. */
 final class FileParser implements AutoCloseable {
     /** A file gets one more thread for each of these. */
-    private static final long BYTES_PER_THREAD = 24 << 20;
+    static final long BYTES_PER_THREAD = 24 << 20;
 
     private final TaskContext context;
     private final RowScanner.@Nullable RowFilter filter;
@@ -52,26 +53,26 @@ final class FileParser implements AutoCloseable {
         this.filter = filter;
     }
 
-    /** Parses the {@code chosen} row groups, or all if that is null. */
-    RowScanner.Result parse(InputReader.Fetched fetched, FileRole.Data role, @Nullable BitSet chosen, Sink sink)
+    /** Parses a whole file. */
+    RowScanner.Result parse(InputReader.Fetched fetched, FileRole.Data role, Sink sink) throws IOException, FileFault {
+        return parse(fetched::content, fetched.file().size() / BYTES_PER_THREAD, role, null, sink);
+    }
+
+    /** Parses the {@code chosen} row groups, or all if that is null. Each thread asks for its own {@code content}. */
+    RowScanner.Result parse(
+            Supplier<FileContent> content, long mostHelpers, FileRole.Data role, @Nullable BitSet chosen, Sink sink)
             throws IOException, FileFault {
         int helpers = 0;
-        while (helpers < fetched.request().bytes() / BYTES_PER_THREAD && context.helpers.tryAcquire()) {
+        while (helpers < mostHelpers && context.helpers.tryAcquire()) {
             helpers++;
         }
         if (helpers == 0) {
-            return parseInOrder(fetched, role, chosen, sink);
+            ownScanner = ownScanner != null ? ownScanner : context.borrowScanner();
+            return parse(ownScanner, content.get(), role, share(chosen, 0, 1), batch -> sink.accept(0, batch))
+                    .get();
         }
         close();
-        return parseOnThreads(helpers, fetched.content(), role, chosen, sink);
-    }
-
-    /** The same on the calling thread alone. */
-    RowScanner.Result parseInOrder(InputReader.Fetched fetched, FileRole.Data role, @Nullable BitSet chosen, Sink sink)
-            throws IOException, FileFault {
-        ownScanner = ownScanner != null ? ownScanner : context.borrowScanner();
-        return parse(ownScanner, fetched.content(), role, share(chosen, 0, 1), batch -> sink.accept(0, batch))
-                .get();
+        return parseOnThreads(helpers, content, role, chosen, sink);
     }
 
     @Override
@@ -83,7 +84,7 @@ final class FileParser implements AutoCloseable {
     }
 
     private RowScanner.Result parseOnThreads(
-            int helpers, FileContent content, FileRole.Data role, @Nullable BitSet chosen, Sink sink)
+            int helpers, Supplier<FileContent> content, FileRole.Data role, @Nullable BitSet chosen, Sink sink)
             throws IOException, FileFault {
         List<FutureTask<Part>> tasks = new ArrayList<>();
         for (int index = 0; index <= helpers; index++) {
@@ -91,7 +92,7 @@ final class FileParser implements AutoCloseable {
             tasks.add(new FutureTask<>(() -> {
                 RowScanner scanner = context.borrowScanner();
                 try {
-                    return parse(scanner, content, role, share(chosen, thread, helpers + 1), batch -> {
+                    return parse(scanner, content.get(), role, share(chosen, thread, helpers + 1), batch -> {
                         synchronized (sink) {
                             sink.accept(thread, batch);
                         }

@@ -1,8 +1,6 @@
 package shardproof.worker;
 
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -10,9 +8,9 @@ import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.format.FileFault;
-import shardproof.format.FileLayout;
 import shardproof.job.FileRole;
 import shardproof.manifest.FileEntry;
+import shardproof.reconcile.BlockChecksums;
 import shardproof.reconcile.FileRecord;
 import shardproof.reconcile.KeyIndex;
 import shardproof.reconcile.Summary;
@@ -25,12 +23,6 @@ import shardproof.task.Result;
 final class FileScans {
     /** So many faulty files are read again, in case the read was at fault. More than that is no accident. */
     private static final int MAX_CONFIRMED_FAULTS = 8;
-
-    /** Fetching parts of a smaller file saves less than the further requests cost. */
-    private static final long LEAST_DIVIDED_BYTES = 256 << 10;
-
-    /** A file this large is likely to be read again if its shard is damaged, and a CRC is then far cheaper than SHA-256. */
-    private static final long LEAST_UNDIVIDED_BYTES = 16 << 20;
 
     private final TaskContext context;
     private final InputReader reader;
@@ -82,9 +74,9 @@ final class FileScans {
         try (FileParser parser = new FileParser(context, null)) {
             reader.forEach(
                     List.copyOf(toRead.entrySet()),
-                    each -> InputReader.Request.whole(files.get(each.getKey())),
+                    each -> files.get(each.getKey()),
                     (each, fetched) -> done[each.getKey()] = fetched.failure() != null
-                            ? withoutRows(fetched.request().file(), fetched.failure())
+                            ? withoutRows(fetched.file(), fetched.failure())
                             : read(fetched, each.getValue(), parser));
         }
         return List.of(done);
@@ -113,13 +105,13 @@ final class FileScans {
     }
 
     private ScannedFile read(InputReader.Fetched fetched, FileRole.Data role, FileParser parser) throws IOException {
-        StoredFile file = fetched.request().file();
+        StoredFile file = fetched.file();
         String sha256 = reader.checksum(fetched);
         int serial = nextSerial++;
         summary.beginFile(file.size(), context.job.mapSha256() != null);
         RowScanner.Result result;
         try {
-            result = parser.parse(fetched, role, null, (thread, batch) -> {
+            result = parser.parse(fetched, role, (thread, batch) -> {
                 summary.add(batch);
                 index.add(thread, serial, batch);
             });
@@ -128,11 +120,11 @@ final class FileScans {
                 confirm(fetched, sha256);
             }
             faults.note(ChunkScan.refusal(file, fault), fault.liesInFile());
-            return new ScannedFile(FileEntry.unread(file), summary.endFile(serial, false, List.of(), null));
+            return new ScannedFile(FileEntry.unread(file), summary.endFile(serial, false, BlockChecksums.NONE, null));
         }
         boolean sound = result.unmapped().isEmpty();
         FileRecord record = summary.endFile(
-                serial, sound, extents(fetched.buffer().bytes(), result.layout()), deferredFault(file, role, result));
+                serial, sound, BlockChecksums.of(fetched.buffer().bytes()), deferredFault(file, role, result));
         // One wrong bit in the shard column moves rows to another shard, where nothing else would have them read again.
         if (summary.fileHasMisplacedRows()
                 || ((!sound || result.deferredFault() != null) && ++confirmedFaults <= MAX_CONFIRMED_FAULTS)) {
@@ -152,7 +144,7 @@ final class FileScans {
         }
         String again = reader.checksum(fetched);
         if (!again.equals(sha256)) {
-            Refusal unstable = InputReader.unstable(fetched.request().file());
+            Refusal unstable = InputReader.unstable(fetched.file());
             switch (reader.stability(fetched, sha256, again)) {
                 case AS_BEFORE -> {}
                 case AS_LATER -> throw new BadRead(unstable);
@@ -170,27 +162,5 @@ final class FileScans {
                         Code.READ_BACK,
                         file.path() + ": has an empty segment in its path, which query engines cannot open")
                 : null;
-    }
-
-    /** The checksums by which a second read can fetch single row groups. */
-    private static List<FileRecord.Extent> extents(MemorySegment file, FileLayout layout) {
-        List<FileRecord.Extent> extents = new ArrayList<>();
-        if (file.byteSize() < (layout.rowGroups().size() < 2 ? LEAST_UNDIVIDED_BYTES : LEAST_DIVIDED_BYTES)) {
-            return extents;
-        }
-        long end = 0;
-        for (FileLayout.RowGroup group : layout.rowGroups()) {
-            if (group.start() < end || group.end() <= group.start() || group.end() > layout.footerStart()) {
-                return List.of();
-            }
-            end = group.end();
-            extents.add(extent(file, group.start(), end));
-        }
-        extents.add(extent(file, layout.footerStart(), file.byteSize()));
-        return extents;
-    }
-
-    private static FileRecord.Extent extent(MemorySegment file, long start, long end) {
-        return new FileRecord.Extent(start, end - start, InputReader.crc32c(file.asSlice(start, end - start)));
     }
 }

@@ -8,16 +8,21 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
+import shardproof.format.FileContent;
 import shardproof.format.FileFault;
 import shardproof.job.FileRole;
 import shardproof.manifest.FileEntry;
 import shardproof.reconcile.ArchiveIndex;
+import shardproof.reconcile.BlockChecksums;
 import shardproof.reconcile.ClusterSearch;
 import shardproof.reconcile.Collisions;
 import shardproof.reconcile.FileRecord;
@@ -31,46 +36,45 @@ import shardproof.reconcile.SourceIndex;
 import shardproof.reconcile.Uniqueness;
 import shardproof.reconcile.Wanted;
 import shardproof.store.StoredFile;
+import shardproof.store.Stores;
 import shardproof.task.Result;
 import shardproof.task.Task;
 import shardproof.workstore.ReadAhead;
 import shardproof.workstore.Ref;
 import shardproof.workstore.Scratch;
 
-/** The tasks that read scanned files again. Each first proves that it sees the bytes that the scan saw. */
+/** The tasks that read scanned files again. Each holds what it fetches to the checksums of the scan before it parses. */
 record SecondRead(TaskContext context, TaskStores stores, InputReader reader) {
     private static final long SMALL_SEARCH_BYTES = 1 << 20;
 
+    /** A remote file up to this size is fetched with one request, while earlier ones are parsed. */
+    private static final long MOST_WHOLE_REMOTE_BYTES = 8 << 20;
+
     /** A file of the scan with that {@code page}, and the row groups to parse, or null for all. */
     private record Target(
-            String page, ScannedFile file, @Nullable BitSet rowGroups, InputReader.Request request) {
-        static Target of(String page, ScannedFile file, @Nullable BitSet rowGroups) {
-            List<FileRecord.Extent> all = file.record().extents();
-            List<FileRecord.Extent> chosen = new ArrayList<>();
-            if (rowGroups != null && !all.isEmpty()) {
-                rowGroups.stream().mapToObj(all::get).forEach(chosen::add);
-                chosen.add(all.getLast());
-            }
-            return new Target(
-                    page, file, rowGroups, new InputReader.Request(file.entry().file(), chosen));
+            String page, ScannedFile scanned, @Nullable BitSet rowGroups) {
+        StoredFile file() {
+            return scanned.entry().file();
         }
 
-        static Target ofAllRowGroups(String page, ScannedFile file) {
-            int extents = file.record().extents().size();
-            BitSet all = new BitSet();
-            all.set(0, Math.max(0, extents - 1));
-            return of(page, file, extents == 0 ? null : all);
+        BlockChecksums checksums() {
+            return scanned.record().checksums();
         }
 
-        String checksum() {
-            return request.extents().isEmpty()
-                    ? requireNonNull(file.entry().sha256())
-                    : InputReader.checksumOf(request.extents());
+        boolean isFetchedWhole() {
+            return rowGroups == null
+                    || checksums().isEmpty()
+                    || (Stores.isRemote(file().path()) && file().size() <= MOST_WHOLE_REMOTE_BYTES);
+        }
+
+        long mostHelpers() {
+            long bySize = file().size() / FileParser.BYTES_PER_THREAD;
+            return rowGroups == null ? bySize : Math.min(bySize, rowGroups.cardinality() - 1);
         }
     }
 
     private interface Parse {
-        void accept(Target target, InputReader.Fetched fetched, FileRole.Data role) throws IOException, FileFault;
+        void accept(Target target, Supplier<FileContent> content, FileRole.Data role) throws IOException, FileFault;
     }
 
     Result.Extracted extract(Task.Extract task) throws IOException {
@@ -79,9 +83,9 @@ record SecondRead(TaskContext context, TaskStores stores, InputReader reader) {
         JoinRecords records = new JoinRecords(new RunWriter(scratch, context.budgetBytes), wanted);
         SecondTables tables = new SecondTables(scratch, wanted, context.job.offenderCap(), context.budgetBytes / 2);
         try (FileParser parser = new FileParser(context, wanted)) {
-            read(targets(task.scans(), wanted), (target, fetched, role) -> {
-                records.beginFile(target.file().entry().path());
-                parser.parse(fetched, role, target.rowGroups(), (_, batch) -> {
+            read(targets(task.scans(), wanted), (target, content, role) -> {
+                records.beginFile(target.file().path());
+                parser.parse(content, target.mostHelpers(), role, target.rowGroups(), (_, batch) -> {
                     records.add(batch);
                     tables.add(batch);
                 });
@@ -103,8 +107,8 @@ record SecondRead(TaskContext context, TaskStores stores, InputReader reader) {
         }
         try (FileParser parser = new FileParser(context, search)) {
             for (int next = 0; next < targets.size() && !search.hasEnough(); next++) {
-                read(List.of(targets.get(next)), (target, fetched, role) -> {
-                    parser.parseInOrder(fetched, role, target.rowGroups(), (_, _) -> {});
+                read(List.of(targets.get(next)), (target, content, role) -> {
+                    parser.parse(content, 0, role, target.rowGroups(), (_, _) -> {});
                     search.endFile();
                 });
             }
@@ -120,8 +124,12 @@ record SecondRead(TaskContext context, TaskStores stores, InputReader reader) {
         try (FileParser parser = new FileParser(context, wanted)) {
             read(
                     targets(task.scans(), wanted),
-                    (target, fetched, role) ->
-                            parser.parse(fetched, role, target.rowGroups(), (_, batch) -> collisions.add(batch)));
+                    (target, content, role) -> parser.parse(
+                            content,
+                            target.mostHelpers(),
+                            role,
+                            target.rowGroups(),
+                            (_, batch) -> collisions.add(batch)));
         }
         return new Result.Counted(collisions.count());
     }
@@ -133,9 +141,9 @@ record SecondRead(TaskContext context, TaskStores stores, InputReader reader) {
             ScannedFile.read(context.job, stores, scan.page(), stores.scratch().open(scan.summary())).stream()
                     .filter(file ->
                             file.record().shards().stream().anyMatch(shards::contains) || couldHideRows(file.entry()))
-                    .forEach(file -> targets.add(Target.of(scan.page(), file, null)));
+                    .forEach(file -> targets.add(new Target(scan.page(), file, null)));
         }
-        reader.forEach(targets, Target::request, this::requireSameBytes);
+        reader.forEach(targets, Target::file, this::requireSameSha256);
         return new Result.Done();
     }
 
@@ -147,15 +155,47 @@ record SecondRead(TaskContext context, TaskStores stores, InputReader reader) {
     }
 
     private void read(List<Target> targets, Parse parse) throws IOException {
-        reader.forEach(targets, Target::request, (target, fetched) -> {
-            requireSameBytes(target, fetched);
-            StoredFile file = target.request().file();
-            try {
-                parse.accept(target, fetched, (FileRole.Data) context.layout.classify(file));
-            } catch (FileFault fault) {
-                throw new RefusalException(Result.Refused.of(ChunkScan.refusal(file, fault)));
+        reader.forEach(targets.stream().filter(Target::isFetchedWhole).toList(), Target::file, (target, fetched) -> {
+            // The blocks' checksums cost a tenth of the SHA-256.
+            if (fetched.failure() != null
+                    || target.checksums().isEmpty()
+                    || !target.checksums().match(0, fetched.buffer().bytes())) {
+                requireSameSha256(target, fetched);
             }
+            parse(target, fetched::content, parse);
         });
+        for (Target target : targets) {
+            if (!target.isFetchedWhole()) {
+                readBlocks(target, parse);
+            }
+        }
+    }
+
+    private void readBlocks(Target target, Parse parse) throws IOException {
+        context.writeProbe.requireWritable();
+        reader.begin(target.file());
+        Queue<FileBlocks> opened = new ConcurrentLinkedQueue<>();
+        Supplier<FileContent> content = () -> {
+            FileBlocks blocks = new FileBlocks(context, target.file(), target.checksums(), false);
+            opened.add(blocks);
+            return blocks;
+        };
+        try {
+            parse(target, content, parse);
+        } catch (FileBlocks.Failure failure) {
+            throw contradiction(target, failure.refusal);
+        } finally {
+            opened.forEach(FileBlocks::close);
+        }
+        reader.end(opened.stream().mapToLong(FileBlocks::bytesRead).sum());
+    }
+
+    private void parse(Target target, Supplier<FileContent> content, Parse parse) throws IOException {
+        try {
+            parse.accept(target, content, (FileRole.Data) context.layout.classify(target.file()));
+        } catch (FileFault fault) {
+            throw new RefusalException(Result.Refused.of(ChunkScan.refusal(target.file(), fault)));
+        }
     }
 
     private List<Target> targets(List<Task.Stored> scans, Wanted wanted) throws IOException {
@@ -188,9 +228,9 @@ record SecondRead(TaskContext context, TaskStores stores, InputReader reader) {
         if (!rowGroups.isEmpty() || records.stream().anyMatch(wanted::wantsBucketsOf)) {
             for (ScannedFile file : ScannedFile.of(context.job, stores, scan.page(), records)) {
                 if (wanted.wantsBucketsOf(file.record())) {
-                    targets.add(Target.ofAllRowGroups(scan.page(), file));
+                    targets.add(new Target(scan.page(), file, null));
                 } else if (rowGroups.containsKey(file.record().serial())) {
-                    targets.add(Target.of(
+                    targets.add(new Target(
                             scan.page(), file, rowGroups.get(file.record().serial())));
                 }
             }
@@ -198,21 +238,22 @@ record SecondRead(TaskContext context, TaskStores stores, InputReader reader) {
         return targets;
     }
 
+    private void requireSameSha256(Target target, InputReader.Fetched fetched) throws IOException {
+        if (fetched.failure() != null) {
+            throw contradiction(target, fetched.failure());
+        }
+        String before = requireNonNull(target.scanned().entry().sha256());
+        String now = reader.checksum(fetched);
+        if (!now.equals(before) && reader.stability(fetched, before, now) != InputReader.Stability.AS_BEFORE) {
+            throw contradiction(target, InputReader.unstable(target.file()));
+        }
+    }
+
     /** Unless the file has merely changed, a failure also disowns the scan, so that the file counts as unread. */
-    private void requireSameBytes(Target target, InputReader.Fetched fetched) throws IOException {
-        Refusal failure = fetched.failure();
-        if (failure != null) {
-            throw new RefusalException(
-                    failure.code() == Code.FILE_CHANGED
-                            ? Result.Refused.finding(failure)
-                            : new Result.Lost(List.of(target.page()), failure));
-        }
-        String checksum = reader.checksum(fetched);
-        if (!checksum.equals(target.checksum())
-                && reader.stability(fetched, target.checksum(), checksum) != InputReader.Stability.AS_BEFORE) {
-            throw new RefusalException(new Result.Lost(
-                    List.of(target.page()),
-                    InputReader.unstable(target.request().file())));
-        }
+    private static RefusalException contradiction(Target target, Refusal failure) {
+        return new RefusalException(
+                failure.code() == Code.FILE_CHANGED
+                        ? Result.Refused.finding(failure)
+                        : new Result.Lost(List.of(target.page()), failure));
     }
 }

@@ -68,7 +68,7 @@ class ReadOnceTest extends OnSite {
     @Test
     void ofALargeFileOnlyTheRowGroupOfTheBadRowIsReadAgain() throws IOException {
         List<Row> rows =
-                new ArrayList<>(Lists.transform(Row.range(1, 1, 10_000), row -> row.withBody("x".repeat(100))));
+                new ArrayList<>(Lists.transform(Row.range(1, 1, 10_000), row -> row.withBody("x".repeat(400))));
         Integer[] groups = Collections.nCopies(20, 500).toArray(Integer[]::new);
         site.write(source(1), Row.file(rows).rowGroups(groups).bytes());
         rows.set(7777, rows.get(7777).withBody("other"));

@@ -11,7 +11,6 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import shardproof.common.Code;
-import shardproof.format.parquet.ParquetReader;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
 
@@ -142,36 +140,6 @@ class DamagedFileTest {
         assertThatThrownBy(() -> Tables.read(
                         new TestFile(longs("key", 1), longs("id", 2)).segment(), columns, options, PathValues.NONE))
                 .hasMessageContaining("'id' that the job does not list");
-    }
-
-    @Test
-    void chosenRowGroupsAreReadFromTheirRangesAlone() throws FileFault {
-        MemorySegment file = ids().rowGroups(1, 2, 1).segment();
-        try (RowReader reader = new ParquetReader(COLUMNS)) {
-            FileLayout layout = reader.read(
-                            FileContent.of(file), ReadOptions.PLAIN, PathValues.NONE, (_, _) -> false, _ -> {})
-                    .layout();
-            FileLayout.RowGroup second = layout.rowGroups().get(1);
-            FileContent fetched = FileContent.ofRanges(
-                    file.byteSize(),
-                    Map.of(
-                            layout.footerStart(),
-                            file.asSlice(layout.footerStart()),
-                            second.start(),
-                            file.asSlice(second.start(), second.end() - second.start())));
-            List<Long> seen = new ArrayList<>();
-            RowReader.BatchSink sink = batch -> seen.addAll(List.of(
-                    (long) batch.rowGroup(),
-                    batch.column(0).firstWords()[0],
-                    batch.column(0).firstWords()[1]));
-            assertThat(reader.read(fetched, Tables.ARCHIVE, PathValues.NONE, (group, _) -> group == 1, sink)
-                            .rows())
-                    .isEqualTo(2);
-            assertThat(seen).containsExactly(1L, 2L, 3L);
-            assertThatThrownBy(
-                            () -> reader.read(fetched, Tables.ARCHIVE, PathValues.NONE, RowReader.RowGroups.ALL, sink))
-                    .isInstanceOf(FileFault.class);
-        }
     }
 
     @Test

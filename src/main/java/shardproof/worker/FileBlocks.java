@@ -1,0 +1,168 @@
+package shardproof.worker;
+
+import static shardproof.reconcile.BlockChecksums.BLOCK_BYTES;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
+import shardproof.common.Refusal;
+import shardproof.format.FileContent;
+import shardproof.reconcile.BlockChecksums;
+import shardproof.store.StoreAccessException;
+import shardproof.store.StoredFile;
+import shardproof.store.Stores;
+
+/**
+ * A file of which only the blocks that a reader asks for are fetched, each held to the checksum that it had in an
+ * earlier read. One thread uses it.
+ */
+final class FileBlocks implements FileContent, AutoCloseable {
+    /** A request to a remote store costs about as much as this many bytes more. */
+    private static final int REMOTE_REQUEST_BYTES = 1 << 20;
+
+    /** So many requests' bytes are kept, since a reader takes the pages of its columns in turn. */
+    private static final int KEPT_REQUESTS = 128;
+
+    private final TaskContext context;
+    private final StoredFile file;
+    private final BlockChecksums checksums;
+    private final boolean whole;
+    private final long requestBytes;
+    private final long mostKeptBytes;
+    private final Buffers.Lender buffers;
+
+    /** The one that was used last comes first. */
+    private final Deque<Range> kept = new ArrayDeque<>();
+
+    private long keptBytes;
+    private long bytesRead;
+
+    /** The file could not be read, or does not give the bytes that it gave before. */
+    static final class Failure extends RuntimeException {
+        final transient Refusal refusal;
+
+        Failure(Refusal refusal) {
+            super(refusal.reason());
+            this.refusal = refusal;
+        }
+    }
+
+    private record Range(long start, Buffers.Buffer buffer) {
+        long end() {
+            return start + buffer.bytes().byteSize();
+        }
+    }
+
+    /** For {@code whole}, see {@link FileContent#isWhole}. */
+    FileBlocks(TaskContext context, StoredFile file, BlockChecksums checksums, boolean whole) {
+        this.context = context;
+        this.file = file;
+        this.checksums = checksums;
+        this.whole = whole;
+        requestBytes = Stores.isRemote(file.path()) ? REMOTE_REQUEST_BYTES : BLOCK_BYTES;
+        mostKeptBytes = Math.min(KEPT_REQUESTS * requestBytes, context.budgetBytes / 2);
+        buffers = context.buffers.new Lender();
+    }
+
+    @Override
+    public long size() {
+        return file.size();
+    }
+
+    @Override
+    public boolean isWhole() {
+        return whole;
+    }
+
+    /** Throws {@link Failure}, or {@link UncheckedIOException} for what is not the file's fault. */
+    @Override
+    public MemorySegment slice(long offset, long length) {
+        if (length == 0) {
+            return MemorySegment.NULL;
+        }
+        Range range = take(offset);
+        if (range == null || range.end() < offset + length) {
+            try {
+                range = fetch(offset, offset + length, range);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+        return range.buffer.bytes().asSlice(offset - range.start, length);
+    }
+
+    long bytesRead() {
+        return bytesRead;
+    }
+
+    @Override
+    public void close() {
+        kept.forEach(range -> range.buffer.close());
+        kept.clear();
+        buffers.close();
+    }
+
+    /** Moves a kept range that holds the byte to the front. */
+    private @Nullable Range take(long offset) {
+        for (Iterator<Range> all = kept.iterator(); all.hasNext(); ) {
+            Range range = all.next();
+            if (range.start <= offset && offset < range.end()) {
+                all.remove();
+                kept.addFirst(range);
+                return range;
+            }
+        }
+        return null;
+    }
+
+    /** {@code head}, the first of the kept ranges if it is given, holds the first bytes. */
+    private Range fetch(long from, long to, @Nullable Range head) throws IOException {
+        // The footer is read from its end.
+        long start = (to == size() && head == null ? Math.min(from, Math.max(0, to - requestBytes)) : from)
+                / BLOCK_BYTES
+                * BLOCK_BYTES;
+        long missing = head == null ? start : head.end();
+        long end = Math.min(size(), Math.ceilDiv(Math.max(to, missing + requestBytes), BLOCK_BYTES) * BLOCK_BYTES);
+        while (kept.size() > (head == null ? 0 : 1) && keptBytes + end - start > mostKeptBytes) {
+            Range oldest = kept.removeLast();
+            keptBytes -= oldest.end() - oldest.start;
+            oldest.buffer.close();
+        }
+        Range range = new Range(start, buffers.take(end - start));
+        try {
+            if (head != null) {
+                range.buffer.bytes().copyFrom(head.buffer.bytes().asSlice(start - head.start));
+            }
+            MemorySegment rest = range.buffer.bytes().asSlice(missing - start);
+            // After a read that disagrees, two in a row must agree.
+            for (int repeats = read(missing, rest) ? 0 : 2; repeats > 0; repeats--) {
+                if (!read(missing, rest)) {
+                    throw new Failure(InputReader.unstable(file));
+                }
+            }
+        } catch (IOException | RuntimeException e) {
+            range.buffer.close();
+            throw e;
+        }
+        kept.addFirst(range);
+        keptBytes += end - start;
+        return range;
+    }
+
+    /** Returns whether the bytes are as they were. */
+    private boolean read(long offset, MemorySegment into) throws StoreAccessException {
+        try {
+            context.store.read(file, offset, into);
+        } catch (StoreAccessException e) {
+            throw e;
+        } catch (IOException e) {
+            throw new Failure(InputReader.unreadable(e));
+        }
+        bytesRead += into.byteSize();
+        return checksums.match(offset, into);
+    }
+}
