@@ -35,7 +35,7 @@ public final class TaskContext {
 
     private static final long LEAST_BUDGET_BYTES = 8 << 20;
     private static final long MOST_BUDGET_BYTES = 512 << 20;
-    private static final long MOST_BUFFER_BYTES = 64 << 20;
+    private static final long MOST_BUFFER_BYTES = 128 << 20;
 
     public final ProgressCounters tally = new ProgressCounters();
 
