@@ -34,7 +34,8 @@ public record BlockChecksums(ByteBuffer stored) {
                 && stored.slice(stored.position() + first, now.remaining()).equals(now);
     }
 
-    private static ByteBuffer checksums(MemorySegment bytes) {
+    /** The stored form for some whole blocks, of which only a file's last may be short. */
+    public static ByteBuffer checksums(MemorySegment bytes) {
         long size = bytes.byteSize();
         ByteBuffer all = ByteBuffer.allocate(Math.toIntExact(Math.ceilDiv(size, BLOCK_BYTES) * Integer.BYTES));
         CRC32C crc = new CRC32C();
