@@ -12,7 +12,7 @@ public final class Encoder extends ValueWriter {
     private static final int SHORT_BYTES = 32;
     private static final int MAP_TAG = Encoding.tag(ColumnType.MAP);
 
-    private byte[] bytes = new byte[64];
+    private byte[] bytes;
     private int size;
 
     /** Where the values start that have been begun and not ended. */
@@ -20,6 +20,15 @@ public final class Encoder extends ValueWriter {
 
     private int depth;
     private @Nullable MapEntries mapEntries;
+
+    public Encoder() {
+        this(new byte[64]);
+    }
+
+    /** Writes to {@code room} until that is full. */
+    public Encoder(byte[] room) {
+        bytes = room;
+    }
 
     /** The buffer, valid until the next write. */
     public byte[] array() {
@@ -59,9 +68,25 @@ public final class Encoder extends ValueWriter {
         int start = openStarts[--depth];
         INT.set(bytes, start + 1, size - start - HEADER_BYTES);
         if (bytes[start] == MAP_TAG) {
-            mapEntries = mapEntries == null ? new MapEntries() : mapEntries;
-            mapEntries.sort(bytes, start + HEADER_BYTES, size);
+            sortMap(start);
         }
+    }
+
+    /** Sorts the entries of the map that starts here, and refuses a repeated or NULL key. */
+    public void sortMap(int start) {
+        mapEntries = mapEntries == null ? new MapEntries() : mapEntries;
+        mapEntries.sort(bytes, start + HEADER_BYTES, start + Encoding.length(bytes, start));
+    }
+
+    /** Appends zeros, for the caller to overwrite. */
+    public void reserve(int length) {
+        int start = extend(length);
+        Arrays.fill(bytes, start, size, (byte) 0);
+    }
+
+    /** Takes back all but the first bytes. */
+    public void truncate(int length) {
+        size = length;
     }
 
     /** Appends a value that is already encoded. */
@@ -93,14 +118,19 @@ public final class Encoder extends ValueWriter {
 
     /** Writes a header, and returns where its payload goes. It may replace {@link #bytes}. */
     private int open(int tag, int payloadLength) {
+        int start = extend(HEADER_BYTES + payloadLength);
+        bytes[start] = (byte) tag;
+        INT.set(bytes, start + 1, payloadLength);
+        return start + HEADER_BYTES;
+    }
+
+    private int extend(int length) {
         int start = size;
-        int needed = Math.addExact(start + HEADER_BYTES + ColumnVector.SLACK_BYTES, payloadLength);
+        int needed = Math.addExact(start + ColumnVector.SLACK_BYTES, length);
         if (needed > bytes.length) {
             bytes = Arrays.copyOf(bytes, Math.max(needed, bytes.length + (bytes.length >> 1)));
         }
-        bytes[start] = (byte) tag;
-        INT.set(bytes, start + 1, payloadLength);
-        size = needed - ColumnVector.SLACK_BYTES;
-        return start + HEADER_BYTES;
+        size = start + length;
+        return start;
     }
 }

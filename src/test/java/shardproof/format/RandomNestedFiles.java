@@ -4,6 +4,8 @@ import static org.apache.parquet.schema.Type.Repetition.OPTIONAL;
 import static org.apache.parquet.schema.Type.Repetition.REPEATED;
 import static org.apache.parquet.schema.Type.Repetition.REQUIRED;
 
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -14,6 +16,7 @@ import java.util.stream.IntStream;
 import org.apache.parquet.column.ParquetProperties.WriterVersion;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.GroupType;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.MessageType;
@@ -30,23 +33,26 @@ import shardproof.row.Values;
  * Random lists, maps and structs in random layouts, written by parquet-java. Each value's canonical encoding is made
  * together with its record, so the expected rows owe nothing to any reader.
  */
-final class RandomNestedFiles {
+public final class RandomNestedFiles {
     @SuppressWarnings("ArrayRecordComponent")
-    record Written(byte[] file, List<Column> columns, List<List<String>> rows) {}
+    public record Written(byte[] file, List<Column> columns, List<List<String>> rows) {}
 
     /** A field, with a function that adds one random occurrence to a group, or none for NULL, and returns its encoding. */
     private record Part(Type field, Column column, Function<Group, byte[]> add) {}
 
+    private static final String LETTERS = "abcdefghijklmnopqrstuvwxyz0123456789";
+
     private final Random random;
     private final boolean legacy;
+    private int longLists = 1;
 
     /** Without {@code legacy}, lists and maps have only the standard layout. */
-    RandomNestedFiles(long seed, boolean legacy) {
+    public RandomNestedFiles(long seed, boolean legacy) {
         random = new Random(seed);
         this.legacy = legacy;
     }
 
-    Written next(int mostRows, int depth) {
+    public Written next(int mostRows, int depth) {
         List<Part> parts = IntStream.range(0, random.nextInt(1, 4))
                 .mapToObj(index -> member("c" + index, depth))
                 .toList();
@@ -96,7 +102,36 @@ final class RandomNestedFiles {
     }
 
     private Part scalar(String name, Repetition repetition) {
-        if (random.nextBoolean()) {
+        int kind = random.nextInt(6);
+        if (kind == 0) {
+            return new Part(
+                    Types.primitive(PrimitiveTypeName.BOOLEAN, repetition).named(name),
+                    new Column(name, ColumnType.BOOL),
+                    parent -> {
+                        boolean value = random.nextBoolean();
+                        parent.add(name, value);
+                        return Values.parse(ColumnType.BOOL, Boolean.toString(value));
+                    });
+        }
+        if (kind == 1) {
+            return new Part(
+                    Types.primitive(PrimitiveTypeName.FIXED_LEN_BYTE_ARRAY, repetition)
+                            .length(16)
+                            .as(LogicalTypeAnnotation.decimalType(2, 38))
+                            .named(name),
+                    new Column(name, ColumnType.DECIMAL),
+                    parent -> {
+                        // Payloads of 12 to 19 bytes.
+                        byte[] stored = new byte[16];
+                        for (int at = random.nextInt(1, 16); at < stored.length; at++) {
+                            stored[at] = (byte) random.nextInt();
+                        }
+                        parent.add(name, Binary.fromConstantByteArray(stored));
+                        return Values.parse(
+                                ColumnType.DECIMAL, new BigDecimal(new BigInteger(stored), 2).toPlainString());
+                    });
+        }
+        if (kind < 4) {
             return new Part(
                     Types.primitive(PrimitiveTypeName.INT64, repetition).named(name),
                     new Column(name, ColumnType.INT),
@@ -107,7 +142,7 @@ final class RandomNestedFiles {
                     });
         }
         return new Part(text(name, repetition), new Column(name, ColumnType.STRING), parent -> {
-            String value = "é".repeat(random.nextInt(12));
+            String value = "é".repeat(random.nextInt(4)) + LETTERS.substring(random.nextInt(LETTERS.length() + 1));
             parent.add(name, value);
             return Values.parse(ColumnType.STRING, value);
         });
@@ -185,9 +220,15 @@ final class RandomNestedFiles {
     private byte[] elements(Group holder, Function<Group, byte[]> add) {
         return framed(
                 ColumnType.LIST,
-                IntStream.range(0, random.nextInt(4))
+                IntStream.range(0, longLists > 0 && random.nextInt(50) == 0 ? longList() : random.nextInt(4))
                         .mapToObj(_ -> add.apply(holder))
                         .toList());
+    }
+
+    /** It may span several of the reader's windows. */
+    private int longList() {
+        longLists--;
+        return random.nextInt(2500);
     }
 
     private static Type text(String name, Repetition repetition) {

@@ -64,6 +64,15 @@ final class Conversion {
         return stored;
     }
 
+    ColumnType type() {
+        return type;
+    }
+
+    /** Whether a stored array is its own payload. */
+    boolean keepsArrays() {
+        return keepsArrays;
+    }
+
     /** Whether a value is parsed into a payload of any length, which takes memory of its own. */
     boolean expands() {
         return type == ColumnType.JSONB || type.isNested();
@@ -115,18 +124,6 @@ final class Conversion {
 
     /** Appends one of the values, as a part of a nested one. */
     void encode(StoredValues values, int index, Encoder out) {
-        if (keepsArrays) {
-            out.putBytes(type, values.data, values.offsets[index], values.lengths[index]);
-        } else if (free) {
-            out.putInt(values.numbers[index]);
-        } else if (doubles) {
-            out.putFloat(Double.longBitsToDouble(values.numbers[index]));
-        } else {
-            encodeAny(values, index, out);
-        }
-    }
-
-    private void encodeAny(StoredValues values, int index, ValueWriter out) {
         if (array) {
             encode(values.data, values.offsets[index], values.lengths[index], out);
         } else {

@@ -6,26 +6,62 @@ import static shardproof.format.RowReader.BATCH_ROWS;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import shardproof.format.FileFault;
+import shardproof.row.ColumnVector;
 import shardproof.row.Encoder;
+import shardproof.row.InvalidValueException;
+import shardproof.row.Scatter;
 
-/** Hands out the entries of one leaf of a nested column, one at a time. */
+/** A window on the entries of one leaf of a nested column, which it hands out one or many at a time. */
 final class LeafCursor {
     private final ChunkReader chunk;
-    private final StoredValues window = new StoredValues();
+    private final Memory.Share copies;
     private @Nullable Conversion conversion;
+
+    /** For each repetition level, the definition level from which its list has elements. */
+    private int[] filledLevels = new int[0];
+
+    final StoredValues window = new StoredValues();
     private int entries;
-    private int entry;
-    private int value;
+    private int values;
+    private long entriesBefore;
+
+    // The next entry in the window, and the next value.
+    int entry;
+    int value;
+
+    /** Where each element starts that {@link #findElements} found, and then where the last one ends. */
+    private final int[] elementStarts = new int[BATCH_ROWS + 1];
+
+    /** The entry after the selected elements. */
+    int selectedEnd;
+
+    /** The window's values, once they are all converted. */
+    private @Nullable ColumnVector converted;
+
+    private boolean conversionTried;
 
     LeafCursor(ReadContext context) {
         chunk = new ChunkReader(context);
+        copies = context.memory.new Share();
     }
 
     void open(Chunk pages, Conversion newConversion, boolean totalOrder) throws FileFault {
         conversion = newConversion;
         entries = 0;
         entry = 0;
+        entriesBefore = 0;
         chunk.open(pages, newConversion, totalOrder);
+    }
+
+    /** A page's bits can hold greater repetition levels than the schema has, and nothing fills those. */
+    void setFilledLevels(int[] levels) {
+        filledLevels = Arrays.copyOf(levels, 2 * levels.length);
+        Arrays.fill(filledLevels, levels.length, filledLevels.length, Integer.MAX_VALUE);
+    }
+
+    /** The greatest repetition level. */
+    int repetition() {
+        return requireNonNull(conversion).stored().repetition();
     }
 
     /** The next entry's definition level. There must be one, and it must have the given repetition level. */
@@ -60,6 +96,149 @@ final class LeafCursor {
         requireNonNull(conversion).encode(window, value++, out);
     }
 
+    /** Passes over whole rows. Without a list above it the leaf has one entry a row, and reads only pages' headers. */
+    void pass(long rows) throws FileFault {
+        if (repetition() == 0) {
+            int inWindow = (int) Math.min(rows, entries - entry);
+            moveTo(entry + inWindow);
+            chunk.pass(rows - inWindow);
+            entriesBefore += rows - inWindow;
+            return;
+        }
+        for (long left = rows; left >= 0 && (entry < entries || chunk.hasEntries()); ) {
+            if (entry == entries) {
+                fill();
+            }
+            int end = entry;
+            for (; end < entries && (left -= (window.repetitions[end] - 1) >>> 31) >= 0; ) {
+                end++;
+            }
+            moveTo(end);
+        }
+    }
+
+    /**
+     * Returns how many further elements of the list that repeats at {@code level} lie wholly in the window, up to
+     * {@code most}. It returns 0 if an entry continues a list that is empty or NULL.
+     */
+    int findElements(int level, int most) {
+        if (repetition() == 0) {
+            int count = Math.min(most, entries - entry);
+            for (int i = 0; i <= count; i++) {
+                elementStarts[i] = entry + i;
+            }
+            return count;
+        }
+        int[] repetitions = window.repetitions;
+        int[] definitions = window.definitions;
+        if (entry == entries || repetitions[entry] != level) {
+            return 0;
+        }
+        int started = 0;
+        int signs = 0;
+        int previous = Integer.MAX_VALUE;
+        for (int i = entry; i < entries && started <= most; i++) {
+            int repetition = repetitions[i];
+            elementStarts[started] = i;
+            started += (repetition - level - 1) >>> 31;
+            if (repetition < level) {
+                break;
+            }
+            signs |= Math.min(previous, definitions[i]) - filledLevels[repetition];
+            previous = definitions[i];
+        }
+        return signs < 0 ? 0 : started - 1;
+    }
+
+    /** Takes over the elements that another leaf has found, if both have the same levels there. */
+    boolean shareElements(LeafCursor other, int count) {
+        // The entry after the last element shows where it ends.
+        int length = other.elementStarts[count] - other.entry + 1;
+        if (repetition() == 0
+                || length > entries - entry
+                || !Arrays.equals(filledLevels, other.filledLevels)
+                || !sameLevels(entry + length, other, other.entry + length)) {
+            return false;
+        }
+        int[] theirs = other.elementStarts;
+        for (int i = 0, shift = entry - other.entry; i <= count; i++) {
+            elementStarts[i] = theirs[i] + shift;
+        }
+        return true;
+    }
+
+    /** Selects so many of the elements that were found. */
+    void select(int elements) {
+        selectedEnd = elementStarts[elements];
+    }
+
+    /** Goes past so many of the elements that were found. */
+    void consume(int elements) {
+        moveTo(elementStarts[elements]);
+    }
+
+    /** Whether both selections say the same about a group above both leaves, which has these levels, and its parents. */
+    boolean agreesWith(LeafCursor other, int repetition, int filled) {
+        if (sameLevels(selectedEnd, other, other.selectedEnd)) {
+            return true;
+        }
+        int count = project(repetition, filled);
+        return Arrays.equals(window.indexes, 0, count, other.window.indexes, 0, other.project(repetition, filled));
+    }
+
+    /** How many values lie between the next entry and {@code end}. */
+    int valuesUpTo(int end) {
+        int most = requireNonNull(conversion).stored().definition();
+        int[] definitions = window.definitions;
+        int absent = 0;
+        if (values < entries) {
+            for (int i = entry; i < end; i++) {
+                absent += (definitions[i] - most) >>> 31;
+            }
+        }
+        return end - entry - absent;
+    }
+
+    /** Makes the window's {@link #lengths} known, unless one of its values is invalid. */
+    boolean convert() throws FileFault {
+        Conversion used = requireNonNull(conversion);
+        if (used.keepsArrays()) {
+            return true;
+        }
+        if (converted == null || converted.type() != used.type()) {
+            converted = new ColumnVector(used.type(), BATCH_ROWS);
+        }
+        if (!conversionTried) {
+            conversionTried = true;
+            converted.clear();
+            try {
+                if (values > 0) {
+                    used.convert(window, values, converted);
+                }
+            } catch (InvalidValueException e) {
+                converted.clear();
+            }
+            copies.resize(2L * converted.copiedBytes());
+        }
+        return converted.size() == values;
+    }
+
+    /** Of the payloads. */
+    int[] lengths() {
+        return requireNonNull(conversion).keepsArrays()
+                ? window.lengths
+                : requireNonNull(converted).lengths();
+    }
+
+    /** Writes the next values' encodings to the given places. */
+    void scatter(int tag, int count, int[] places, byte[] out) {
+        if (requireNonNull(conversion).keepsArrays()) {
+            Scatter.slices(tag, window.data, window.offsets, window.lengths, value, count, places, out);
+        } else {
+            Scatter.values(tag, requireNonNull(converted), value, count, places, out);
+        }
+    }
+
     void finish() throws FileFault {
         if (entry < entries) {
             throw FileFault.damaged("counts disagree: the levels give more rows than the footer");
@@ -69,6 +248,9 @@ final class LeafCursor {
 
     void release() {
         window.data = Memory.EMPTY;
+        if (converted != null) {
+            converted.release();
+        }
         chunk.release();
     }
 
@@ -76,16 +258,39 @@ final class LeafCursor {
         return FileFault.damaged("its levels disagree on where a list, a map or a struct ends");
     }
 
+    private boolean sameLevels(int end, LeafCursor other, int otherEnd) {
+        return Arrays.equals(window.repetitions, entry, end, other.window.repetitions, other.entry, otherEnd)
+                && Arrays.equals(window.definitions, entry, end, other.window.definitions, other.entry, otherEnd);
+    }
+
+    private void moveTo(int end) {
+        value += valuesUpTo(end);
+        entry = end;
+    }
+
+    /** Lists the selected levels as they would be if the group were a leaf. The dictionary indexes are used up by now. */
+    private int project(int repetition, int filled) {
+        int count = 0;
+        for (int i = entry; i < selectedEnd; i++) {
+            window.indexes[count] = window.repetitions[i] << Short.SIZE | Math.min(window.definitions[i], filled);
+            count += (window.repetitions[i] - repetition - 1) >>> 31;
+        }
+        return count;
+    }
+
     private void fill() throws FileFault {
         StoredColumn stored = requireNonNull(conversion).stored();
-        entries = Math.min(chunk.available(), BATCH_ROWS);
+        entriesBefore += entries;
+        // The windows of a struct's leaves then end together, wherever their pages do.
+        entries = Math.min(chunk.available(), BATCH_ROWS - (int) (entriesBefore % BATCH_ROWS));
         entry = 0;
         value = 0;
-        int count = chunk.read(entries, window);
-        if (count > 0 && chunk.isIndexed()) {
-            chunk.dictionary().gather(window.indexes, count, window);
+        conversionTried = false;
+        values = chunk.read(entries, window);
+        if (values > 0 && chunk.isIndexed()) {
+            chunk.dictionary().gather(window.indexes, values, window);
         }
-        if (count == entries) {
+        if (values == entries) {
             Arrays.fill(window.definitions, 0, entries, stored.definition());
         }
         if (stored.repetition() == 0) {

@@ -3,6 +3,7 @@ package shardproof.format.parquet;
 import static java.util.Objects.requireNonNull;
 import static shardproof.format.RowReader.BATCH_ROWS;
 
+import com.google.common.annotations.VisibleForTesting;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
@@ -18,16 +19,25 @@ import shardproof.row.InvalidValueException;
  *
  * <p>A row can span pages, and its size shows only once it is assembled. So rows are assembled ahead, until they fill a
  * batch or {@link #BATCH_BYTES}, and are then handed out.
+ *
+ * <p>This class walks one value at a time. After each row and each element of a list, {@link NestedBatch} takes as many
+ * more as it can, which leaves the walk little but the values at the edges of the leaves' windows.
  */
 final class NestedColumnReader implements ColumnReader {
     private static final int COUNTED_STEP_BYTES = 64 << 10;
 
     private final ReadContext context;
+    private final int mostAtOnce;
+    private final Memory.Buffer buffer;
     private final Memory.Share share;
     private LeafCursor[] leaves = new LeafCursor[0];
     private Plan.@Nullable Nested plan;
+    private @Nullable NestedBatch batch;
     private Encoder out = new Encoder();
     private int countedBytes;
+
+    /** The room that earlier row groups needed, until the next one takes it. */
+    private int usualBytes;
 
     /** Where each assembled row starts in {@link #out}, and then where the last one ends. */
     private final int[] starts = new int[BATCH_ROWS + 1];
@@ -40,12 +50,19 @@ final class NestedColumnReader implements ColumnReader {
     private long endRow;
 
     NestedColumnReader(ReadContext context) {
+        this(context, BATCH_ROWS);
+    }
+
+    /** With 0, it walks every value, which tests compare with. */
+    @VisibleForTesting
+    NestedColumnReader(ReadContext context, int mostAtOnce) {
+        this.mostAtOnce = mostAtOnce;
         this.context = context;
+        buffer = context.memory.new Buffer();
         share = context.memory.new Share();
     }
 
     void open(Plan.Nested newPlan, Footer footer, Footer.RowGroup group, long firstRow) throws FileFault {
-        plan = newPlan;
         nextRow = firstRow;
         endRow = firstRow + group.rows();
         assembled = 0;
@@ -55,6 +72,10 @@ final class NestedColumnReader implements ColumnReader {
         if (leaves.length != count) {
             leaves = new LeafCursor[count];
             Arrays.setAll(leaves, _ -> new LeafCursor(context));
+        }
+        if (!newPlan.equals(plan)) {
+            plan = newPlan;
+            batch = NestedBatch.ofRows(newPlan.root(), leaves);
         }
         try {
             for (int i = 0; i < count; i++) {
@@ -74,7 +95,7 @@ final class NestedColumnReader implements ColumnReader {
         if (handedOut == assembled) {
             Plan.Nested nested = requireNonNull(plan);
             try {
-                assemble(nested.root());
+                assemble(requireNonNull(batch));
             } catch (InvalidValueException e) {
                 throw new FileFault(Code.VALUE_INVALID, String.valueOf(e.getMessage()))
                         .inColumn(nested.name(), nextRow);
@@ -88,6 +109,24 @@ final class NestedColumnReader implements ColumnReader {
     @Override
     public void skip(int rows) {
         handedOut += rows;
+    }
+
+    @Override
+    public void pass(long rows) throws FileFault {
+        long unassembled = rows - (assembled - handedOut);
+        if (unassembled <= 0) {
+            handedOut += (int) rows;
+            return;
+        }
+        handedOut = assembled;
+        nextRow += unassembled;
+        try {
+            for (LeafCursor leaf : leaves) {
+                leaf.pass(unassembled);
+            }
+        } catch (FileFault e) {
+            throw e.inColumn(requireNonNull(plan).name());
+        }
     }
 
     @Override
@@ -124,20 +163,37 @@ final class NestedColumnReader implements ColumnReader {
         for (LeafCursor leaf : leaves) {
             leaf.release();
         }
-        out = countedBytes > COUNTED_STEP_BYTES ? new Encoder() : out;
+        if (countedBytes > COUNTED_STEP_BYTES) {
+            usualBytes = Math.min(countedBytes, 2 * BATCH_BYTES);
+            out = new Encoder();
+        }
     }
 
-    private void assemble(Node root) throws FileFault {
+    private void assemble(NestedBatch rows) throws FileFault {
+        if (usualBytes > 0) {
+            countedBytes = usualBytes;
+            out = new Encoder(buffer.take(usualBytes));
+            usualBytes = 0;
+        }
         out.clear();
         assembled = 0;
         handedOut = 0;
         do {
-            value(root, 0, 0);
-            if (out.size() > countedBytes) {
+            value(rows.children[0], 0, 0);
+            count();
+            int start = out.size();
+            starts[++assembled] = start;
+            nextRow++;
+            if (start < BATCH_BYTES) {
+                int most = (int) Math.min(BATCH_ROWS - assembled, endRow - nextRow);
+                int more = rows.appendElements(Math.min(most, mostAtOnce), BATCH_BYTES - start, out);
+                for (int row = 1; row <= more; row++) {
+                    starts[assembled + row] = start + rows.bytesOfElements(row);
+                }
+                assembled += more;
+                nextRow += more;
                 count();
             }
-            starts[++assembled] = out.size();
-            nextRow++;
         } while (assembled < BATCH_ROWS && nextRow < endRow && out.size() < BATCH_BYTES);
     }
 
@@ -147,7 +203,8 @@ final class NestedColumnReader implements ColumnReader {
      * @param repetition the level that the value's first entry has in each of its leaves
      * @param least the definition level at which the value's parent was found to hold it
      */
-    private void value(Node node, int repetition, int least) throws FileFault {
+    private void value(NestedBatch part, int repetition, int least) throws FileFault {
+        Node node = part.node;
         LeafCursor first = leaves[node.firstLeaf()];
         int definition = first.definition(repetition);
         if (definition < node.defined()) {
@@ -155,7 +212,7 @@ final class NestedColumnReader implements ColumnReader {
         } else if (node.kind() == Node.Kind.VALUE) {
             first.copyValue(out);
         } else {
-            group(node, first, repetition, definition);
+            group(part, first, repetition, definition);
         }
     }
 
@@ -167,7 +224,8 @@ final class NestedColumnReader implements ColumnReader {
         out.putNull();
     }
 
-    private void group(Node node, LeafCursor first, int repetition, int definition) throws FileFault {
+    private void group(NestedBatch part, LeafCursor first, int repetition, int definition) throws FileFault {
+        Node node = part.node;
         if (node.kind() == Node.Kind.MISMATCH) {
             throw Conversion.mismatch(node.storedAs(), node.column());
         }
@@ -177,12 +235,13 @@ final class NestedColumnReader implements ColumnReader {
         } else {
             int level = repetition;
             do {
-                for (Node child : node.children()) {
+                for (NestedBatch child : part.children) {
                     value(child, level, node.filled());
                 }
-                if (out.size() > countedBytes) {
-                    count();
+                if (node.kind() == Node.Kind.REPEATED) {
+                    part.appendElements(mostAtOnce, BATCH_BYTES, out);
                 }
+                count();
                 level = node.repetition();
             } while (node.kind() == Node.Kind.REPEATED && first.repeats(level));
         }
@@ -201,8 +260,10 @@ final class NestedColumnReader implements ColumnReader {
 
     /** A few bytes of levels can stand for billions of elements. The encoder's growth and a map's sorting make copies. */
     private void count() throws FileFault {
-        Limits.check("a nested value", out.size() - starts[assembled], Limits.PAGE_BYTES);
-        countedBytes = out.size() + Math.max(out.size() / 8, COUNTED_STEP_BYTES);
-        share.resize(3L * countedBytes);
+        if (out.size() > countedBytes) {
+            Limits.check("a nested value", out.size() - starts[assembled], Limits.PAGE_BYTES);
+            countedBytes = out.size() + Math.max(out.size() / 8, COUNTED_STEP_BYTES);
+            share.resize(3L * countedBytes);
+        }
     }
 }
