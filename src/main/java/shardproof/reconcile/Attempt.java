@@ -1,5 +1,6 @@
 package shardproof.reconcile;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import shardproof.workstore.Ref;
 
 /**
@@ -7,19 +8,17 @@ import shardproof.workstore.Ref;
  *
  * @param leads the stored {@link Leads}
  * @param bucketRows for a join, the digest of both sides' rows in the buckets that it takes whole, which it must find again
- * @param estimate for a search for clusters, how many keys offend in all
  */
-public record Attempt(Kind kind, Ref leads, Digest bucketRows, long estimate) {
-    /** Only a join names offenders. The others give, if they succeed, the keys for a join. */
+public record Attempt(Kind kind, Ref leads, Digest bucketRows) {
+    /** Only a join names offenders. */
     public enum Kind {
         JOIN,
-        /** See {@link ClusterSearch}. */
-        FIND_CLUSTERS,
-        /** See {@link SecondTables}. */
+        /** See {@link SecondTables}. The other name is in results of 0.4.0, which a ledger holds and no run uses. */
+        @JsonAlias("FIND_CLUSTERS")
         BUILD_TABLES
     }
 
     public static Attempt join(Ref leads, Digest bucketRows) {
-        return new Attempt(Kind.JOIN, leads, bucketRows, 0);
+        return new Attempt(Kind.JOIN, leads, bucketRows);
     }
 }

@@ -109,9 +109,6 @@ public final class Comparer {
         List<Attempt> attempts = new ArrayList<>();
         if (decoded) {
             attempts.add(Attempt.join(leads.store(scratch), Digest.EMPTY));
-        } else if (ClusterSearch.canWiden(difference.keys().size(), difference.estimate())) {
-            attempts.add(
-                    new Attempt(Attempt.Kind.FIND_CLUSTERS, leads.store(scratch), Digest.EMPTY, difference.estimate()));
         }
         if (!offending.isEmpty()) {
             attempts.addAll(byBucket(leads.naming(List.copyOf(known)), difference.estimate(), scratch));
@@ -127,7 +124,7 @@ public final class Comparer {
         long rows = likely.stream().mapToLong(Bucket::rows).sum();
         if (rows > Math.max(FEW_ROWS, MOST_JOINED_ROWS_PER_KEY * Math.min(estimate, cap + 1L))) {
             attempts.add(new Attempt(
-                    Attempt.Kind.BUILD_TABLES, with(known, likely, true).store(scratch), Digest.EMPTY, 0));
+                    Attempt.Kind.BUILD_TABLES, with(known, likely, true).store(scratch), Digest.EMPTY));
         } else if (likely.size() < sure.size()) {
             attempts.add(Attempt.join(with(known, likely, false).store(scratch), digest(likely)));
         }

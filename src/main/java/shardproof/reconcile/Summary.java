@@ -74,11 +74,6 @@ public final class Summary {
         tableBits = DifferenceTable.bitsFor(offenderCap + 1);
     }
 
-    /** Makes tables no larger than is needed to tell so many keys apart. It must come before any row. */
-    public void limitTables(int keys) {
-        tableBits = Math.min(tableBits, DifferenceTable.bitsFor(keys));
-    }
-
     /** Begins a file. If it {@code mayFail} halfway, all its cells are tracked, so that its rows can be subtracted. */
     public void beginFile(long bytes, boolean mayFail) {
         fileDigests = Math.clamp(bytes / FILE_BYTES_PER_DIGEST, FEW_CELLS, Integer.MAX_VALUE);

@@ -71,19 +71,15 @@ public sealed interface Task<R extends Result> {
      *
      * @param base an earlier scan of some of the same files, which need not be read again
      * @param earlierPage the page of an earlier reading of the very same files, whose checksums should not have changed
-     * @param tableBytes what the difference tables may take, even if the chunk has few rows
-     * @param tableKeys how many keys they need tell apart at most
      */
     @JsonTypeName("scan")
     record Scan(
             Chunk chunk,
             Ref files,
             @Nullable Stored base,
-            @Nullable String earlierPage,
-            long tableBytes,
-            int tableKeys) implements Kept<Result.ScanOutcome> {
+            @Nullable String earlierPage) implements Kept<Result.ScanOutcome> {
         public Scan(Chunk chunk, Ref files) {
-            this(chunk, files, null, null, 0, 0);
+            this(chunk, files, null, null);
         }
     }
 
@@ -107,10 +103,6 @@ public sealed interface Task<R extends Result> {
     @JsonTypeName("compare")
     record Compare(int shard, List<Ref> source, List<Ref> archive, long repeats, List<Ref> repeated, int cap)
             implements Kept<Result.Compared> {}
-
-    /** Looks in a shard's source for the clusters around a sample of about {@code estimate} offending keys. */
-    @JsonTypeName("find-clusters")
-    record FindClusters(List<Stored> scans, Ref sample, long estimate, int cap) implements Kept<Result.NewLeads> {}
 
     /** Puts the leads of ascending shards into one object, so that the archive is searched once for all. */
     @JsonTypeName("collect")

@@ -34,6 +34,9 @@ final class ChunkScan {
     /** A scan that has taken in a bad read starts over, this many times in all. */
     private static final int ATTEMPTS = 2;
 
+    /** A scan's difference tables may take this much, or a byte a row. That leaves a few hundred shards' at full size. */
+    private static final long TABLE_BYTES = 32 << 20;
+
     private final TaskContext context;
     private final TaskStores stores;
     private final Task.Scan task;
@@ -47,7 +50,6 @@ final class ChunkScan {
         this.task = task;
         archive = task.chunk().owner() == FileRole.ARCHIVE;
         summary = context.newSummary();
-        summary.limitTables(task.tableKeys());
         index = archive
                 ? new ArchiveIndex(stores.scratch(), context.budgetBytes / 2)
                 : new SourceIndex(stores.scratch(), context.budgetBytes);
@@ -118,7 +120,7 @@ final class ChunkScan {
         }
         List<Block> blocks = new ArrayList<>();
         blocks.add(FileRecord.block(all.stream().map(ScannedFile::record).toList()));
-        blocks.addAll(summary.blocks(Math.max(task.tableBytes(), archive ? summary.rows() : summary.rows() / 4)));
+        blocks.addAll(summary.blocks(Math.max(TABLE_BYTES, summary.rows())));
         return new Result.Scanned(
                 task.chunk(),
                 context.listingDigest.of(entries.stream().map(FileEntry::file).toList()),

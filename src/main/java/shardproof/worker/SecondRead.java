@@ -22,8 +22,6 @@ import shardproof.format.FileFault;
 import shardproof.job.FileRole;
 import shardproof.manifest.FileEntry;
 import shardproof.reconcile.ArchiveIndex;
-import shardproof.reconcile.BlockChecksums;
-import shardproof.reconcile.ClusterSearch;
 import shardproof.reconcile.Collisions;
 import shardproof.reconcile.FileRecord;
 import shardproof.reconcile.JoinRecords;
@@ -93,28 +91,6 @@ record SecondRead(TaskContext context, TaskStores stores, InputReader reader) {
         }
         return new Result.Extracted(Stream.concat(records.finish().stream(), tables.finish().stream())
                 .toList());
-    }
-
-    Result.NewLeads findClusters(Task.FindClusters task) throws IOException {
-        Scratch scratch = stores.scratch();
-        Leads sample = Leads.read(scratch, task.sample()).getFirst();
-        ClusterSearch search = new ClusterSearch(sample, task.estimate(), task.cap());
-        List<Target> targets = targets(task.scans(), search.sampled());
-        if (!search.isConcentrated(targets.stream()
-                .mapToLong(target -> requireNonNull(target.rowGroups()).cardinality())
-                .sum())) {
-            return new Result.NewLeads(null);
-        }
-        try (FileParser parser = new FileParser(context, search)) {
-            for (int next = 0; next < targets.size() && !search.hasEnough(); next++) {
-                read(List.of(targets.get(next)), (target, content, role) -> {
-                    parser.parse(content, 0, role, target.rowGroups(), (_, _) -> {});
-                    search.endFile();
-                });
-            }
-        }
-        Leads leads = search.leads();
-        return new Result.NewLeads(leads == null ? null : leads.store(scratch));
     }
 
     Result.Counted countCollisions(Task.CountCollisions task) throws IOException {

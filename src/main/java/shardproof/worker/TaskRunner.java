@@ -76,7 +76,6 @@ public final class TaskRunner {
             case Task.Split task -> FileLists.split(scratch, task);
             case Task.Scan task -> ChunkScan.run(context, stores, reader, task);
             case Task.Extract task -> secondRead.extract(task);
-            case Task.FindClusters task -> secondRead.findClusters(task);
             case Task.CountCollisions task -> secondRead.countCollisions(task);
             case Task.Reread task -> secondRead.reread(task);
             case Task.CheckUnique task -> reconciliations.checkUnique(task);

@@ -99,7 +99,7 @@ class ReadOnceTest extends OnSite {
     }
 
     @Test
-    void aClusterTooLargeForTheTablesIsFoundWithoutReadingTheOtherSourceFilesAgain() throws IOException {
+    void aClusterOfMoreKeysThanTheCapIsFoundWithoutReadingTheOtherSourceFilesAgain() throws IOException {
         List<List<Row>> files = Lists.partition(Row.range(1, 100, 30_099), 3000);
         for (int file = 0; file < files.size(); file++) {
             site.write(moreSource(file), files.get(file));
@@ -109,14 +109,16 @@ class ReadOnceTest extends OnSite {
         ShardStatus shard = site.verify().shards().get(1);
 
         assertThat(shard.offenders()).hasSize(1000).allMatch(each -> each.kind() == Offender.Kind.MISSING);
-        assertThat(site.counter("findClustersTasks")).isOne();
+        assertThat(site.counter("joinTasks")).isOne();
         assertThat(readTwice()).filteredOn(path -> path.startsWith("source")).containsExactly(moreSource(4));
     }
 
     @Test
-    void scatteredKeysTooManyForTheTablesAreNamedByNewTablesAndNotByAJoinOfAllRows() throws IOException {
+    void scatteredKeysThatAStaleTableLacksAreNamedByNewTablesAndNotByAJoinOfAllRows() throws IOException {
         List<Row> rows = Row.range(1, 1, 40_000);
         site.write(source(1), Row.file(rows).rowGroups(15_000, 25_000).bytes());
+        site.write(archive(1), rows);
+        site.verify();
         site.write(archive(1), Lists.transform(rows, row -> row.id() % 50 == 0 ? row.withBody("other") : row));
 
         ShardStatus shard = site.verify().shards().get(1);

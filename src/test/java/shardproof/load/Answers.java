@@ -80,7 +80,7 @@ record Answers(Estate estate, Set<Integer> damaged) {
             case Task.Compare task -> compared(task);
             case Task.Collect task ->
                 new Result.Collected(ref(task, 0, task.leads().size()));
-            case Task.Reread _, Task.WritePages _, Task.FindClusters _, Task.Decode _ ->
+            case Task.Reread _, Task.WritePages _, Task.Decode _ ->
                 throw new UnsupportedOperationException(
                         "the load's archive is neither live nor audited, and its tables clear");
             case Task.Extract task -> extracted(task);

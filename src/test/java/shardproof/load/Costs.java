@@ -119,7 +119,7 @@ record Costs(Answers answers, double compression) {
                 yield onScratch(2L * objects, (long) objects * SHARD_SUMMARY_BYTES);
             }
             case Task.Collect task -> onObjects(2L * task.leads().size(), 0);
-            case Task.Reread _, Task.WritePages _, Task.FindClusters _, Task.Decode _ -> onObjects(1, 0);
+            case Task.Reread _, Task.WritePages _, Task.Decode _ -> onObjects(1, 0);
             case Task.Join task ->
                 onScratch(2L * task.inputs().size() * 2, 10 * Answers.share(task.shardBytes(), task.slice()));
             case Task.Seal task -> onObjects(1, 5L * task.node().pages().size() * NODE_LINE_BYTES);

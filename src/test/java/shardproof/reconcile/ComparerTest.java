@@ -30,7 +30,6 @@ class ComparerTest {
     private final Random random = new Random(2);
     private final List<One> source = new ArrayList<>(rows(20_000));
     private final List<One> archive = new ArrayList<>(source);
-    private int cap = CAP;
     private long tableBytes = Long.MAX_VALUE;
 
     @Test
@@ -106,43 +105,8 @@ class ComparerTest {
 
         Comparison comparison = compare();
 
-        assertThat(comparison.attempts().getFirst().estimate()).isBetween(12_000L, 30_000L);
-        assertThat(leads(comparison, 1).buckets()).hasSizeBetween(1, CAP * 3 / 4);
-        assertThat(join(comparison, 1).totals().get(Offender.Kind.ALTERED)).isGreaterThan(CAP);
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void aSampleOfAClusterIsWidenedToPassTheCap(int rowsPerBadRow) throws IOException {
-        for (int row = 5000; row < 5000 + 1000 * rowsPerBadRow; row += rowsPerBadRow) {
-            archive.set(row, altered(source.get(row)));
-        }
-        tableBytes = 0;
-        Comparison comparison = compare();
-
-        ClusterSearch search = new ClusterSearch(
-                leads(comparison, 0), comparison.attempts().getFirst().estimate(), CAP);
-        source.forEach(row -> search.wants(row.cell(), row.fingerprint()));
-
-        Leads widened = search.leads();
-        assertThat(widened.keys()).hasSizeLessThan(5 * CAP);
-        assertThat(join(widened).totals().get(Offender.Kind.ALTERED)).isGreaterThan(CAP);
-    }
-
-    @Test
-    void aSampleOfAClusterWithinTheCapIsWidenedToAllOfIt() throws IOException {
-        cap = 1000;
-        archive.subList(5000, 5600).clear();
-        tableBytes = 0;
-        Comparison comparison = compare();
-
-        ClusterSearch search = new ClusterSearch(
-                leads(comparison, 0), comparison.attempts().getFirst().estimate(), cap);
-        source.forEach(row -> search.wants(row.cell(), row.fingerprint()));
-        search.endFile();
-
-        assertThat(search.leads().keys()).hasSizeLessThan(1000);
-        assertThat(comparison.isExplainedBy(join(search.leads()).sums())).isTrue();
+        assertThat(leads(comparison, 0).buckets()).hasSizeBetween(1, CAP * 3 / 4);
+        assertThat(join(comparison, 0).totals().get(Offender.Kind.ALTERED)).isGreaterThan(CAP);
     }
 
     @Test
@@ -159,12 +123,6 @@ class ComparerTest {
                 .mapToLong(block -> block.content().remaining())
                 .sum();
         assertThat(allBytes - digestBytes).isBetween(1L << 19, 2L << 20);
-    }
-
-    @Test
-    void aTableThatNamesNearlyAllKeysStartsNoSearchForClusters() {
-        assertThat(ClusterSearch.canWiden(998, 1030)).isFalse();
-        assertThat(ClusterSearch.canWiden(600, 3000)).isTrue();
     }
 
     private List<One> rows(int count) {
@@ -189,15 +147,15 @@ class ComparerTest {
         Uniqueness.Finding finding = Uniqueness.check(scratch, index.finish(), source.size(), Slice.ALL, CAP, AMPLE);
         List<Long> repeated = Uniqueness.readRepeated(
                 scratch, Stream.ofNullable(finding.repeated()).toList());
-        return new Comparer(SHARD, cap, stored(source), stored(archive)).compare(finding.repeats(), repeated, scratch);
+        return new Comparer(SHARD, CAP, stored(source), stored(archive)).compare(finding.repeats(), repeated, scratch);
     }
 
     private Summary stored(List<One> rows) {
-        Summary scanned = new Summary(3, cap, AMPLE);
+        Summary scanned = new Summary(3, CAP, AMPLE);
         scanned.beginFile(0, false);
         Lists.partition(rows, 100).forEach(batch -> scanned.add(new Rows(batch)));
         scanned.endFile(0, true, BlockChecksums.NONE, null);
-        Summary sum = new Summary(3, cap, AMPLE);
+        Summary sum = new Summary(3, CAP, AMPLE);
         scanned.blocks(tableBytes).forEach(sum::add);
         return sum;
     }

@@ -29,7 +29,6 @@ class NamesTest {
                         "count-collisions countCollisionsTasks",
                         "merge mergeTasks",
                         "compare compareTasks",
-                        "find-clusters findClustersTasks",
                         "extract extractTasks",
                         "decode decodeTasks",
                         "write-pages writePagesTasks",

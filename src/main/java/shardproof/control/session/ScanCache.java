@@ -33,14 +33,6 @@ import shardproof.workstore.Ref;
  * scan that it replaces, its base. So a repair or a late file costs only its own bytes.
  */
 public final class ScanCache {
-    /** The difference tables may take this share of a usual chunk's bytes. */
-    private static final int BYTES_PER_TABLE_BYTE = 192;
-
-    /** A source's chunk has the table of one shard only, and gains nothing from a larger one than the archive keeps. */
-    private static final int SOURCE_BYTES_PER_TABLE_BYTE = 512;
-
-    private static final int BYTES_PER_TABLE_KEY = 2 << 20;
-
     private final Session session;
     private final KeptResults results;
     private final JobState state;
@@ -107,9 +99,7 @@ public final class ScanCache {
                 chunk,
                 list,
                 base == null ? null : base.scan().stored(),
-                earlierPage(chunk),
-                tableBytes(chunk),
-                tableKeys(chunk));
+                earlierPage(chunk));
         return session.tasks
                 .runOnce(id, chunk.owner(), task)
                 .thenApply(Result.ScanOutcome.class::cast)
@@ -226,20 +216,6 @@ public final class ScanCache {
         return id != null && results.find(id) instanceof Result.Scanned scan && !isCurrent(id, scan)
                 ? scan.page()
                 : null;
-    }
-
-    /** With more scattered keys than a shard has megabytes, nearly all its files must be read again anyway. */
-    private int tableKeys(Chunk chunk) {
-        long keys = chunk.owner() == FileRole.ARCHIVE
-                ? jobBytes / session.job.shardCount() / BYTES_PER_TABLE_KEY
-                : Long.MAX_VALUE;
-        return (int) Math.min(keys, session.job.offenderCap() + 1);
-    }
-
-    private long tableBytes(Chunk chunk) {
-        long chunkBytes =
-                Math.min(Task.ListFiles.chunkBytesOf(jobBytes), FinerChunks.bytes(jobBytes, session.scheduler.slots()));
-        return chunkBytes / (chunk.owner() == FileRole.ARCHIVE ? BYTES_PER_TABLE_BYTE : SOURCE_BYTES_PER_TABLE_BYTE);
     }
 
     private NavigableMap<String, String> latest(int owner) {

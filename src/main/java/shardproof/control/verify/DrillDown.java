@@ -80,12 +80,9 @@ record DrillDown(Session session, TaskFailures failures, ScanStage.Scans archive
 
     /** Returns each shard's outcome, which fails if one of the tasks that it needs does. The shards ascend. */
     Map<Integer, CompletableFuture<Outcome>> start(List<Subject> subjects) {
-        return goOn(
-                subjects.stream()
-                        .map(subject ->
-                                new Progress(subject, subject.comparison().attempts(), null))
-                        .toList(),
-                this::findClusters);
+        return readAgain(subjects.stream()
+                .map(subject -> new Progress(subject, subject.comparison().attempts(), null))
+                .toList());
     }
 
     /** Takes a step for each shard, and once all have ended, the next for those that have no outcome yet. */
@@ -106,21 +103,6 @@ record DrillDown(Session session, TaskFailures failures, ScanStage.Scans archive
                         ? CompletableFuture.completedFuture(each.outcome())
                         : later.thenCompose(all -> requireNonNull(all.get(shard))))));
         return outcomes;
-    }
-
-    /** This reads only the source, so it comes before the attempts that share a read of the archive. */
-    private CompletableFuture<Progress> findClusters(Progress progress) {
-        if (progress.next().kind() != Attempt.Kind.FIND_CLUSTERS) {
-            return CompletableFuture.completedFuture(progress);
-        }
-        int shard = progress.subject().shard();
-        Task.FindClusters task = new Task.FindClusters(
-                progress.subject().source().scans().stored(),
-                progress.next().leads(),
-                progress.next().estimate(),
-                session.job.offenderCap());
-        return failures.watch(session.scans.watchSecondRead(shard, session.run(shard, task, task)))
-                .thenApply(found -> progress.afterAttempt(found.leads()));
     }
 
     private Map<Integer, CompletableFuture<Outcome>> readAgain(List<Progress> shards) {
