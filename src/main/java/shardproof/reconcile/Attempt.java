@@ -8,8 +8,9 @@ import shardproof.workstore.Ref;
  *
  * @param leads the stored {@link Leads}
  * @param bucketRows for a join, the digest of both sides' rows in the buckets that it takes whole, which it must find again
+ * @param unevenWeight what the difference table gives for the keys that are joined without their content
  */
-public record Attempt(Kind kind, Ref leads, Digest bucketRows) {
+public record Attempt(Kind kind, Ref leads, Digest bucketRows, long unevenWeight) {
     /** Only a join names offenders. */
     public enum Kind {
         JOIN,
@@ -19,6 +20,6 @@ public record Attempt(Kind kind, Ref leads, Digest bucketRows) {
     }
 
     public static Attempt join(Ref leads, Digest bucketRows) {
-        return new Attempt(Kind.JOIN, leads, bucketRows);
+        return new Attempt(Kind.JOIN, leads, bucketRows, 0);
     }
 }

@@ -18,6 +18,9 @@ public final class Comparer {
     /** So few rows are joined at once in any case. */
     private static final int FEW_ROWS = 20_000;
 
+    /** Among so many pairs of keys, two share a short fingerprint once in 256 times. */
+    private static final long FEW_PAIRS = 1L << (DifferenceTable.KEY_BITS - 8);
+
     private final int shard;
     private final int cap;
     private final Summary source;
@@ -82,20 +85,26 @@ public final class Comparer {
                         repeated.stream()
                                 .limit(Uniqueness.mostNamed(sourceTotal.count(), cap))
                                 .toList(),
-                        unequal > 0,
+                        unequal > 0 ? source.differenceFrom(archive, shard) : DifferenceTable.Difference.NONE,
+                        sourceTotal,
+                        archiveTotal,
                         scratch);
         return new Comparison(sourceTotal, archiveTotal, misplacedRows, unequal, repeats, attempts);
     }
 
-    private List<Attempt> plan(List<Long> repeated, boolean anyUnequal, Scratch scratch) throws IOException {
+    private List<Attempt> plan(
+            List<Long> repeated,
+            DifferenceTable.Difference difference,
+            Digest sourceTotal,
+            Digest archiveTotal,
+            Scratch scratch)
+            throws IOException {
         int enough = DifferenceTable.pastCap(cap);
         List<MisplacedKey> strays =
                 source.misplaced(shard).stream().limit(enough).toList();
         Set<Long> known = new LinkedHashSet<>();
         strays.forEach(key -> known.add(key.key()));
         archive.misplaced(shard).stream().limit(enough).forEach(key -> known.add(key.key()));
-        DifferenceTable.Difference difference =
-                anyUnequal ? source.differenceFrom(archive, shard) : new DifferenceTable.Difference(List.of(), true, 0);
         Set<Long> named = new LinkedHashSet<>(known);
         // Past the cap of misplaced keys, any other key might be one whose copy in the archive nobody looks for.
         if (known.size() < enough) {
@@ -104,16 +113,32 @@ public final class Comparer {
         }
         boolean decoded = difference.complete() || named.size() > cap || repeated.size() >= enough;
         named.addAll(known);
-        Leads leads = new Leads(shard, List.copyOf(named), List.of(), strays);
+        List<Long> uneven = spareContent(difference, sourceTotal, archiveTotal)
+                ? named.stream()
+                        .filter(key -> difference.isOdd(key) && !known.contains(key))
+                        .toList()
+                : List.of();
+        Leads leads = new Leads(shard, List.copyOf(named), uneven, List.of(), strays, false);
 
         List<Attempt> attempts = new ArrayList<>();
         if (decoded) {
-            attempts.add(Attempt.join(leads.store(scratch), Digest.EMPTY));
+            long weight = uneven.stream().mapToLong(difference.weights()::get).sum();
+            attempts.add(new Attempt(Attempt.Kind.JOIN, leads.store(scratch), Digest.EMPTY, weight));
         }
         if (!offending.isEmpty()) {
             attempts.addAll(byBucket(leads.naming(List.copyOf(known)), difference.estimate(), scratch));
         }
         return attempts;
+    }
+
+    /**
+     * Whether keys of odd weight can be joined without their content. A key that then lies once on each side stays
+     * undecided, so the table must be up to date, and a complete list must be unlikely to meet a shared fingerprint.
+     */
+    private boolean spareContent(DifferenceTable.Difference difference, Digest sourceTotal, Digest archiveTotal) {
+        long pairs = difference.weights().size() * Math.max(sourceTotal.count(), archiveTotal.count());
+        return difference.totalWeight() == DifferenceTable.weightOf(sourceTotal.minus(archiveTotal))
+                && (pairs < FEW_PAIRS || !difference.isJoinedWhole(cap));
     }
 
     /** The attempts that need no table from the first read. Each also takes the keys of {@code known}. */
@@ -124,7 +149,7 @@ public final class Comparer {
         long rows = likely.stream().mapToLong(Bucket::rows).sum();
         if (rows > Math.max(FEW_ROWS, MOST_JOINED_ROWS_PER_KEY * Math.min(estimate, cap + 1L))) {
             attempts.add(new Attempt(
-                    Attempt.Kind.BUILD_TABLES, with(known, likely, true).store(scratch), Digest.EMPTY));
+                    Attempt.Kind.BUILD_TABLES, with(known, likely, true).store(scratch), Digest.EMPTY, 0));
         } else if (likely.size() < sure.size()) {
             attempts.add(Attempt.join(with(known, likely, false).store(scratch), digest(likely)));
         }
@@ -136,6 +161,7 @@ public final class Comparer {
         return new Leads(
                 known.shard(),
                 known.keys(),
+                List.of(),
                 buckets.stream().map(Bucket::number).toList(),
                 known.misplaced(),
                 forTables);

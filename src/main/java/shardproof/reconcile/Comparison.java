@@ -22,8 +22,14 @@ public record Comparison(
     }
 
     /** Whether the joined rows explain all that is wrong with the shard, so that no other key can offend. */
-    public boolean isExplainedBy(Join.Sums joined) {
-        return source.minus(archive).equals(joined.difference())
+    public boolean isExplainedBy(Attempt attempt, Join.Sums joined) {
+        Digest rest = source.minus(archive).minus(joined.difference());
+        boolean accountedFor = attempt.unevenWeight() == 0
+                ? rest.equals(Digest.EMPTY)
+                : DifferenceTable.weightOf(rest) == attempt.unevenWeight();
+        return accountedFor
+                && rest.count() == joined.unevenRows()
+                && joined.undecidedKeys() == 0
                 && misplacedRows == joined.misplacedRows()
                 && repeats == joined.repeats();
     }

@@ -1,21 +1,25 @@
 package shardproof.reconcile;
 
+import static java.util.stream.Collectors.partitioningBy;
+
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Names the keys on which two sides of a shard differ, by their short fingerprints: an invertible Bloom lookup table.
  *
- * <p>A row adds its weight {@code w}, which is a word of its hash made odd, and {@code w × key} to three cells that the
+ * <p>A row adds its weight {@code w}, which is twice a word of its hash plus one, and {@code w × key} to three cells that the
  * key chooses. Equal rows cancel in the difference of two tables. Where one key is left in a cell, a division gives it
- * back, however many rows it has and whatever they hold.
+ * back, however many rows it has and whatever they hold. Its weight is odd only if the sides have unequally many rows.
  *
  * <p>The keys are dealt into strata that hold a half, a quarter, an eighth of them and so on, each with a table of its own. When
  * more keys differ than the first strata can tell apart, the later ones still name a random sample, and its size
@@ -29,6 +33,13 @@ final class DifferenceTable {
     static final int LEAST_BITS = 4;
 
     private static final int FEW_KEYS = 256;
+
+    /** A sample has one key of even weight in this many, if there are any, so that altered rows show in its list. */
+    private static final int KEYS_PER_EVEN_KEY = 128;
+
+    /** A division leaves a bit of the key open for each trailing zero too many. So many bits are guessed. */
+    private static final int MOST_GUESSED_BITS = 4;
+
     private static final int STRATA = 24;
     private static final long[] SPREADERS = {0x9e37_79b9_7f4a_7c15L, 0xbf58_476d_1ce4_e5b9L, 0x94d0_49bb_1331_11ebL};
     private static final int ENTRY_BYTES = 2 * Long.BYTES;
@@ -45,14 +56,35 @@ final class DifferenceTable {
     /**
      * The keys that differ.
      *
-     * @param keys the rarest strata's first
-     * @param estimate of how many there are in all
+     * @param weights by key, the rarest strata's first
+     * @param estimate of how many keys there are in all
+     * @param totalWeight of all keys, named or not
      */
-    record Difference(List<Long> keys, boolean complete, long estimate) {
-        /** All keys if they are few, so that their totals are exact, and else a little more than the cap. */
+    record Difference(Map<Long, Long> weights, boolean complete, long estimate, long totalWeight) {
+        static final Difference NONE = new Difference(Map.of(), true, 0, 0);
+
+        /** Whether the keys are few enough to be joined all, so that their totals are exact. */
+        boolean isJoinedWhole(int cap) {
+            return complete && weights.size() <= Math.max(FEW_KEYS, 2 * cap);
+        }
+
+        /** All keys, or else a little more than the cap. Those are mostly of odd weight, which need only key columns. */
         List<Long> enoughFor(int cap) {
-            boolean all = complete && keys.size() <= Math.max(FEW_KEYS, 2 * cap);
-            return all ? keys : keys.subList(0, Math.min(keys.size(), pastCap(cap)));
+            if (isJoinedWhole(cap)) {
+                return List.copyOf(weights.keySet());
+            }
+            Map<Boolean, List<Long>> byOdd = weights.keySet().stream().collect(partitioningBy(this::isOdd));
+            int even = Math.max(
+                    pastCap(cap) - byOdd.getOrDefault(true, List.of()).size(), Math.ceilDiv(cap, KEYS_PER_EVEN_KEY));
+            return Stream.concat(
+                            byOdd.getOrDefault(false, List.of()).stream().limit(even),
+                            byOdd.getOrDefault(true, List.of()).stream())
+                    .limit(pastCap(cap))
+                    .toList();
+        }
+
+        boolean isOdd(long key) {
+            return (weights.getOrDefault(key, 0L) & 1) != 0;
         }
     }
 
@@ -63,6 +95,11 @@ final class DifferenceTable {
 
     static long shortFingerprint(long fingerprint) {
         return fingerprint >>> (Long.SIZE - KEY_BITS);
+    }
+
+    /** The sum of the weights of the rows that have this digest. */
+    static long weightOf(Digest rows) {
+        return 2 * rows.low() + rows.count();
     }
 
     /** So many keys pass the cap, even if a few of them turn out to be sound. */
@@ -85,7 +122,7 @@ final class DifferenceTable {
             makeRoom();
         }
         queue[queued++] = shortFingerprint(fingerprint);
-        queue[queued++] = hashWord | 1;
+        queue[queued++] = 2 * hashWord + 1;
     }
 
     /** Adds a stored table, or subtracts it if {@code sign} is -1. */
@@ -134,11 +171,13 @@ final class DifferenceTable {
 
     /** Takes the table apart. */
     Difference decode() {
-        List<Long> keys = new ArrayList<>();
+        Map<Long, Long> keys = new LinkedHashMap<>();
+        long totalWeight = 0;
         long sampled = 0;
         double sampledShare = 1;
         for (Stratum stratum : occupied().reversed()) {
             int before = keys.size();
+            totalWeight += stratum.totalWeight();
             if (stratum.decode(keys)) {
                 sampled += keys.size() - before;
             } else {
@@ -147,7 +186,7 @@ final class DifferenceTable {
         }
         boolean complete = sampledShare == 1;
         long estimate = complete ? sampled : (long) ((double) Math.max(1, sampled) / sampledShare);
-        return new Difference(keys, complete, Math.max(estimate, keys.size()));
+        return new Difference(keys, complete, Math.max(estimate, keys.size()), totalWeight);
     }
 
     private List<Stratum> occupied() {
@@ -174,6 +213,10 @@ final class DifferenceTable {
             stratum(stratumOf(queue[at])).add(queue[at], queue[at + 1]);
         }
         queued = 0;
+    }
+
+    private static @Nullable Long sumOrNull(long left, long right) {
+        return left + right == 0 ? null : left + right;
     }
 
     private static int stratumOf(long key) {
@@ -247,14 +290,23 @@ final class DifferenceTable {
             }
         }
 
-        /** Adds the keys that it can name, and returns whether those are all. */
-        boolean decode(List<Long> keys) {
+        long totalWeight() {
+            long sum = 0;
+            // Each third of the cells holds every key once.
+            for (int at = 0; at < (bits == 0 ? used : used / 3); at += 2) {
+                sum += words[bits == 0 ? at + 1 : at];
+            }
+            return sum;
+        }
+
+        /** Adds the keys that it can name with their weights, and returns whether those are all. */
+        boolean decode(Map<Long, Long> keys) {
             if (bits == 0) {
                 Map<Long, Long> weights = new TreeMap<>();
                 for (int at = 0; at < used; at += 2) {
-                    weights.merge(words[at], words[at + 1], (left, right) -> left + right == 0 ? null : left + right);
+                    weights.merge(words[at], words[at + 1], DifferenceTable::sumOrNull);
                 }
-                keys.addAll(weights.keySet());
+                keys.putAll(weights);
                 return true;
             }
             Deque<Integer> toTry = new ArrayDeque<>();
@@ -269,7 +321,7 @@ final class DifferenceTable {
                 long key = soleKey(at);
                 if (key >= 0) {
                     found++;
-                    keys.add(key);
+                    keys.merge(key, words[at], DifferenceTable::sumOrNull);
                     add(key, -words[at]);
                     for (int hash = 0; hash < 3; hash++) {
                         toTry.add(cell(key, hash));
@@ -282,13 +334,19 @@ final class DifferenceTable {
         /** The one key of a cell, or -1 if the cell holds none or several. */
         private long soleKey(int at) {
             int zeros = Long.numberOfTrailingZeros(words[at]);
-            if (zeros > Long.SIZE - KEY_BITS) {
+            int knownBits = Math.min(KEY_BITS, Long.SIZE - zeros);
+            if (knownBits < KEY_BITS - MOST_GUESSED_BITS) {
                 return -1;
             }
-            long key = ((words[at + 1] >>> zeros) * inverse(words[at] >>> zeros)) & (-1L >>> (Long.SIZE - KEY_BITS));
-            boolean fits =
-                    key * words[at] == words[at + 1] && stratumOf(key) == number && cell(key, at >> (bits + 1)) == at;
-            return fits ? key : -1;
+            long known = ((words[at + 1] >>> zeros) * inverse(words[at] >>> zeros)) & ((1L << knownBits) - 1);
+            if (known * words[at] == words[at + 1] && stratumOf(known) == number) {
+                for (long key = known; key < 1L << KEY_BITS; key += 1L << knownBits) {
+                    if (cell(key, at >> (bits + 1)) == at) {
+                        return key;
+                    }
+                }
+            }
+            return -1;
         }
 
         /** Modulo 2^64, by Newton's iteration, which doubles the correct bits from three. */

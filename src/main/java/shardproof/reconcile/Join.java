@@ -31,16 +31,26 @@ public final class Join {
      * What the joined rows add up to, to be held against what the scans found.
      *
      * @param bucketRows the digest of both sides' rows in the buckets that were taken whole
-     * @param difference the source's rows less the archive's
+     * @param difference the source's rows less the archive's, of those that have their content
+     * @param unevenRows the same count of the others
+     * @param undecidedKeys those that lie once on each side, without their content
      * @param repeats the source rows whose key's fingerprint an earlier one has too
      */
-    public record Sums(Digest bucketRows, Digest difference, long misplacedRows, long repeats) {
-        public static final Sums NONE = new Sums(Digest.EMPTY, Digest.EMPTY, 0, 0);
+    public record Sums(
+            Digest bucketRows,
+            Digest difference,
+            long unevenRows,
+            long undecidedKeys,
+            long misplacedRows,
+            long repeats) {
+        public static final Sums NONE = new Sums(Digest.EMPTY, Digest.EMPTY, 0, 0, 0, 0);
 
         public Sums plus(Sums other) {
             return new Sums(
                     bucketRows.plus(other.bucketRows),
                     difference.plus(other.difference),
+                    unevenRows + other.unevenRows,
+                    undecidedKeys + other.undecidedKeys,
                     misplacedRows + other.misplacedRows,
                     repeats + other.repeats);
         }
@@ -127,9 +137,13 @@ public final class Join {
             ByteBuffer columns = Packer.take(records, columnBytes);
             if (slice.holds(fingerprint)) {
                 if ((flags & JoinRecords.COPY) == 0) {
+                    Digest signed = source ? rows : Digest.EMPTY.minus(rows);
+                    boolean keyOnly = (flags & JoinRecords.KEY_ONLY) != 0;
                     sums = sums.plus(new Sums(
                             (flags & JoinRecords.WHOLE_BUCKET) != 0 ? rows : Digest.EMPTY,
-                            source ? rows : Digest.EMPTY.minus(rows),
+                            keyOnly ? Digest.EMPTY : signed,
+                            keyOnly ? signed.count() : 0,
+                            0,
                             (flags & JoinRecords.MISPLACED) != 0 ? rows.count() : 0,
                             source ? rows.count() - (table.inSource(fingerprint) ? 0 : 1) : 0));
                 }
@@ -152,6 +166,8 @@ public final class Join {
                             table.copy(key),
                             kind == Offender.Kind.ALTERED ? table.differingColumns(key) : List.of()));
                 }
+            } else if (table.lacksContent(key)) {
+                sums = sums.plus(new Sums(Digest.EMPTY, Digest.EMPTY, 0, 1, 0, 0));
             }
         }
     }

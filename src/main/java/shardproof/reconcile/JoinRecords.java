@@ -31,6 +31,10 @@ public final class JoinRecords {
     /** Those rows do not all equal that record's. */
     static final int UNEQUAL = 32;
 
+    /** The key has more rows on one side, and their content does not count. */
+    static final int KEY_ONLY = 64;
+
+    private static final int[] NO_COLUMNS = {};
     private static final int FIXED_BYTES = 1 + 3 * Integer.BYTES + 3 * Long.BYTES;
     private static final int MOST_RECENT_KEYS = 8192;
 
@@ -78,19 +82,23 @@ public final class JoinRecords {
             if (!wanted.joins(cell, key)) {
                 continue;
             }
-            columns = columns != null ? columns : batch.columnFingerprints();
+            if (columns == null && batch.hasContent()) {
+                columns = batch.columnFingerprints();
+            }
+            int[] ownColumns = columns != null ? columns[row] : NO_COLUMNS;
             boolean sought = false;
             for (MisplacedKey stray : wanted.misplaced(key)) {
                 if (archive && stray.ruleShard() == shard) {
-                    add(batch, row, stray.shard() * BUCKETS + cell % BUCKETS, COPY, columns[row]);
+                    add(batch, row, stray.shard() * BUCKETS + cell % BUCKETS, COPY, ownColumns);
                 }
                 sought |= !archive && stray.shard() == shard && stray.ruleShard() == batch.ruleShard(row);
             }
             if (!wanted.wantsTableOf(shard) && (wanted.wantsBucket(cell) || wanted.names(shard, key))) {
                 int flags = (batch.misplaced(row) ? MISPLACED : 0)
+                        | (wanted.isUneven(shard, key) ? KEY_ONLY : 0)
                         | (wanted.wantsBucket(cell) ? WHOLE_BUCKET : 0)
                         | (sought ? COPY_SOUGHT : 0);
-                add(batch, row, cell, flags, columns[row]);
+                add(batch, row, cell, flags, ownColumns);
             }
         }
     }
@@ -102,7 +110,9 @@ public final class JoinRecords {
 
     private void add(RowBatch batch, int row, int cell, int flags, int[] columns) {
         Identity identity = new Identity(cell, batch.keyFingerprints()[row], flags);
-        Digest hash = new Digest(1, batch.hashes()[2 * row + 1], batch.hashes()[2 * row]);
+        Digest hash = batch.hasContent()
+                ? new Digest(1, batch.hashes()[2 * row + 1], batch.hashes()[2 * row])
+                : new Digest(1, 0, 0);
         byte[] key = batch.key(row);
         Recent seen = recent.get(identity);
         if (seen != null && Arrays.equals(seen.key, key)) {
@@ -120,7 +130,7 @@ public final class JoinRecords {
     private void flush() {
         recent.forEach((identity, seen) -> {
             if (seen.further.count() > 0) {
-                write(identity, FURTHER | (seen.unequal ? UNEQUAL : 0), seen.further, seen.key, new int[0]);
+                write(identity, FURTHER | (seen.unequal ? UNEQUAL : 0), seen.further, seen.key, NO_COLUMNS);
             }
         });
         recent.clear();

@@ -28,6 +28,7 @@ final class KeyTable {
     private static final int HAS_HASH = 32;
     private static final int COPY_SOUGHT = 64;
     private static final int COPY_FOUND = 128;
+    private static final int KEY_ONLY = 256;
 
     private static final int MAX_FURTHER_PLACES = 2 * (Offender.MAX_FILES - 1);
 
@@ -93,7 +94,9 @@ final class KeyTable {
     void add(int key, boolean source, int recordFlags, Digest rows, ByteBuffer columns, Join.Place place) {
         int at = key * STRIDE;
         long flags = entries[at + FLAGS];
-        if ((recordFlags & JoinRecords.FURTHER) != 0) {
+        if ((recordFlags & JoinRecords.KEY_ONLY) != 0) {
+            flags |= KEY_ONLY;
+        } else if ((recordFlags & JoinRecords.FURTHER) != 0) {
             flags |= (recordFlags & JoinRecords.UNEQUAL) != 0 ? DIFFERENT : 0;
         } else {
             boolean other =
@@ -124,7 +127,11 @@ final class KeyTable {
                 | ((recordFlags & JoinRecords.COPY_SOUGHT) != 0 ? COPY_SOUGHT : 0);
     }
 
-    /** How the key offends, or null if it lies once on each side with equal content, or in neither. */
+    boolean lacksContent(int key) {
+        return has(key, KEY_ONLY);
+    }
+
+    /** How the key offends, or null if it lies once on each side with no difference in sight, or in neither. */
     Offender.@Nullable Kind kind(int key) {
         if (has(key, MISPLACED)) {
             return Offender.Kind.MISPLACED;

@@ -11,15 +11,21 @@ import shardproof.workstore.Scratch;
  * The rows of one shard that a second read is to fetch. Stored, it is a block whose id is the shard.
  *
  * @param keys short fingerprints, of which every row on both sides is wanted
+ * @param uneven those of the keys that have more rows on one side, so that a join needs only their key columns
  * @param buckets of which every row is wanted
  * @param misplaced misplaced source keys, whose copies in other shards of the archive are wanted too
  * @param forTables whether the buckets' rows go to {@link SecondTables} and not to the join; the keys then wait for the
  *     read after this one
  */
 public record Leads(
-        int shard, List<Long> keys, List<Integer> buckets, List<MisplacedKey> misplaced, boolean forTables) {
+        int shard,
+        List<Long> keys,
+        List<Long> uneven,
+        List<Integer> buckets,
+        List<MisplacedKey> misplaced,
+        boolean forTables) {
     public Leads(int shard, List<Long> keys, List<Integer> buckets, List<MisplacedKey> misplaced) {
-        this(shard, keys, buckets, misplaced, false);
+        this(shard, keys, List.of(), buckets, misplaced, false);
     }
 
     /** The leads of all the shards in an object. */
@@ -32,6 +38,7 @@ public record Leads(
     public Ref store(Scratch scratch) throws IOException {
         Packer out = new Packer();
         FileRecord.writeList(keys, out, out::count);
+        FileRecord.writeList(uneven, out, out::count);
         FileRecord.writeList(buckets, out, bucket -> out.count(bucket));
         FileRecord.writeList(misplaced, out, key -> key.write(out));
         return scratch.put(List.of(new Block(shard, out.count(forTables ? 1 : 0).content())));
@@ -46,6 +53,7 @@ public record Leads(
         ByteBuffer in = block.content().duplicate();
         return new Leads(
                 block.id(),
+                FileRecord.readList(in, () -> Packer.readCount(in)),
                 FileRecord.readList(in, () -> Packer.readCount(in)),
                 FileRecord.readList(in, () -> Packer.readInt(in)),
                 FileRecord.readList(in, () -> MisplacedKey.read(in)),

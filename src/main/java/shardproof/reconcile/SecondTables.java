@@ -16,8 +16,9 @@ import shardproof.workstore.Block;
 import shardproof.workstore.Scratch;
 
 /**
- * Builds {@link DifferenceTable}s of full size from the unequal buckets' rows, where the first read's tables were too small
- * or are stale. That costs far less than joining those rows.
+ * Builds {@link DifferenceTable}s of full size from the unequal buckets' rows, where the first read's tables were too small,
+ * are stale or have failed by chance. That costs far less than joining those rows. The keys' bits are reversed, so that two
+ * keys which shared all their cells do not share them again.
  */
 public final class SecondTables {
     /** What a row takes at most until its table is full, and what a full one takes for each of its first stratum's cells. */
@@ -51,7 +52,8 @@ public final class SecondTables {
                         input -> scratch.open(input.run()).read(leads.shard()),
                         (input, stored) -> sum.add(stored, input.side() == Side.SOURCE ? 1 : -1));
         DifferenceTable.Difference difference = sum.decode();
-        Set<Long> keys = new LinkedHashSet<>(difference.enoughFor(cap));
+        Set<Long> keys = new LinkedHashSet<>();
+        difference.enoughFor(cap).forEach(key -> keys.add(DifferenceTable.shortFingerprint(Long.reverse(key))));
         if (!difference.complete() && keys.size() <= cap) {
             return null;
         }
@@ -61,6 +63,9 @@ public final class SecondTables {
 
     /** Takes a batch that {@link Wanted} has filtered. Throws {@link UncheckedIOException} if a write fails. */
     public void add(RowBatch batch) {
+        if (!batch.hasContent()) {
+            return;
+        }
         int[] cells = batch.cells();
         long[] hashes = batch.hashes();
         long[] fingerprints = batch.keyFingerprints();
@@ -70,7 +75,7 @@ public final class SecondTables {
                     wanted.wantsTableOf(shard) ? tables.computeIfAbsent(shard, _ -> new DifferenceTable(bits)) : null;
             for (; row < batch.size() && cells[row] / BUCKETS == shard; row++) {
                 if (table != null && wanted.wantsBucket(cells[row])) {
-                    table.add(fingerprints[row], hashes[2 * row]);
+                    table.add(Long.reverse(DifferenceTable.shortFingerprint(fingerprints[row])), hashes[2 * row]);
                     rows++;
                 }
             }

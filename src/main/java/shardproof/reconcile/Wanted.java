@@ -24,6 +24,7 @@ public final class Wanted implements RowScanner.RowFilter {
     private final BitSet shardsWithBuckets = new BitSet();
     private final BitSet shardsForTables = new BitSet();
     private final Map<Integer, long[]> ownKeys = new HashMap<>();
+    private final Map<Integer, long[]> unevenKeys = new HashMap<>();
 
     /** A shard's own keys and, in the archive, the keys that lie in other shards' sources. */
     private final Map<Integer, long[]> soughtKeys = new TreeMap<>();
@@ -42,6 +43,7 @@ public final class Wanted implements RowScanner.RowFilter {
             shardsForTables.set(leads.shard(), leads.forTables());
             if (!leads.forTables()) {
                 ownKeys.put(leads.shard(), ascending(Longs.toArray(leads.keys())));
+                unevenKeys.put(leads.shard(), ascending(Longs.toArray(leads.uneven())));
                 leads.misplaced().forEach(key -> misplaced.put(key.key(), key));
             }
         }
@@ -66,6 +68,13 @@ public final class Wanted implements RowScanner.RowFilter {
     public boolean wants(int cell, long keyFingerprint) {
         long key = DifferenceTable.shortFingerprint(keyFingerprint);
         return cells.get(cell) || (mayName(key) && Arrays.binarySearch(keysOf(cell / BUCKETS), key) >= 0);
+    }
+
+    /** A misplaced row of another shard is held against this copy's content. */
+    @Override
+    public boolean wantsContent(int cell, long keyFingerprint) {
+        long key = DifferenceTable.shortFingerprint(keyFingerprint);
+        return !isUneven(cell / BUCKETS, key) || misplaced.containsKey(key);
     }
 
     /** Whether a file may have rows in a wanted bucket. */
@@ -125,6 +134,10 @@ public final class Wanted implements RowScanner.RowFilter {
 
     boolean names(int shard, long key) {
         return Arrays.binarySearch(ownKeys.getOrDefault(shard, NO_KEYS), key) >= 0;
+    }
+
+    boolean isUneven(int shard, long key) {
+        return Arrays.binarySearch(unevenKeys.getOrDefault(shard, NO_KEYS), key) >= 0;
     }
 
     /** The misplaced source rows that have this key. */

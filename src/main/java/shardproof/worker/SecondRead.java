@@ -22,6 +22,7 @@ import shardproof.format.FileFault;
 import shardproof.job.FileRole;
 import shardproof.manifest.FileEntry;
 import shardproof.reconcile.ArchiveIndex;
+import shardproof.reconcile.BlockChecksums;
 import shardproof.reconcile.Collisions;
 import shardproof.reconcile.FileRecord;
 import shardproof.reconcile.JoinRecords;

@@ -189,7 +189,7 @@ record Answers(Estate estate, Set<Integer> damaged) {
         return new Result.Joined(
                 OffenderList.of(offenders),
                 Map.of(Offender.Kind.ALTERED, (long) DAMAGED_KEYS),
-                new Join.Sums(Digest.EMPTY, difference(DAMAGED_KEYS), 0, 0));
+                new Join.Sums(Digest.EMPTY, difference(DAMAGED_KEYS), 0, 0, 0, 0));
     }
 
     static long share(long total, Slice slice) {

@@ -12,8 +12,6 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.reconcile.Rows.One;
 import shardproof.workstore.MemoryStore;
 import shardproof.workstore.Ref;
@@ -54,7 +52,7 @@ class ComparerTest {
         assertThat(leads(comparison, 0).buckets()).isEmpty();
         assertThat(join.totals())
                 .containsOnlyKeys(Offender.Kind.ALTERED, Offender.Kind.MISPLACED, Offender.Kind.DUPLICATE);
-        assertThat(comparison.isExplainedBy(join.sums())).isTrue();
+        assertThat(explains(comparison, 0, join)).isTrue();
     }
 
     @Test
@@ -68,8 +66,9 @@ class ComparerTest {
 
         assertThat(comparison).returns(true, Comparison::needsJoin).returns(1L, Comparison::repeats);
         assertThat(join.totals()).isEmpty();
-        assertThat(comparison.isExplainedBy(join.sums())).isTrue();
-        assertThat(comparison.isExplainedBy(Join.Sums.NONE)).isFalse();
+        assertThat(explains(comparison, 0, join)).isTrue();
+        assertThat(comparison.isExplainedBy(comparison.attempts().getFirst(), Join.Sums.NONE))
+                .isFalse();
     }
 
     @Test
@@ -80,12 +79,57 @@ class ComparerTest {
 
         Comparison comparison = compare();
 
-        assertThat(comparison.isExplainedBy(join(comparison, 0).sums())).isFalse();
+        assertThat(explains(comparison, 0, join(comparison, 0))).isFalse();
         Join join = join(comparison, 1);
         assertThat(join.totals()).containsOnlyKeys(Offender.Kind.ALTERED);
         assertThat(join.sums().bucketRows())
                 .isEqualTo(comparison.attempts().get(1).bucketRows());
-        assertThat(comparison.isExplainedBy(join.sums())).isTrue();
+        assertThat(explains(comparison, 1, join)).isTrue();
+    }
+
+    @Test
+    void keysWithMoreRowsOnOneSideAreJoinedWithoutTheirContent() throws IOException {
+        archive.set(0, altered(source.get(0)));
+        archive.add(source.get(1));
+        archive.remove(2);
+        source.remove(3);
+
+        Comparison comparison = compare();
+        Join join = join(comparison, 0);
+
+        assertThat(leads(comparison, 0).uneven()).hasSize(3);
+        assertThat(join.totals())
+                .hasSize(4)
+                .allSatisfy((_, keys) -> assertThat(keys).isOne());
+        assertThat(explains(comparison, 0, join)).isTrue();
+    }
+
+    @Test
+    void keysWithoutContentDoNotExplainTheDifferenceOfAnother() throws IOException {
+        One row = source.getFirst();
+        archive.set(0, new One(row.cell(), row.fingerprint(), row.key(), row.high(), ~row.low(), false));
+        archive.remove(1);
+        Comparison comparison = compare();
+        Leads all = leads(comparison, 0);
+
+        Join join = join(new Leads(SHARD, all.uneven(), all.uneven(), List.of(), List.of(), false));
+
+        assertThat(join.totals()).containsOnlyKeys(Offender.Kind.MISSING);
+        assertThat(explains(comparison, 0, join)).isFalse();
+    }
+
+    @Test
+    void anAlteredKeyThatSharesAMissingOnesShortFingerprintIsNotTakenForSound() throws IOException {
+        One twin = new One(CELL + 7, source.getFirst().fingerprint() ^ 1, "another key", 5, 5, false);
+        source.add(twin);
+        archive.set(0, altered(twin));
+
+        Comparison comparison = compare();
+
+        assertThat(explains(comparison, 0, join(comparison, 0))).isFalse();
+        Join join = join(comparison, 1);
+        assertThat(join.totals()).containsOnlyKeys(Offender.Kind.MISSING, Offender.Kind.ALTERED);
+        assertThat(explains(comparison, 1, join)).isTrue();
     }
 
     @Test
@@ -123,6 +167,10 @@ class ComparerTest {
                 .mapToLong(block -> block.content().remaining())
                 .sum();
         assertThat(allBytes - digestBytes).isBetween(1L << 19, 2L << 20);
+    }
+
+    private static boolean explains(Comparison comparison, int attempt, Join join) {
+        return comparison.isExplainedBy(comparison.attempts().get(attempt), join.sums());
     }
 
     private List<One> rows(int count) {

@@ -3,6 +3,7 @@ package shardproof.reconcile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -21,8 +22,7 @@ class DifferenceTableTest {
         DifferenceTable.Difference difference = difference(sound, badKeys, storedBits);
 
         assertThat(difference.complete()).isTrue();
-        assertThat(difference.keys()).hasSize(badKeys);
-        assertThat(Set.copyOf(difference.keys())).isEqualTo(bad);
+        assertThat(difference.weights().keySet()).isEqualTo(bad);
     }
 
     @ParameterizedTest
@@ -31,11 +31,37 @@ class DifferenceTableTest {
         DifferenceTable.Difference difference = difference(10_000, badKeys, BITS);
 
         assertThat(difference.complete()).isFalse();
-        assertThat(difference.keys())
-                .hasSizeGreaterThan(1000)
-                .doesNotHaveDuplicates()
-                .allMatch(bad::contains);
+        assertThat(difference.weights().keySet()).hasSizeGreaterThan(1000).allMatch(bad::contains);
         assertThat(difference.estimate()).isBetween(badKeys * 8L / 10, badKeys * 12L / 10);
+    }
+
+    @Test
+    void aSampleHasAFewAlteredKeysAndElseThoseThatNeedNoContent() {
+        DifferenceTable.Difference difference = difference(0, 20_000, BITS);
+
+        List<Long> sample = difference.enoughFor(500);
+
+        assertThat(sample).hasSize(DifferenceTable.pastCap(500));
+        assertThat(sample).filteredOn(key -> !difference.isOdd(key)).hasSize(4);
+    }
+
+    @Test
+    void anAlteredKeyIsNamedThoughItsHashesAgreeInTheirLowBits() {
+        DifferenceTable table = new DifferenceTable(BITS);
+        DifferenceTable other = new DifferenceTable(BITS);
+        for (int row = 0; row < 20_000; row++) {
+            long fingerprint = dice.nextLong();
+            table.add(fingerprint, row < 4 ? 1L << (19 + row) : 0);
+            other.add(fingerprint, 0);
+            if (row < 4) {
+                bad.add(DifferenceTable.shortFingerprint(fingerprint));
+            }
+        }
+        Packer stored = new Packer();
+        other.write(BITS, stored);
+        table.add(stored.content(), -1);
+
+        assertThat(table.decode().weights().keySet()).isEqualTo(bad);
     }
 
     @Test

@@ -110,6 +110,8 @@ class JoinTest {
                 .isEqualTo(new Join.Sums(
                         Rows.digest(all),
                         Rows.digest(source).minus(archive),
+                        0,
+                        0,
                         all.stream().filter(One::misplaced).count(),
                         source.size()
                                 - source.stream()

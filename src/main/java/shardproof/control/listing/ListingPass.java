@@ -34,15 +34,6 @@ public final class ListingPass {
     private static final int RANGES_PER_SLOT = 4;
     private static final int MAX_STRAYS = 1000;
 
-    /** A job whose chunks will be at least this large is likely to be far larger than the part listed so far. */
-    private static final long LARGE_CHUNK_BYTES = 256 << 20;
-
-    /**
-     * Scans that start during a long listing take the job for so many times what has been seen. One scan with small
-     * difference tables would limit the sums of all.
-     */
-    private static final int UNSEEN_FACTOR = 16;
-
     private static final Comparator<Task.Known> BY_END =
             Comparator.comparing(each -> each.span().last());
 
@@ -62,7 +53,6 @@ public final class ListingPass {
     private long files;
     private long bytes;
     private int busyRanges;
-    private boolean manySourceFiles;
     private boolean scansAhead;
     private int archiveChunksOffered;
     private Consumer<Task.Files> listener = files -> {};
@@ -108,7 +98,6 @@ public final class ListingPass {
                 // The archive is scanned last, so only its chunks can leave workers idle.
                 .thenCompose(listed -> FinerChunks.of(session, chunks.get(FileRole.ARCHIVE), Set.copyOf(known), bytes))
                 .thenAccept(archive -> {
-                    session.scans.noteJobBytes(Math.max(bytes, knownBytes));
                     chunks.replaceValues(FileRole.ARCHIVE, archive);
                     // Replies come in any order, and tasks built from these lists must not depend on it.
                     for (int owner : chunks.keySet()) {
@@ -229,11 +218,7 @@ public final class ListingPass {
         strayCount += listed.strayCount();
         listed.dataFiles().forEach((shard, count) -> dataFiles.merge(shard, count, Integer::sum));
         refusals.add(listed.findings());
-        long seen = Math.max(bytes, knownBytes);
-        long fineBytes = FinerChunks.bytes(seen, session.scheduler.slots());
-        manySourceFiles |= !listed.rest().isEmpty() && !listed.dataFiles().isEmpty();
-        boolean large = fineBytes >= LARGE_CHUNK_BYTES;
-        session.scans.noteJobBytes(large || manySourceFiles ? UNSEEN_FACTOR * seen : seen);
+        long fineBytes = FinerChunks.bytes(Math.max(bytes, knownBytes), session.scheduler.slots());
         listed.chunks().forEach(listener);
         // The archive is not read before there is a source to compare it with, nor in chunks that may yet be cut finer.
         boolean goesOn = busyRanges > 0 || !listed.rest().isEmpty();

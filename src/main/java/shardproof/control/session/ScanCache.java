@@ -16,7 +16,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Json;
 import shardproof.common.Refusal;
-import shardproof.control.listing.FinerChunks;
 import shardproof.control.verify.ScanStage;
 import shardproof.job.FileRole;
 import shardproof.ledger.JobState;
@@ -45,7 +44,6 @@ public final class ScanCache {
     private @Nullable Map<Integer, NavigableMap<String, String>> latest;
 
     private Consumer<Refusal> onFinding = _ -> {};
-    private long jobBytes;
     private boolean anyScannedAhead;
 
     private record Kept(String id, Result.Scanned scan) {}
@@ -66,11 +64,6 @@ public final class ScanCache {
 
     public void beginRun() {
         contradicted.clear();
-    }
-
-    /** Takes the job's size, as far as it can be told yet. */
-    public void noteJobBytes(long bytes) {
-        jobBytes = bytes;
     }
 
     /** Begins a scan that no round has planned yet. If it fails before one asks for it, it runs again. */
@@ -95,11 +88,8 @@ public final class ScanCache {
             return CompletableFuture.failedFuture(new TaskFailedException(new Result.Lost(List.of())));
         }
         Kept base = base(chunk);
-        Task.Scan task = new Task.Scan(
-                chunk,
-                list,
-                base == null ? null : base.scan().stored(),
-                earlierPage(chunk));
+        Task.Scan task =
+                new Task.Scan(chunk, list, base == null ? null : base.scan().stored(), earlierPage(chunk));
         return session.tasks
                 .runOnce(id, chunk.owner(), task)
                 .thenApply(Result.ScanOutcome.class::cast)

@@ -202,9 +202,10 @@ record DrillDown(Session session, TaskFailures failures, ScanStage.Scans archive
                         .toList());
         // A list that stays within the cap claims to be complete, so its rows must make up the whole difference.
         boolean claimsAll = found <= cap;
-        Digest expected = attempt.bucketRows().plus(claimsAll ? sides.source().minus(sides.archive()) : Digest.EMPTY);
-        Digest joined = sums.bucketRows().plus(claimsAll ? sums.difference() : Digest.EMPTY);
-        boolean exact = sides.isExplainedBy(sums);
+        boolean exact = sides.isExplainedBy(attempt, sums);
+        Digest difference = sides.source().minus(sides.archive());
+        Digest expected = attempt.bucketRows().plus(claimsAll ? difference : Digest.EMPTY);
+        Digest joined = sums.bucketRows().plus(!claimsAll ? Digest.EMPTY : exact ? difference : sums.difference());
         return new Outcome(
                 new Judge.Drilled(expected, joined, sums.repeats(), found),
                 listed,
