@@ -9,15 +9,17 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Private room for whole input files, so that the bytes that are hashed are the bytes that are parsed. Small files
- * share reused memory; a large one gets a mapped temporary file, which takes no heap however large it is.
+ * Private room for input, so that the bytes that are checksummed are the bytes that are parsed. It is reused memory up
+ * to a limit, and past that a mapped temporary file.
  */
 final class Buffers {
     private static final long LEAST_BYTES = 16 << 10;
+    private static final long LARGE_BYTES = 8 << 20;
     private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(256 << 10);
 
     private final Path spoolFolder;
@@ -43,6 +45,9 @@ final class Buffers {
     final class Lender implements AutoCloseable {
         private final AtomicReference<@Nullable MemorySegment> kept = new AtomicReference<>();
 
+        /** One large buffer at a time may be any idle one that has room, since fresh memory is slow to touch. */
+        private final Semaphore oversized = new Semaphore(1);
+
         Buffer take(long size) throws IOException {
             MemorySegment last = kept.getAndSet(null);
             long capacity = Long.highestOneBit(2 * Math.max(size, LEAST_BYTES) - 1);
@@ -50,7 +55,17 @@ final class Buffers {
                 return lend(last, size);
             }
             giveBack(last);
-            return size > memoryLimitBytes ? spool(size) : lend(DirectMemory.SHARED.take(capacity), size);
+            if (!fitsInMemory(size)) {
+                return spool(size);
+            }
+            if (capacity < LARGE_BYTES || !oversized.tryAcquire()) {
+                return lend(DirectMemory.SHARED.take(capacity), size);
+            }
+            MemorySegment memory = DirectMemory.SHARED.takeAtLeast(capacity);
+            return new Buffer(memory.asSlice(0, size), () -> {
+                giveBack(memory);
+                oversized.release();
+            });
         }
 
         @Override
@@ -63,6 +78,10 @@ final class Buffers {
         }
     }
 
+    boolean fitsInMemory(long size) {
+        return size <= memoryLimitBytes;
+    }
+
     private static void giveBack(@Nullable MemorySegment memory) {
         if (memory != null) {
             DirectMemory.SHARED.giveBack(memory);
@@ -71,7 +90,7 @@ final class Buffers {
 
     /** Fails before a task has read anything, if the disk could not take its largest file. */
     void requireRoom(long size) throws IOException {
-        if (size > memoryLimitBytes) {
+        if (!fitsInMemory(size)) {
             Files.createDirectories(spoolFolder);
             if (Files.getFileStore(spoolFolder).getUsableSpace() < size) {
                 throw new WorkerDiskException(spoolFolder, size, "the disk is too full");

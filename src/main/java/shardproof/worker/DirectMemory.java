@@ -22,10 +22,21 @@ final class DirectMemory {
     }
 
     MemorySegment take(long capacity) {
-        MemorySegment reused = idle(capacity).poll();
-        if (reused != null) {
-            idleBytes.addAndGet(-capacity);
-            return reused;
+        return take(capacity, capacity);
+    }
+
+    /** The smallest idle memory that has room, or else new memory. Capacities are powers of two. */
+    MemorySegment takeAtLeast(long capacity) {
+        return take(capacity, Math.max(capacity, idleLimitBytes));
+    }
+
+    private MemorySegment take(long capacity, long mostCapacity) {
+        for (long size = capacity; size <= mostCapacity; size *= 2) {
+            MemorySegment reused = idle(size).poll();
+            if (reused != null) {
+                idleBytes.addAndGet(-size);
+                return reused;
+            }
         }
         makeRoom(capacity);
         // An arena would clear the memory in a Java loop, byte by byte until that is compiled.

@@ -115,6 +115,8 @@ final class FileScans {
                 summary.add(batch);
                 index.add(thread, serial, batch);
             });
+        } catch (FileBlocks.Failure failure) {
+            throw new BadRead(failure.refusal);
         } catch (FileFault fault) {
             if (fault.liesInFile() && ++confirmedFaults <= MAX_CONFIRMED_FAULTS) {
                 confirm(fetched, sha256);
@@ -123,8 +125,7 @@ final class FileScans {
             return new ScannedFile(FileEntry.unread(file), summary.endFile(serial, false, BlockChecksums.NONE, null));
         }
         boolean sound = result.unmapped().isEmpty();
-        FileRecord record = summary.endFile(
-                serial, sound, BlockChecksums.of(fetched.buffer().bytes()), deferredFault(file, role, result));
+        FileRecord record = summary.endFile(serial, sound, fetched.blockChecksums(), deferredFault(file, role, result));
         // One wrong bit in the shard column moves rows to another shard, where nothing else would have them read again.
         if (summary.fileHasMisplacedRows()
                 || ((!sound || result.deferredFault() != null) && ++confirmedFaults <= MAX_CONFIRMED_FAULTS)) {

@@ -1,9 +1,15 @@
 package shardproof.worker;
 
+import static shardproof.reconcile.BlockChecksums.BLOCK_BYTES;
+
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -11,32 +17,115 @@ import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.common.Sha256;
 import shardproof.format.FileContent;
+import shardproof.reconcile.BlockChecksums;
 import shardproof.store.FileChangedException;
 import shardproof.store.StoreAccessException;
 import shardproof.store.StoredFile;
+import shardproof.store.Stores;
 import shardproof.workstore.ReadAhead;
 
-/** Fetches one task's input files into private memory, and counts what it has read. */
+/** Fetches and checksums one task's input files, and counts what it has read. */
 final class InputReader {
+
+    /** So many bytes stay in a core's cache while they are checksummed. */
+    private static final int STEP_BYTES = 32 * BLOCK_BYTES;
+
     private final TaskContext context;
     private final Consumer<String> beforeFile;
-    private final MessageDigest sha256 = Sha256.digest();
+    private final MessageDigest digest = Sha256.digest();
     private long filesRead;
     private long bytesRead;
     private @Nullable String currentFile;
 
-    /** The bytes of a file, or else why they could not be read. */
-    record Fetched(
-            StoredFile file,
-            Buffers.Buffer buffer,
-            @Nullable Refusal failure) implements AutoCloseable {
+    /**
+     * One read of a whole file. Its content is exactly what {@link InputReader#checksum} covers: either a private copy,
+     * or for a large local file blocks that are read again and held to the checksums that they had then.
+     */
+    final class Fetched implements AutoCloseable {
+        private final StoredFile file;
+        private final Buffers.Buffer buffer;
+        private final Queue<FileBlocks> opened = new ConcurrentLinkedQueue<>();
+        private @Nullable Refusal failure;
+        private @Nullable String sha256;
+        private @Nullable BlockChecksums blocks;
+
+        private Fetched(StoredFile file, Buffers.Buffer buffer) {
+            this.file = file;
+            this.buffer = buffer;
+        }
+
+        StoredFile file() {
+            return file;
+        }
+
+        Buffers.Buffer buffer() {
+            return buffer;
+        }
+
+        /** Why the file could not be read, if so. */
+        @Nullable
+        Refusal failure() {
+            return failure;
+        }
+
+        BlockChecksums blockChecksums() {
+            blocks = blocks != null ? blocks : BlockChecksums.of(buffer.bytes());
+            return blocks;
+        }
+
+        /** For one thread. Reading it may throw {@link FileBlocks.Failure}. */
         FileContent content() {
-            return FileContent.of(buffer.bytes());
+            if (isHeldWhole()) {
+                return FileContent.of(buffer.bytes());
+            }
+            FileBlocks content = new FileBlocks(context, file, blockChecksums(), true);
+            opened.add(content);
+            return content;
         }
 
         @Override
         public void close() {
+            opened.forEach(FileBlocks::close);
             buffer.close();
+        }
+
+        private boolean isHeldWhole() {
+            return buffer.bytes().byteSize() == file.size();
+        }
+
+        private void fill() throws StoreAccessException {
+            failure = null;
+            sha256 = null;
+            blocks = null;
+            try {
+                if (isHeldWhole()) {
+                    context.store.read(file, buffer.bytes());
+                } else {
+                    sha256 = checksumInSteps();
+                }
+            } catch (StoreAccessException e) {
+                throw e;
+            } catch (IOException e) {
+                failure = unreadable(e);
+            }
+        }
+
+        /** Takes both checksums of each step while it is in the cache, and reads it first unless the file is held. */
+        private String checksumInSteps() throws IOException {
+            long size = file.size();
+            ByteBuffer checksums =
+                    ByteBuffer.allocate(Math.toIntExact(Math.ceilDiv(size, BLOCK_BYTES) * Integer.BYTES));
+            digest.reset();
+            for (long at = 0; at < size; at += STEP_BYTES) {
+                MemorySegment step = buffer.bytes().asSlice(isHeldWhole() ? at : 0, Math.min(STEP_BYTES, size - at));
+                if (!isHeldWhole()) {
+                    context.store.read(file, at, step);
+                }
+                checksums.put(BlockChecksums.checksums(step));
+                digest.update(step.asByteBuffer());
+            }
+            blocks = new BlockChecksums(checksums.flip());
+            return Sha256.hex(digest);
         }
     }
 
@@ -64,8 +153,10 @@ final class InputReader {
             return;
         }
         context.writeProbe.requireWritable();
-        context.buffers.requireRoom(
-                items.stream().map(files).mapToLong(StoredFile::size).max().orElseThrow());
+        context.buffers.requireRoom(heldBytes(items.stream()
+                .map(files)
+                .max(Comparator.comparingLong(StoredFile::size))
+                .orElseThrow()));
         // A file's buffer may be twice its size.
         ReadAhead ahead =
                 ReadAhead.forPath(files.apply(items.getFirst()).path()).within(context.budgetBytes / 2);
@@ -98,23 +189,25 @@ final class InputReader {
         currentFile = null;
     }
 
-    /** Reads the same again into the same memory, and returns why it could not, if so. */
+    /** Reads the same file again, and returns why it could not, if so. */
     @Nullable
     Refusal fetchAgain(Fetched fetched) throws IOException {
-        Fetched again = new Fetched(
-                fetched.file(),
-                fetched.buffer(),
-                fill(fetched.file(), fetched.buffer().bytes()));
-        count(again);
-        return again.failure();
+        fetched.fill();
+        count(fetched);
+        return fetched.failure();
     }
 
     /** The file's SHA-256. */
-    String checksum(Fetched fetched) {
-        return Sha256.hex(sha256, fetched.buffer().bytes());
+    String checksum(Fetched fetched) throws IOException {
+        if (fetched.sha256 != null) {
+            return fetched.sha256;
+        }
+        return fetched.file.size() > STEP_BYTES
+                ? fetched.checksumInSteps()
+                : Sha256.hex(digest, fetched.buffer.bytes());
     }
 
-    /** Reads twice more what has given two checksums. The memory then holds the last read. */
+    /** Reads twice more what has given two checksums. The content is then the last read's. */
     Stability stability(Fetched fetched, String before, String later) throws IOException {
         String third = fetchAgain(fetched) == null ? checksum(fetched) : "";
         if (fetchAgain(fetched) != null || !checksum(fetched).equals(third)) {
@@ -147,29 +240,31 @@ final class InputReader {
     private void count(Fetched fetched) {
         if (fetched.failure() == null) {
             filesRead++;
-            bytesRead += fetched.buffer().bytes().byteSize();
+            bytesRead += fetched.file().size();
         }
     }
 
     private Fetched fetch(StoredFile file, Buffers.Lender buffers) throws IOException {
-        Buffers.Buffer buffer = buffers.take(file.size());
+        Fetched fetched = new Fetched(file, buffers.take(heldBytes(file)));
         try {
-            return new Fetched(file, buffer, fill(file, buffer.bytes()));
+            fetched.fill();
+            return fetched;
         } catch (StoreAccessException e) {
-            buffer.close();
+            fetched.close();
             throw e;
         }
     }
 
-    private @Nullable Refusal fill(StoredFile file, MemorySegment into) throws StoreAccessException {
-        try {
-            context.store.read(file, into);
-            return null;
-        } catch (StoreAccessException e) {
-            throw e;
-        } catch (IOException e) {
-            return unreadable(e);
-        }
+    /** A file that is too large for memory needs no copy on disk if the system's own cache can give it again. */
+    private long heldBytes(StoredFile file) throws IOException {
+        String path = file.path();
+        boolean streamed = file.size() > STEP_BYTES
+                && !context.buffers.fitsInMemory(file.size())
+                && !Stores.isRemote(path)
+                && context.store
+                        .fuseMount(path.substring(0, path.lastIndexOf('/') + 1))
+                        .isEmpty();
+        return streamed ? STEP_BYTES : file.size();
     }
 
     static Refusal unreadable(IOException failure) {

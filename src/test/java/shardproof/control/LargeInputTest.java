@@ -27,7 +27,7 @@ import shardproof.worker.Worker;
 @Tag("slow")
 class LargeInputTest extends OnSite {
     @Test
-    void aFileThatIsSpooledAndSharedAmongThreadsCountsEachRowOnce() throws IOException {
+    void aFileThatIsSharedAmongThreadsCountsEachRowOnce() throws IOException {
         String body = "x".repeat(1000);
         List<Row> rows = new ArrayList<>(
                 Row.range(1, 1, 72_000).stream().map(row -> row.withBody(body)).toList());
@@ -38,7 +38,7 @@ class LargeInputTest extends OnSite {
         assertThat(site.verify().shards().get(1))
                 .returns(VERIFIED, ShardStatus::verdict)
                 .returns(72_003L, ShardStatus::archiveRows);
-        assertThat(site.filesBelow("state/spool")).isEmpty();
+        assertThat(site.path("state/spool")).doesNotExist();
 
         // The copies lie in different row groups, and are on both sides.
         rows.set(71_000, rows.get(5));

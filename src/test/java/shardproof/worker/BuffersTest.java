@@ -39,6 +39,32 @@ class BuffersTest {
     }
 
     @Test
+    void onlyOneOfATasksBuffersIsLargerThanItNeedsToBe(@TempDir Path folder) throws IOException {
+        try (Buffers.Lender lender = new Buffers(folder, 64 * MIB).new Lender()) {
+            List<MemorySegment> large = List.of(DirectMemory.SHARED.take(16 * MIB), DirectMemory.SHARED.take(16 * MIB));
+            try (Buffers.Buffer first = lender.take(5 * MIB)) {
+                large.forEach(DirectMemory.SHARED::giveBack);
+                try (Buffers.Buffer second = lender.take(5 * MIB)) {
+                    assertThat(large)
+                            .map(MemorySegment::address)
+                            .doesNotContain(
+                                    first.bytes().address(), second.bytes().address());
+                }
+            }
+        }
+    }
+
+    @Test
+    void largerIdleMemoryServesBeforeNewMemoryIsTouched() {
+        DirectMemory pool = new DirectMemory(16 * MIB);
+        List<MemorySegment> idle = List.of(pool.take(MIB), pool.take(4 * MIB), pool.take(8 * MIB));
+        idle.forEach(pool::giveBack);
+
+        assertThat(pool.takeAtLeast(2 * MIB)).isSameAs(idle.get(1));
+        assertThat(pool.take(2 * MIB)).isNotIn(idle);
+    }
+
+    @Test
     void aFullPoolKeepsNoMore() {
         DirectMemory pool = new DirectMemory(MIB);
         List<MemorySegment> taken = List.of(pool.take(MIB), pool.take(MIB));
