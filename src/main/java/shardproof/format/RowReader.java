@@ -24,6 +24,19 @@ public interface RowReader extends AutoCloseable {
         /** One of the job's columns. A column that nobody asks for is neither decoded nor checked. */
         ColumnVector column(int index) throws FileFault;
 
+        /** The same in the shape that the file gives it, which is often less work. */
+        default ColumnValues values(int index) throws FileFault {
+            return ColumnValues.of(column(index));
+        }
+
+        /**
+         * The same for a column that is not asked for again. It is valid until the next call for any column, so all can
+         * share arrays that stay in the processor's cache.
+         */
+        default ColumnValues takeValues(int index) throws FileFault {
+            return values(index);
+        }
+
         /** Whether the file holds the column. If not, its values come from the path, or are NULL. */
         boolean isStored(int index);
     }

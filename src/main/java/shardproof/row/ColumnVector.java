@@ -35,7 +35,7 @@ public final class ColumnVector extends ValueWriter {
     private byte[] data = copies.array();
     private int size;
 
-    /** What {@link #gather} has learnt about the first {@code surveyed} values, so that it can skip what they share. */
+    /** The number of values that {@link #shortest} and {@link #longest} are known for. */
     private int surveyed;
 
     private int shortest = Integer.MAX_VALUE;
@@ -74,6 +74,17 @@ public final class ColumnVector extends ValueWriter {
     /** Each payload's length, or {@link #NULL_LENGTH}, in which case both words are zero. */
     public int[] lengths() {
         return lengths;
+    }
+
+    /** The least of the {@link #lengths}. */
+    public int shortest() {
+        survey();
+        return shortest;
+    }
+
+    public int longest() {
+        survey();
+        return longest;
     }
 
     public long[] firstWords() {
@@ -190,9 +201,8 @@ public final class ColumnVector extends ValueWriter {
 
     /** Becomes the given rows of {@code source}, which may be this vector if the rows rise. */
     public void gather(ColumnVector source, int[] rows, int count) {
-        source.survey();
-        int least = source.shortest;
-        int most = source.longest;
+        int least = source.shortest();
+        int most = source.longest();
         forget();
         data = source.data;
         gather(source.firstWords, rows, count, firstWords);
@@ -212,6 +222,17 @@ public final class ColumnVector extends ValueWriter {
         size = count;
     }
 
+    /** Becomes a run of the values of {@code source}. */
+    public void copy(ColumnVector source, int first, int count) {
+        forget();
+        data = source.data;
+        System.arraycopy(source.lengths, first, lengths, 0, count);
+        System.arraycopy(source.firstWords, first, firstWords, 0, count);
+        System.arraycopy(source.secondWords, first, secondWords, 0, count);
+        System.arraycopy(source.offsets, first, offsets, 0, count);
+        size = count;
+    }
+
     /** Becomes one encoded value, many times over. */
     public void repeat(byte[] encoded, int count) {
         clear();
@@ -223,39 +244,26 @@ public final class ColumnVector extends ValueWriter {
         size = count;
     }
 
+    /** Becomes {@code rowCount} rows, of which row {@code rows[i]} is value {@code indexes[i]} and the others are NULL. */
+    public void scatter(ColumnVector source, int[] indexes, int[] rows, int count, int rowCount) {
+        int most = source.longest();
+        forget();
+        data = source.data;
+        Arrays.fill(lengths, 0, rowCount, NULL_LENGTH);
+        Arrays.fill(firstWords, 0, rowCount, 0);
+        Arrays.fill(secondWords, 0, rowCount, 0);
+        scatter(source.lengths, source.firstWords, indexes, rows, count, lengths, firstWords);
+        if (most > Long.BYTES) {
+            scatter(source.offsets, source.secondWords, indexes, rows, count, offsets, secondWords);
+        }
+        size = rowCount;
+    }
+
     /** Moves the values apart, to the rows where {@code present} is 1, and makes those where it is 0 NULL. */
     public void spread(int[] present, int count) {
-        if (size > 0 && lengths[0] <= HEAD_BYTES && oneLength()) {
-            spreadShort(present, count);
-        } else {
-            spreadAny(present, count);
-        }
+        spreadAny(present, count);
         forget();
         size = count;
-    }
-
-    public boolean hasNull() {
-        if (size > 0 && oneLength()) {
-            return lengths[0] == NULL_LENGTH;
-        }
-        int signs = 0;
-        for (int row = 0; row < size; row++) {
-            signs |= lengths[row];
-        }
-        return signs < 0;
-    }
-
-    /** Whether all payloads have one length, or all values are NULL. */
-    public boolean oneLength() {
-        return Arrays.equals(lengths, 0, size - 1, lengths, 1, size);
-    }
-
-    /** Whether there is one short value in every row. */
-    public boolean oneValue() {
-        return lengths[0] <= HEAD_BYTES
-                && Arrays.equals(firstWords, 0, size - 1, firstWords, 1, size)
-                && Arrays.equals(secondWords, 0, size - 1, secondWords, 1, size)
-                && oneLength();
     }
 
     /** Whether a value equals one of a vector of the same type. */
@@ -304,28 +312,6 @@ public final class ColumnVector extends ValueWriter {
         size += count;
     }
 
-    /** Values of one short length need only their words moved. */
-    private void spreadShort(int[] present, int count) {
-        int length = lengths[0];
-        spread(firstWords, size, present, count);
-        if (length > Long.BYTES) {
-            spread(secondWords, size, present, count);
-        } else {
-            Arrays.fill(secondWords, size, count, 0);
-        }
-        for (int row = 0; row < count; row++) {
-            lengths[row] = length | (present[row] - 1);
-        }
-    }
-
-    private static void spread(long[] words, int size, int[] present, int count) {
-        for (int row = count - 1, from = size; row >= 0; row--) {
-            int kept = -present[row];
-            from += kept;
-            words[row] = words[from] & kept;
-        }
-    }
-
     private void spreadAny(int[] present, int count) {
         for (int row = count - 1, from = size; row >= 0; row--) {
             // Masks, since a branch on NULL is often mispredicted.
@@ -346,21 +332,42 @@ public final class ColumnVector extends ValueWriter {
     }
 
     private void survey() {
-        for (; surveyed < size; surveyed++) {
-            shortest = Math.min(shortest, lengths[surveyed]);
-            longest = Math.max(longest, lengths[surveyed]);
+        if (surveyed < size) {
+            // Most columns have one length, which a comparison of arrays finds fastest.
+            boolean alike = Arrays.equals(lengths, surveyed, size - 1, lengths, surveyed + 1, size);
+            survey(alike ? size - 1 : surveyed, size);
+            surveyed = size;
         }
     }
 
-    private static void gather(long[] from, int[] rows, int count, long[] to) {
+    private void survey(int from, int to) {
+        int least = shortest;
+        int most = longest;
+        for (int row = from; row < to; row++) {
+            least = Math.min(least, lengths[row]);
+            most = Math.max(most, lengths[row]);
+        }
+        shortest = least;
+        longest = most;
+    }
+
+    public static void gather(long[] from, int[] rows, int count, long[] to) {
         for (int i = 0; i < count; i++) {
             to[i] = from[rows[i]];
         }
     }
 
-    private static void gather(int[] from, int[] rows, int count, int[] to) {
+    public static void gather(int[] from, int[] rows, int count, int[] to) {
         for (int i = 0; i < count; i++) {
             to[i] = from[rows[i]];
+        }
+    }
+
+    private static void scatter(
+            int[] ints, long[] longs, int[] indexes, int[] rows, int count, int[] intsOut, long[] longsOut) {
+        for (int i = 0; i < count; i++) {
+            intsOut[rows[i]] = ints[indexes[i]];
+            longsOut[rows[i]] = longs[indexes[i]];
         }
     }
 

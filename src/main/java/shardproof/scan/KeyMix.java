@@ -1,32 +1,75 @@
 package shardproof.scan;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import shardproof.format.ColumnValues;
 import shardproof.row.ColumnVector;
 
 /**
  * Spreads keys evenly over 64 bits. No verdict rests on it: a collision only costs time. With secret factors, nobody who
  * writes rows can aim at one.
  */
-record KeyMix(long left, long right) {
+final class KeyMix {
     private static final long GOLDEN_RATIO = 0x9e37_79b9_7f4a_7c15L;
 
-    /** Mixes the first {@code count} columns into one number for each row. */
-    void mix(ColumnVector[] columns, int count, long[] out) {
-        int rows = columns[0].size();
-        int mixed = columns[0].oneValue() ? 1 : rows;
-        Arrays.fill(out, 0, mixed, 0);
-        add(columns[0], mixed, out);
-        Arrays.fill(out, mixed, rows, out[0]);
-        for (int column = 1; column < count; column++) {
-            add(columns[column], rows, out);
+    private final long left;
+    private final long right;
+
+    /** The dictionary of which {@link #entryMixes} has each entry's mix as a first column. */
+    private @Nullable Object dictionary;
+
+    private long[] entryMixes = new long[0];
+
+    KeyMix(long left, long right) {
+        this.left = left;
+        this.right = right;
+    }
+
+    /** Writes each row's mix of a key's first column, in which no row is absent. */
+    void start(ColumnValues column, long[] states) {
+        if (column.dictionary() == null) {
+            start(column.entries(), states);
+            return;
+        }
+        if (!column.dictionary().equals(dictionary)) {
+            dictionary = column.dictionary();
+            if (entryMixes.length < column.entries().size()) {
+                entryMixes = new long[column.entries().size()];
+            }
+            start(column.entries(), entryMixes);
+        }
+        if (column.isConstant()) {
+            Arrays.fill(states, 0, column.size(), entryMixes[column.indexes()[0]]);
+        } else {
+            ColumnVector.gather(entryMixes, column.indexes(), column.size(), states);
         }
     }
 
-    private void add(ColumnVector values, int rows, long[] states) {
+    void start(ColumnVector values, long[] states) {
+        Arrays.fill(states, 0, values.size(), 0);
+        add(values, states);
+    }
+
+    /** Mixes a further column into each row's number. */
+    void add(ColumnVector values, long[] states) {
+        if (values.longest() <= ColumnVector.HEAD_BYTES && values.shortest() == values.longest()) {
+            addWords(values.longest() * left, values.firstWords(), values.secondWords(), values.size(), states);
+        } else {
+            addAny(values, states);
+        }
+    }
+
+    private void addWords(long length, long[] firstWords, long[] secondWords, int rows, long[] states) {
+        for (int row = 0; row < rows; row++) {
+            states[row] = fold(step(states[row] + length, firstWords[row], secondWords[row]), GOLDEN_RATIO);
+        }
+    }
+
+    private void addAny(ColumnVector values, long[] states) {
         int[] lengths = values.lengths();
         long[] firstWords = values.firstWords();
         long[] secondWords = values.secondWords();
-        for (int row = 0; row < rows; row++) {
+        for (int row = 0, rows = values.size(); row < rows; row++) {
             int length = lengths[row];
             long state = step(states[row] + length * left, firstWords[row], secondWords[row]);
             if (length > ColumnVector.HEAD_BYTES) {

@@ -3,8 +3,8 @@ package shardproof.scan;
 import shardproof.row.ColumnVector;
 
 /**
- * The two loops of NH over 64-bit words, in which a pair of words (x, y) adds the product (x + k)(y + l) to a sum. All
- * kernels give the same sums.
+ * The loops of NH over 64-bit words, in which a pair of words (x, y) adds the product (x + k)(y + l) to a sum. All
+ * kernels give the same sums. For {@code parts} and {@code terms}, see {@link NhSums}.
  */
 interface NhKernel {
     int PAIR_BYTES = 16;
@@ -15,9 +15,15 @@ interface NhKernel {
     /** A kernel may work on this many words at once, and so touch words and rows beyond those that count. */
     int MOST_LANES = ColumnVector.SLACK_BYTES / Long.BYTES;
 
-    /** Adds the first {@code count} of the pairs to each row. */
-    void addPairs(NhPairs[] pairs, int count, int rows, NhSums sums);
+    /** Adds {@code (xs[row] + k) * factor} to each row: a pair of which one word is the same in all. */
+    void addMultiples(long[] xs, long k, long factor, int rows, long[] parts, int pass);
+
+    /** Adds {@code (xs[row] + k) * (ys[row] + l)} to each row whose mask is -1. The other masks are 0. */
+    void addPairs(long[] xs, long k, long[] ys, long l, long[] masks, int rows, long[] parts, int pass);
 
     /** Adds each message to its row, in both passes, as big-endian words padded with zeros to whole pairs. */
-    void addBytes(byte[] data, NhMessages messages, NhKey key, NhSums first, NhSums second);
+    void addBytes(NhMessages messages, NhKey key, long[] terms);
+
+    /** For each i below {@code count}, adds term {@code indexes[i]} of {@code source} to term {@code rows[i]}. */
+    void addTerms(long[] source, int[] indexes, int[] rows, int count, long[] terms);
 }

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Random;
 import java.util.function.Function;
 import shardproof.common.VectorChoice;
+import shardproof.format.ColumnValues;
 import shardproof.row.ColumnVector;
 
 /** The process's choice of NH kernel. */
@@ -34,24 +35,33 @@ final class NhKernels {
         int room = SAMPLE_ROWS + NhKernel.MOST_LANES;
         byte[] data = new byte[SAMPLE_ROWS + NhKernel.MOST_BYTES + ColumnVector.SLACK_BYTES];
         random.nextBytes(data);
-        NhMessages messages = new NhMessages(SAMPLE_ROWS);
-        for (int row = 0; row < SAMPLE_ROWS; row++) {
-            messages.add(row, random.nextInt(SAMPLE_ROWS), 1 + random.nextInt(1 << random.nextInt(4, 12)));
-        }
+        int[] offsets = random.ints(SAMPLE_ROWS, 0, SAMPLE_ROWS).toArray();
+        int[] lengths = new int[SAMPLE_ROWS];
+        Arrays.setAll(lengths, _ -> 1 + random.nextInt(1 << random.nextInt(4, 12)));
+        NhMessages messages = new NhMessages(data, offsets, lengths, 0, ColumnValues.IN_ORDER, SAMPLE_ROWS);
         int keyPairs = NhKernel.MOST_BYTES / NhKernel.PAIR_BYTES;
         NhKey key =
                 new NhKey(LongBuffer.wrap(random.longs(NhKey.words(keyPairs)).toArray()), keyPairs);
         long[] masks = random.longs(room, -1, 1).toArray();
-        NhPairs[] pairs = new NhPairs[8];
-        Arrays.setAll(pairs, _ -> new NhPairs(key.straight, random.nextLong(), key.crossed, random.nextLong(), masks));
+        long[] factors = random.longs(8).toArray();
+        NhSums sums = new NhSums();
+        long[] entries = random.longs((long) SAMPLE_ROWS * NhSums.TERM_WORDS, 0, 1L << 40)
+                .toArray();
         return kernel -> {
-            NhSums first = new NhSums(room);
-            NhSums second = new NhSums(room);
-            kernel.addBytes(data, messages, key, first, second);
-            for (int count = 1; count <= pairs.length; count++) {
-                kernel.addPairs(pairs, count, SAMPLE_ROWS, first);
+            sums.fill(room, new long[NhSums.TERM_WORDS]);
+            kernel.addBytes(messages, key, sums.terms);
+            for (long factor : factors) {
+                kernel.addMultiples(key.straight, ~factor, factor, SAMPLE_ROWS, sums.parts, 0);
+                kernel.addPairs(key.straight, factor, key.crossed, ~factor, masks, SAMPLE_ROWS, sums.parts, 1);
+                kernel.addTerms(entries, offsets, ColumnValues.IN_ORDER, SAMPLE_ROWS, sums.terms);
             }
-            return new Object[] {first.parts(SAMPLE_ROWS), second.parts(SAMPLE_ROWS)};
+            sums.merge(SAMPLE_ROWS);
+            long[] results = new long[4 * SAMPLE_ROWS];
+            Arrays.setAll(results, index -> {
+                int at = index / 4 * NhSums.TERM_WORDS + index / 2 % 2;
+                return index % 2 == 0 ? NhSums.low(sums.terms, at) : NhSums.high(sums.terms, at);
+            });
+            return results;
         };
     }
 }

@@ -36,7 +36,7 @@ public interface RowBatch {
     /** The shard that the rule gives the row, wherever it lies. */
     int ruleShard(int row);
 
-    /** For each row, 32 bits for each of the job's columns that depend on that column's value alone. */
+    /** For each row, 32 bits for each of the job's columns that depend on that column's value alone. Only a second read has them. */
     int[][] columnFingerprints();
 
     /** The canonical encoding of the row's key. */

@@ -2,9 +2,11 @@ package shardproof.scan;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static shardproof.format.RowReader.BATCH_ROWS;
-import static shardproof.row.ColumnVector.HEAD_BYTES;
-import static shardproof.scan.NhKernel.MOST_BYTES;
-import static shardproof.scan.NhKernel.PAIR_BYTES;
+import static shardproof.scan.NhSums.BOTTOM;
+import static shardproof.scan.NhSums.MIDDLE;
+import static shardproof.scan.NhSums.STRIDE;
+import static shardproof.scan.NhSums.TERM_WORDS;
+import static shardproof.scan.NhSums.TOP;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -12,67 +14,85 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.LongBuffer;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
-import java.util.stream.LongStream;
+import java.util.Map;
 import javax.crypto.Cipher;
 import javax.crypto.ShortBufferException;
+import org.jspecify.annotations.Nullable;
 import shardproof.common.Sha256;
+import shardproof.format.ColumnValues;
+import shardproof.row.ColumnType;
 import shardproof.row.ColumnVector;
-import shardproof.row.Encoding;
 
 /**
  * The keyed hash of each row of a batch: two passes of NH, then AES. docs/encoding.md defines it and derives its bound.
  * NH is a sum, and each column has keys of its own, so the columns are added one at a time and no row is ever assembled.
+ *
+ * <p>For the same reason a value's term can be computed apart from its row, and so once for a dictionary's entry. Such a
+ * column adds a NULL's term to all rows, and to those with a value the difference from it.
  */
 final class RowHash {
     static final String NAME = "nh64x2-aes256/1";
 
-    private static final int PAIRS = MOST_BYTES / PAIR_BYTES;
+    private static final int PAIRS = NhKernel.MOST_BYTES / NhKernel.PAIR_BYTES;
     private static final int COLUMN_WORDS = NhKey.words(1 + PAIRS);
 
-    /** Adding pairs together saves storing the sums after each. More than these would have left the cache by then. */
-    private static final int WAITING_PAIRS = 8;
+    /** The terms of a larger dictionary go with their file. */
+    private static final int KEPT_ENTRIES = 128;
+
+    /** With a value in fewer than one of this many rows, a column's values are hashed apart. */
+    private static final int SPARSE = 3;
 
     private static final int AES_BYTES = 16;
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final long[] ZEROS = new long[BATCH_ROWS];
-    private static final long[] EVERY_ROW =
-            LongStream.generate(() -> -1).limit(BATCH_ROWS).toArray();
 
-    /**
-     * A column's keys.
-     *
-     * @param head for a value's first pair, which is its header and the first word of its payload
-     * @param tail for the rest
-     */
-    private record Column(NhKey head, NhKey tail) {}
+    private static final class Column {
+        final NhKey head;
+        final NhKey tail;
+        final long[] nullTerm = new long[TERM_WORDS];
+        final long[] minusNull;
 
-    private final StandIns standIns;
+        /** The dictionary of which {@link #terms} has each entry's term, less a NULL's. */
+        @Nullable
+        Object dictionary;
+
+        long[] terms = new long[0];
+
+        Column(LongBuffer words) {
+            head = new NhKey(words, 1);
+            tail = new NhKey(words, PAIRS);
+            for (int pass = 0; pass < NhKey.PASSES; pass++) {
+                NhSums.addProduct(nullTerm, pass, head.k(0, pass), head.l(0, pass));
+            }
+            minusNull = NhSums.negate(nullTerm);
+        }
+    }
+
+    private final ValueHash valueHash;
     private final Column[] columns;
     private final Cipher innerCipher;
     private final Cipher outerCipher;
-    private final NhSums first = new NhSums(BATCH_ROWS);
-    private final NhSums second = new NhSums(BATCH_ROWS);
+    private final NhSums sums = new NhSums();
 
-    /** For each pass, what a NULL in every column without a slot would add. */
-    private final NhSums addedNulls = new NhSums(NhKey.PASSES);
+    /** For values that are hashed apart from their rows. */
+    private final NhSums apart = new NhSums();
 
-    private final boolean anyAdded;
+    /** For a batch of a dictionary's entries, or of values with their NULLs. */
+    private final Map<ColumnType, ColumnVector> slices = new EnumMap<>(ColumnType.class);
 
-    /** For each pass, the pairs that wait for the kernel. */
-    private final NhPairs[][] pairs = new NhPairs[NhKey.PASSES][WAITING_PAIRS];
+    /** The negative of what a NULL in every column without a slot would add. */
+    private final long[] minusAddedNulls = new long[TERM_WORDS];
 
-    /** Each waiting pair's headers or masks, if it has any of its own. */
-    private final long[][] pairWords = new long[WAITING_PAIRS][BATCH_ROWS];
+    /** What every row of the batch adds to its {@link #sums}. */
+    private final long[] common = new long[TERM_WORDS];
 
-    private final NhMessages tails = new NhMessages(BATCH_ROWS);
     private final byte[] plain = new byte[BATCH_ROWS * AES_BYTES];
     private final byte[] encrypted = new byte[BATCH_ROWS * AES_BYTES];
     private final LongBuffer encryptedWords =
             ByteBuffer.wrap(encrypted).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer();
     private NhKernel kernel = new ScalarNh();
     private int rows;
-    private int pairCount;
 
     /**
      * A column takes the key words of its place among the {@code slots}. One that has none was added after a release.
@@ -80,20 +100,18 @@ final class RowHash {
      */
     RowHash(Secrets secrets, List<String> names, List<String> slots) {
         LongBuffer words = secrets.words("nh", NhKey.words(PAIRS) + slots.size() * COLUMN_WORDS);
-        standIns = new StandIns(new NhKey(words, PAIRS), secrets.hmac("long"));
+        valueHash = new ValueHash(new StandIns(new NhKey(words, PAIRS), secrets.hmac("long")));
         columns = new Column[names.size()];
         for (int index = 0; index < columns.length; index++) {
             int slot = slots.indexOf(names.get(index));
             LongBuffer own = slot >= 0
                     ? words.position(NhKey.words(PAIRS) + slot * COLUMN_WORDS)
                     : secrets.words("column/" + Sha256.hex(names.get(index).getBytes(UTF_8)), COLUMN_WORDS);
-            NhKey head = new NhKey(own, 1);
-            columns[index] = new Column(head, new NhKey(own, PAIRS));
-            for (int pass = 0; slot < 0 && pass < NhKey.PASSES; pass++) {
-                addedNulls.addProduct(pass, head.k(0, pass), head.l(0, pass));
+            columns[index] = new Column(own);
+            if (slot < 0) {
+                NhSums.add(columns[index].minusNull, 0, minusAddedNulls, 0);
             }
         }
-        anyAdded = !slots.containsAll(names);
         innerCipher = secrets.aes("inner");
         outerCipher = secrets.aes("outer");
     }
@@ -101,134 +119,80 @@ final class RowHash {
     void begin(int batchRows, NhKernel batchKernel) {
         rows = batchRows;
         kernel = batchKernel;
-        pairCount = 0;
-        first.clear(rows);
-        second.clear(rows);
-        if (anyAdded) {
-            subtractAddedNulls(0, first);
-            subtractAddedNulls(1, second);
-        }
+        sums.fill(rows, minusAddedNulls);
+        Arrays.fill(common, 0);
     }
 
-    private void subtractAddedNulls(int pass, NhSums sums) {
-        long low = -addedNulls.low(pass);
-        long high = ~addedNulls.high(pass) + (low == 0 ? 1 : 0);
-        for (int row = 0; row < rows; row++) {
-            sums.add(row, low & NhSums.HALF_MASK, low >>> Integer.SIZE, high);
-        }
-    }
-
-    /** Adds one of the job's columns to each row. The vector has room for a whole batch, and stays as it is until the end. */
-    void add(int index, ColumnVector values) {
-        if (pairCount + 2 > WAITING_PAIRS) {
-            addWaitingPairs();
-        }
+    /** Adds one of the job's columns to each row. Entries that are no dictionary have room for a whole batch. */
+    void add(int index, ColumnValues values) {
         Column column = columns[index];
-        long tag = (long) Encoding.tag(values.type()) << Integer.SIZE;
-        int length = values.lengths()[0];
-        if (length <= HEAD_BYTES && values.oneLength()) {
-            addPairs(ZEROS, header(tag, length), values.firstWords(), EVERY_ROW, column.head());
-            if (length > Long.BYTES) {
-                addPairs(values.secondWords(), 0, ZEROS, EVERY_ROW, column.tail());
-            }
+        Object dictionary = values.dictionary();
+        if (dictionary == null && values.count() * SPARSE >= rows) {
+            ColumnVector all = values.isPlain()
+                    ? values.entries()
+                    : values.expand(slice(values.entries().type()));
+            valueHash.add(all, column.head, column.tail, kernel, sums);
             return;
         }
-        long[] headers = pairWords[pairCount];
-        long[] masks = pairWords[pairCount + 1];
-        int longest = describe(tag, values.lengths(), headers, masks);
-        long[] firstWords = longest > MOST_BYTES ? addStandIns(column.tail(), values) : values.firstWords();
-        addPairs(headers, 0, firstWords, EVERY_ROW, column.head());
-        if (Arrays.mismatch(masks, 0, rows, ZEROS, 0, rows) >= 0) {
-            addPairs(values.secondWords(), 0, ZEROS, masks, column.tail());
+        NhSums.add(column.nullTerm, 0, common, 0);
+        if (values.count() == 0) {
+            return;
         }
-        if (longest > HEAD_BYTES) {
-            NhKernels.CHOICE.count(listTails(values.lengths(), values.offsets()));
-            kernel.addBytes(values.data(), tails, column.tail(), first, second);
+        if (dictionary != null && !dictionary.equals(column.dictionary)) {
+            hashEntries(column, values.entries());
+            column.dictionary = dictionary;
+        }
+        if (values.isConstant()) {
+            NhSums.add(column.terms, values.indexes()[0] * TERM_WORDS, common, 0);
+        } else {
+            long[] terms = dictionary != null ? column.terms : hashApart(column, values.entries());
+            kernel.addTerms(terms, values.indexes(), values.rows(), values.count(), sums.terms);
         }
     }
 
     /** Writes each row's hash: the low half at 2i, and the high half at 2i + 1. */
     void finish(long[] hashes) {
-        addWaitingPairs();
         Arrays.fill(encrypted, 0, rows * AES_BYTES, (byte) 0);
-        chain(first, innerCipher);
-        chain(second, outerCipher);
+        chain(0, innerCipher);
+        chain(1, outerCipher);
         encryptedWords.get(0, hashes, 0, 2 * rows);
     }
 
-    private void addWaitingPairs() {
-        NhKernels.CHOICE.count((long) rows * pairCount * PAIR_BYTES);
-        kernel.addPairs(pairs[0], pairCount, rows, first);
-        kernel.addPairs(pairs[1], pairCount, rows, second);
-        pairCount = 0;
-    }
-
-    /** A NULL has the tag 0 and the length 0. */
-    private static long header(long tag, int length) {
-        return (tag | length) & ~(length >> 31);
-    }
-
-    /** -1 if {@code least < length <= most}, and else 0. A branch on lengths is often mispredicted. */
-    private static int within(int length, int least, int most) {
-        return ((least - length) & (length - most - 1)) >> 31;
-    }
-
-    /** Notes each value's header, and masks the values that end in their second word. Returns the greatest length. */
-    private int describe(long tag, int[] lengths, long[] headers, long[] masks) {
-        int longest = 0;
-        for (int row = 0; row < rows; row++) {
-            int length = lengths[row];
-            longest = Math.max(longest, length);
-            headers[row] = header(tag, length);
-            masks[row] = within(length, Long.BYTES, HEAD_BYTES);
+    /** Lets go of what a file's dictionaries took. */
+    void release() {
+        slices.values().forEach(ColumnVector::clear);
+        for (Column column : columns) {
+            column.dictionary = null;
+            column.terms = column.terms.length > KEPT_ENTRIES * TERM_WORDS ? new long[0] : column.terms;
         }
-        return longest;
     }
 
-    /** Lists what follows the first word of each value that lies in the vector's data. Returns the column's size. */
-    private long listTails(int[] lengths, int[] offsets) {
-        int count = 0;
-        long bytes = 0;
-        for (int row = 0; row < rows; row++) {
-            int length = lengths[row];
-            tails.rows[count] = row;
-            tails.offsets[count] = offsets[row] + Long.BYTES;
-            tails.lengths[count] = length - Long.BYTES;
-            count -= within(length, HEAD_BYTES, MOST_BYTES);
-            bytes += length;
-        }
-        tails.count = count;
-        return bytes;
+    /** Returns each value's term, less a NULL's, in an array that the next call overwrites. */
+    private long[] hashApart(Column column, ColumnVector values) {
+        apart.fill(values.size(), column.minusNull);
+        valueHash.add(values, column.head, column.tail, kernel, apart);
+        apart.merge(values.size());
+        return apart.terms;
     }
 
-    /** Adds the pair (x + {@code plus}, y) to each row, under the key's first pair. */
-    private void addPairs(long[] xs, long plus, long[] ys, long[] rowMasks, NhKey key) {
-        for (int pass = 0; pass < NhKey.PASSES; pass++) {
-            pairs[pass][pairCount] = new NhPairs(xs, plus + key.k(0, pass), ys, key.l(0, pass), rowMasks);
+    private void hashEntries(Column column, ColumnVector entries) {
+        if (column.terms.length < entries.size() * TERM_WORDS) {
+            column.terms = new long[entries.size() * TERM_WORDS];
         }
-        pairCount++;
+        ColumnVector slice = slice(entries.type());
+        for (int first = 0; first < entries.size(); first += BATCH_ROWS) {
+            slice.copy(entries, first, Math.min(BATCH_ROWS, entries.size() - first));
+            System.arraycopy(hashApart(column, slice), 0, column.terms, first * TERM_WORDS, slice.size() * TERM_WORDS);
+        }
     }
 
-    /**
-     * NH needs a key as long as its input, so a longer payload has a stand-in. This adds the tail of each, and returns
-     * the first words with those of the stand-ins.
-     */
-    private long[] addStandIns(NhKey key, ColumnVector values) {
-        long[] firstWords = Arrays.copyOf(values.firstWords(), Math.min(BATCH_ROWS, rows + NhKernel.MOST_LANES));
-        for (int row = 0; row < rows; row++) {
-            int length = values.lengths()[row];
-            if (length > MOST_BYTES) {
-                byte[] standIn = standIns.of(values.data(), values.offsets()[row], length, kernel);
-                firstWords[row] = Encoding.longAt(standIn, 0);
-                ScalarNh.addMessage(standIn, Long.BYTES, Sha256.BYTES - Long.BYTES, key, row, first, second);
-            }
-        }
-        return firstWords;
+    private ColumnVector slice(ColumnType type) {
+        return slices.computeIfAbsent(type, _ -> new ColumnVector(type, BATCH_ROWS));
     }
 
     /** Encrypts each row's sum, xored with its last encrypted block. All rows go in one call, which uses the widest AES. */
-    private void chain(NhSums sums, Cipher cipher) {
-        xor(sums, encrypted, plain, rows);
+    private void chain(int pass, Cipher cipher) {
+        xor(pass, common[BOTTOM + pass], common[MIDDLE + pass], common[TOP + pass]);
         try {
             // A cipher that held blocks back would leave an earlier batch's hashes in their place.
             if (cipher.update(plain, 0, rows * AES_BYTES, encrypted, 0) != rows * AES_BYTES) {
@@ -239,11 +203,20 @@ final class RowHash {
         }
     }
 
-    private static void xor(NhSums sums, byte[] in, byte[] out, int rows) {
-        for (int row = 0; row < rows; row++) {
+    private void xor(int pass, long commonBottom, long commonMiddle, long commonTop) {
+        long[] parts = sums.parts;
+        long[] terms = sums.terms;
+        byte[] in = encrypted;
+        byte[] out = plain;
+        for (int row = 0, count = rows; row < count; row++) {
+            int part = pass * STRIDE + row;
+            int term = row * TERM_WORDS + pass;
+            long bottom = parts[part + BOTTOM * STRIDE] + terms[term + BOTTOM] + commonBottom;
+            long middle = parts[part + MIDDLE * STRIDE] + terms[term + MIDDLE] + commonMiddle;
+            long top = parts[part + TOP * STRIDE] + terms[term + TOP] + commonTop;
             int at = row * AES_BYTES;
-            long low = (long) WORD.get(in, at) ^ sums.low(row);
-            long high = (long) WORD.get(in, at + Long.BYTES) ^ sums.high(row);
+            long low = (long) WORD.get(in, at) ^ NhSums.low(bottom, middle);
+            long high = (long) WORD.get(in, at + Long.BYTES) ^ NhSums.high(bottom, middle, top);
             WORD.set(out, at, low);
             WORD.set(out, at + Long.BYTES, high);
         }

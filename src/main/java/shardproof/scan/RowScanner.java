@@ -1,6 +1,5 @@
 package shardproof.scan;
 
-import static java.util.Objects.requireNonNull;
 import static shardproof.format.RowReader.BATCH_ROWS;
 
 import com.google.common.primitives.Ints;
@@ -16,6 +15,7 @@ import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
+import shardproof.format.ColumnValues;
 import shardproof.format.FileContent;
 import shardproof.format.FileFault;
 import shardproof.format.FileLayout;
@@ -50,7 +50,7 @@ public final class RowScanner implements AutoCloseable {
     private final List<String> names;
     private final int[] keyColumns;
     private final int shardColumn;
-    private final ShardRule rule;
+    private final Placement placement;
     private final boolean formerMeanings;
     private final @Nullable RangeBounds range;
     private final Job job;
@@ -66,7 +66,11 @@ public final class RowScanner implements AutoCloseable {
     private final boolean[] leftOut = new boolean[BATCH_ROWS];
 
     private final Map<String, Long> unmapped = new TreeMap<>();
-    private final Rows rows;
+
+    /** The key's columns after the first. */
+    private final ColumnVector[] laterKeys;
+
+    private final PlacedRows rows;
     private boolean anyLeftOut;
     private long outsideRows;
 
@@ -120,7 +124,7 @@ public final class RowScanner implements AutoCloseable {
             IntFunction<NhKernel> kernels) {
         this.formerMeanings = formerMeanings;
         this.job = job;
-        this.rule = rule;
+        placement = new Placement(rule);
         this.kernels = kernels;
         range = job.rangeBounds();
         columns = job.columns();
@@ -132,7 +136,8 @@ public final class RowScanner implements AutoCloseable {
         hash = new RowHash(secrets, names, slots);
         LongBuffer factors = secrets.words("fingerprint", 2);
         fingerprinter = new KeyMix(factors.get() | 1, factors.get());
-        rows = new Rows(keyColumns.length);
+        laterKeys = new ColumnVector[keyColumns.length - 1];
+        rows = new PlacedRows(keyColumns.length, columns.size(), fingerprinter);
     }
 
     /**
@@ -159,10 +164,15 @@ public final class RowScanner implements AutoCloseable {
                 formerMeanings);
         PathValues path = new PathValues(role.pathValues(), firstReadOfArchive ? role.folderValues() : Map.of());
         RowReader.BatchSink batches = batch -> scan(batch, role, sink);
-        RowReader.Result read = filter == null
-                ? reader.read(file, options, path, groups, batches)
-                : reader.readAgain(file, options, path, groups, new Choice(role, filter, sink), batches);
-        return new Result(read.rows(), outsideRows, Map.copyOf(unmapped), read.layout(), read.deferredFault());
+        try {
+            RowReader.Result read = filter == null
+                    ? reader.read(file, options, path, groups, batches)
+                    : reader.readAgain(file, options, path, groups, new Choice(role, filter, sink), batches);
+            return new Result(read.rows(), outsideRows, Map.copyOf(unmapped), read.layout(), read.deferredFault());
+        } finally {
+            hash.release();
+            rows.release();
+        }
     }
 
     /**
@@ -199,31 +209,36 @@ public final class RowScanner implements AutoCloseable {
 
     private void scan(RowReader.Batch batch, FileRole.Data role, Consumer<RowBatch> sink) throws FileFault {
         place(batch, role);
-        if (anyLeftOut) {
-            dropLeftOut();
-        }
-        if (rows.size > 0) {
-            comparePath(batch, role);
-            hash(batch);
-            sink.accept(rows);
-        } else {
+        int kept = anyLeftOut ? listKeptRows() : rows.size;
+        if (kept == 0) {
             // Whether a file is sound must not depend on which of its rows share a batch with compared ones.
             for (int column = 0; column < columns.size(); column++) {
-                batch.column(column);
+                batch.takeValues(column);
             }
+            return;
         }
+        comparePath(batch, role);
+        hash.begin(rows.size, kernels.apply(rows.size));
+        for (int column = 0; column < columns.size(); column++) {
+            hash.add(column, batch.takeValues(column));
+        }
+        hash.finish(rows.hashes);
+        rows.hasContent = true;
+        if (anyLeftOut) {
+            rows.keep(keptRows, kept);
+        }
+        sink.accept(rows);
     }
 
     private void place(RowReader.Batch batch, FileRole.Data role) throws FileFault {
-        rows.size = batch.size();
+        rows.begin(batch);
         for (int i = 0; i < keyColumns.length; i++) {
-            rows.key[i] = batch.column(keyColumns[i]);
+            rows.key[i] = batch.values(keyColumns[i]);
             if (rows.key[i].hasNull()) {
                 throw new FileFault(
                         Code.NULL_KEY, "the key column " + FileFault.quote(names.get(keyColumns[i])) + " holds a NULL");
             }
         }
-        rows.rowGroup = batch.rowGroup();
         if (anyLeftOut) {
             Arrays.fill(leftOut, false);
             anyLeftOut = false;
@@ -231,11 +246,13 @@ public final class RowScanner implements AutoCloseable {
         if (range != null) {
             markOutside(batch.column(range.column()), range);
         }
-        rows.hasContent = false;
-        rows.shardValues = batch.column(shardColumn);
-        assignShards(rows.shardValues, role);
-        buckets.add(rows.key, rows.cells);
-        fingerprinter.mix(rows.key, rows.key.length, rows.fingerprints);
+        assignShards(batch.values(shardColumn), role);
+        fingerprinter.start(rows.key[0], rows.fingerprints);
+        for (int i = 0; i < laterKeys.length; i++) {
+            laterKeys[i] = batch.column(keyColumns[i + 1]);
+            fingerprinter.add(laterKeys[i], rows.fingerprints);
+        }
+        buckets.add(rows.key[0], laterKeys, rows.cells);
     }
 
     private void markOutside(ColumnVector values, RangeBounds bounds) {
@@ -250,73 +267,48 @@ public final class RowScanner implements AutoCloseable {
         }
     }
 
-    private void assignShards(ColumnVector values, FileRole.Data role) {
+    private void assignShards(ColumnValues values, FileRole.Data role) {
+        int[] shards = rows.ruleShards;
+        placement.place(values, shards);
         int owner = role.owner();
         int expected = owner >= 0 ? owner : role.pathShard();
-        // A file of one directory, or a sorted one, mostly has one value here.
-        boolean allAlike = values.oneValue() && !anyLeftOut && ruleShard(values, 0) != ShardRule.UNPLACED;
-        int placed = allAlike ? 1 : values.size();
-        int shard = 0;
-        for (int row = 0, asked = -1; row < placed; row++) {
+        // A sound file of one shard has nothing else.
+        if (shards[0] >= 0
+                && (expected < 0 || shards[0] == expected)
+                && Arrays.equals(shards, 0, rows.size - 1, shards, 1, rows.size)) {
+            Arrays.fill(rows.cells, 0, rows.size, shards[0] * RowBatch.BUCKETS);
+            return;
+        }
+        for (int row = 0; row < rows.size; row++) {
+            int shard = shards[row];
             // The rule need not know the value of a row outside the range.
-            if (!leftOut[row] && (asked < 0 || !values.same(row, values, asked))) {
-                shard = ruleShard(values, row);
-                asked = row;
-            }
             if (shard == ShardRule.UNPLACED && !leftOut[row]) {
-                leaveOutUnmapped(values, row);
+                leaveOutUnmapped(values.entries(), values.indexes()[row], row);
             }
             rows.cells[row] = (owner >= 0 ? owner : shard) * RowBatch.BUCKETS;
             rows.misplaced[row] = expected >= 0 && shard != expected;
         }
-        Arrays.fill(rows.cells, placed, values.size(), rows.cells[0]);
-        Arrays.fill(rows.misplaced, placed, values.size(), rows.misplaced[0]);
     }
 
-    private int ruleShard(ColumnVector values, int row) {
-        encoder.clear();
-        values.encode(row, encoder);
-        return rule.shardOf(encoder.array(), 0, encoder.size());
-    }
-
-    private void leaveOutUnmapped(ColumnVector values, int row) {
+    private void leaveOutUnmapped(ColumnVector entries, int entry, int row) {
         leftOut[row] = true;
         anyLeftOut = true;
         encoder.clear();
-        values.encode(row, encoder);
-        String value = Values.text(values.type(), encoder.toByteArray());
+        entries.encode(entry, encoder);
+        String value = Values.text(entries.type(), encoder.toByteArray());
         if (unmapped.size() < MAX_UNMAPPED_VALUES || unmapped.containsKey(value)) {
             unmapped.merge(value, 1L, Long::sum);
         }
     }
 
-    private void dropLeftOut() {
+    private int listKeptRows() {
         int kept = 0;
         for (int row = 0; row < rows.size; row++) {
             if (!leftOut[row]) {
                 keptRows[kept++] = row;
             }
         }
-        keep(kept);
-    }
-
-    /** Cuts the placed rows down to the first of {@link #keptRows}. */
-    private void keep(int count) {
-        for (int kept = 0; kept < count; kept++) {
-            rows.cells[kept] = rows.cells[keptRows[kept]];
-            rows.fingerprints[kept] = rows.fingerprints[keptRows[kept]];
-            rows.misplaced[kept] = rows.misplaced[keptRows[kept]];
-        }
-        rows.size = count;
-    }
-
-    /** A column of the batch, cut down to the selected rows. */
-    private ColumnVector selected(RowReader.Batch batch, int column) throws FileFault {
-        ColumnVector values = batch.column(column);
-        if (values.size() > rows.size) {
-            values.gather(values, keptRows, rows.size);
-        }
-        return values;
+        return kept;
     }
 
     private void comparePath(RowReader.Batch batch, FileRole.Data role) throws FileFault {
@@ -325,7 +317,10 @@ public final class RowScanner implements AutoCloseable {
             if (batch.isStored(column)) {
                 ColumnVector expected = new ColumnVector(columns.get(column).type(), 1);
                 expected.repeat(named.getValue(), 1);
-                markDifferent(selected(batch, column), expected);
+                ColumnValues values = batch.values(column);
+                if (!values.isConstant() || !values.entries().same(values.indexes()[0], expected, 0)) {
+                    markDifferent(batch.column(column), expected);
+                }
             }
         }
     }
@@ -334,16 +329,6 @@ public final class RowScanner implements AutoCloseable {
         for (int row = 0; row < values.size(); row++) {
             rows.misplaced[row] |= !values.same(row, expected, 0);
         }
-    }
-
-    private void hash(RowReader.Batch batch) throws FileFault {
-        hash.begin(rows.size, kernels.apply(rows.size));
-        for (int column = 0; column < columns.size(); column++) {
-            rows.values[column] = selected(batch, column);
-            hash.add(column, rows.values[column]);
-        }
-        hash.finish(rows.hashes);
-        rows.hasContent = true;
     }
 
     /** Places each row of a second read, and asks the filter. */
@@ -382,7 +367,7 @@ public final class RowScanner implements AutoCloseable {
             }
             if (keysOnly > 0) {
                 comparePath(batch, role);
-                keep(keysOnly);
+                rows.keep(keptRows, keysOnly);
                 sink.accept(rows);
             }
             return count;
@@ -391,100 +376,6 @@ public final class RowScanner implements AutoCloseable {
         @Override
         public boolean isDoneWith(int rowGroup) {
             return filter.isDoneWith(rowGroup);
-        }
-    }
-
-    private final class Rows implements RowBatch {
-        private static final boolean[] NONE = new boolean[BATCH_ROWS];
-
-        final int[] cells = new int[BATCH_ROWS];
-        final long[] hashes = new long[2 * BATCH_ROWS];
-        final long[] fingerprints = new long[BATCH_ROWS];
-        final boolean[] misplaced = new boolean[BATCH_ROWS];
-        final ColumnVector[] key;
-        final ColumnVector[] values = new ColumnVector[columns.size()];
-
-        @Nullable
-        ColumnVector shardValues;
-
-        boolean hasContent;
-        int size;
-        int rowGroup;
-
-        Rows(int keyColumns) {
-            key = new ColumnVector[keyColumns];
-        }
-
-        @Override
-        public int size() {
-            return size;
-        }
-
-        @Override
-        public int[] cells() {
-            return cells;
-        }
-
-        @Override
-        public long[] hashes() {
-            return hashes;
-        }
-
-        @Override
-        public long[] keyFingerprints() {
-            return fingerprints;
-        }
-
-        @Override
-        public int rowGroup() {
-            return rowGroup;
-        }
-
-        @Override
-        public int ruleShard(int row) {
-            return RowScanner.this.ruleShard(requireNonNull(shardValues), inVectors(row));
-        }
-
-        @Override
-        public boolean hasContent() {
-            return hasContent;
-        }
-
-        /** Only hashing cuts the vectors down to the kept rows. */
-        private int inVectors(int row) {
-            return hasContent ? row : keptRows[row];
-        }
-
-        @Override
-        public int[][] columnFingerprints() {
-            int[][] all = new int[size][values.length];
-            long[] mixed = new long[size];
-            for (int column = 0; column < values.length; column++) {
-                fingerprinter.mix(new ColumnVector[] {values[column]}, 1, mixed);
-                for (int row = 0; row < size; row++) {
-                    all[row][column] = (int) mixed[row];
-                }
-            }
-            return all;
-        }
-
-        @Override
-        public boolean anyMisplaced() {
-            return !Arrays.equals(misplaced, 0, size, NONE, 0, size);
-        }
-
-        @Override
-        public boolean misplaced(int row) {
-            return misplaced[row];
-        }
-
-        @Override
-        public byte[] key(int row) {
-            encoder.clear();
-            for (ColumnVector column : key) {
-                column.encode(inVectors(row), encoder);
-            }
-            return encoder.toByteArray();
         }
     }
 }

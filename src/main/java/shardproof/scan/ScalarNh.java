@@ -1,6 +1,11 @@
 package shardproof.scan;
 
+import static shardproof.scan.NhSums.BOTTOM;
 import static shardproof.scan.NhSums.HALF_MASK;
+import static shardproof.scan.NhSums.MIDDLE;
+import static shardproof.scan.NhSums.STRIDE;
+import static shardproof.scan.NhSums.TERM_WORDS;
+import static shardproof.scan.NhSums.TOP;
 
 import shardproof.row.ColumnVector;
 import shardproof.row.Encoding;
@@ -8,47 +13,54 @@ import shardproof.row.Encoding;
 /** NH in plain arithmetic, for every processor. */
 final class ScalarNh implements NhKernel {
     @Override
-    public void addPairs(NhPairs[] pairs, int count, int rows, NhSums sums) {
-        for (int index = 0; index < count; index++) {
-            addPairs(
-                    pairs[index].xs(),
-                    pairs[index].k(),
-                    pairs[index].ys(),
-                    pairs[index].l(),
-                    pairs[index].masks(),
-                    rows,
-                    sums);
+    public void addMultiples(long[] xs, long k, long factor, int rows, long[] parts, int pass) {
+        for (int row = 0; row < rows; row++) {
+            addToParts(parts, pass * STRIDE + row, xs[row] + k, factor);
         }
     }
 
     @Override
-    public void addBytes(byte[] data, NhMessages messages, NhKey key, NhSums first, NhSums second) {
-        for (int index = 0; index < messages.count; index++) {
-            addMessage(
-                    data, messages.offsets[index], messages.lengths[index], key, messages.rows[index], first, second);
+    public void addPairs(long[] xs, long k, long[] ys, long l, long[] masks, int rows, long[] parts, int pass) {
+        for (int row = 0; row < rows; row++) {
+            addToParts(parts, pass * STRIDE + row, (xs[row] + k) & masks[row], ys[row] + l);
         }
     }
 
-    static void addMessage(byte[] data, int offset, int length, NhKey key, int row, NhSums first, NhSums second) {
+    @Override
+    public void addBytes(NhMessages messages, NhKey key, long[] terms) {
+        int skipped = messages.skipped();
+        for (int index = 0; index < messages.count(); index++) {
+            int row = messages.rows()[index];
+            addMessage(
+                    messages.data(),
+                    messages.offsets()[row] + skipped,
+                    messages.lengths()[row] - skipped,
+                    key,
+                    row,
+                    terms);
+        }
+    }
+
+    @Override
+    public void addTerms(long[] source, int[] indexes, int[] rows, int count, long[] terms) {
+        for (int i = 0; i < count; i++) {
+            NhSums.add(source, indexes[i] * TERM_WORDS, terms, rows[i] * TERM_WORDS);
+        }
+    }
+
+    static void addMessage(byte[] data, int offset, int length, NhKey key, int row, long[] terms) {
         int last = (length - 1) / PAIR_BYTES;
         if (last > 0) {
-            addWholePairs(data, offset, last, key, row, first, second);
+            addWholePairs(data, offset, last, key, row, terms);
         }
         int done = last * PAIR_BYTES;
         long x = ColumnVector.word(data, offset + done, length - done);
         long y = ColumnVector.word(data, offset + done + Long.BYTES, length - done - Long.BYTES);
-        first.addProduct(row, x + key.k(last, 0), y + key.l(last, 0));
-        second.addProduct(row, x + key.k(last, 1), y + key.l(last, 1));
+        NhSums.addProduct(terms, row * TERM_WORDS, x + key.k(last, 0), y + key.l(last, 0));
+        NhSums.addProduct(terms, row * TERM_WORDS + 1, x + key.k(last, 1), y + key.l(last, 1));
     }
 
-    private static void addPairs(long[] xs, long k, long[] ys, long l, long[] masks, int rows, NhSums sums) {
-        for (int row = 0; row < rows; row++) {
-            sums.addProduct(row, (xs[row] + k) & masks[row], ys[row] + l);
-        }
-    }
-
-    private static void addWholePairs(
-            byte[] data, int offset, int pairs, NhKey key, int row, NhSums first, NhSums second) {
+    private static void addWholePairs(byte[] data, int offset, int pairs, NhKey key, int row, long[] terms) {
         long bottom0 = 0;
         long middle0 = 0;
         long top0 = 0;
@@ -69,7 +81,19 @@ final class ScalarNh implements NhKernel {
             bottom1 += (x1 * y1) & HALF_MASK;
             middle1 += (x1 * y1) >>> Integer.SIZE;
         }
-        first.add(row, bottom0, middle0, top0);
-        second.add(row, bottom1, middle1, top1);
+        int at = row * TERM_WORDS;
+        terms[at + BOTTOM] += bottom0;
+        terms[at + BOTTOM + 1] += bottom1;
+        terms[at + MIDDLE] += middle0;
+        terms[at + MIDDLE + 1] += middle1;
+        terms[at + TOP] += top0;
+        terms[at + TOP + 1] += top1;
+    }
+
+    private static void addToParts(long[] parts, int at, long x, long y) {
+        long low = x * y;
+        parts[at + BOTTOM * STRIDE] += low & HALF_MASK;
+        parts[at + MIDDLE * STRIDE] += low >>> Integer.SIZE;
+        parts[at + TOP * STRIDE] += Math.unsignedMultiplyHigh(x, y);
     }
 }

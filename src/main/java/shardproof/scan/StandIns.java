@@ -1,12 +1,15 @@
 package shardproof.scan;
 
 import static shardproof.scan.NhKernel.MOST_BYTES;
+import static shardproof.scan.NhSums.TERM_WORDS;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import javax.crypto.Mac;
 import javax.crypto.ShortBufferException;
 import shardproof.common.Sha256;
+import shardproof.format.ColumnValues;
 import shardproof.row.ColumnVector;
 
 /** Condenses a payload that is too long for NH: it is cut into pieces, and its stand-in is the HMAC of their sums. */
@@ -16,9 +19,9 @@ final class StandIns {
 
     private final NhKey key;
     private final Mac condenser;
-    private final NhMessages pieces = new NhMessages(PIECES);
-    private final NhSums first = new NhSums(PIECES);
-    private final NhSums second = new NhSums(PIECES);
+    private final int[] offsets = new int[PIECES];
+    private final int[] lengths = new int[PIECES];
+    private final long[] terms = new long[PIECES * TERM_WORDS];
     private final ByteBuffer sums =
             ByteBuffer.allocate(PIECES * NhKey.PASSES * 2 * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
     private final byte[] standIn = new byte[Sha256.BYTES + ColumnVector.SLACK_BYTES];
@@ -31,16 +34,17 @@ final class StandIns {
     /** The stand-in, with slack after it, in an array that the next call overwrites. */
     byte[] of(byte[] data, int offset, int length, NhKernel kernel) {
         for (int done = 0; done < length; ) {
-            for (pieces.count = 0; pieces.count < PIECES && done < length; done += MOST_BYTES) {
-                pieces.add(pieces.count, offset + done, Math.min(MOST_BYTES, length - done));
+            int count = 0;
+            for (; count < PIECES && done < length; count++, done += MOST_BYTES) {
+                offsets[count] = offset + done;
+                lengths[count] = Math.min(MOST_BYTES, length - done);
             }
-            first.clear(pieces.count);
-            second.clear(pieces.count);
-            kernel.addBytes(data, pieces, key, first, second);
+            Arrays.fill(terms, 0, count * TERM_WORDS, 0);
+            kernel.addBytes(new NhMessages(data, offsets, lengths, 0, ColumnValues.IN_ORDER, count), key, terms);
             sums.clear();
-            for (int piece = 0; piece < pieces.count; piece++) {
-                sums.putLong(first.low(piece)).putLong(first.high(piece));
-                sums.putLong(second.low(piece)).putLong(second.high(piece));
+            for (int at = 0; at < count * TERM_WORDS; at += TERM_WORDS) {
+                sums.putLong(NhSums.low(terms, at)).putLong(NhSums.high(terms, at));
+                sums.putLong(NhSums.low(terms, at + 1)).putLong(NhSums.high(terms, at + 1));
             }
             condenser.update(sums.flip());
         }

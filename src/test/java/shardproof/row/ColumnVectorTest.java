@@ -97,7 +97,7 @@ class ColumnVectorTest {
         ColumnVector vector = new ColumnVector(ColumnType.STRING, CAPACITY);
         vector.putBytes(ColumnType.STRING, new byte[0], 0, 0);
 
-        assertThat(vector.hasNull()).isFalse();
+        assertThat(vector.shortest() == ColumnVector.NULL_LENGTH).isFalse();
     }
 
     private void fill(ColumnVector vector, List<byte[]> expected) {
@@ -128,7 +128,8 @@ class ColumnVectorTest {
 
     private static void assertHolds(ColumnVector vector, List<byte[]> expected) {
         assertThat(vector.size()).isEqualTo(expected.size());
-        assertThat(vector.hasNull()).isEqualTo(expected.stream().anyMatch(value -> Encoding.isNull(value, 0)));
+        assertThat(vector.shortest() == ColumnVector.NULL_LENGTH)
+                .isEqualTo(expected.stream().anyMatch(value -> Encoding.isNull(value, 0)));
         for (int row = 0; row < expected.size(); row++) {
             Encoder out = new Encoder();
             vector.encode(row, out);

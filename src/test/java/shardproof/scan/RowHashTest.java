@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.MethodSource;
+import shardproof.format.ColumnValues;
 import shardproof.format.RowReader;
 import shardproof.row.ColumnType;
 import shardproof.row.ColumnVector;
@@ -67,9 +68,10 @@ class RowHashTest {
             int[] longest = random.ints(random.nextInt(1, table == 0 ? 120 : 8), 0, 13)
                     .map(bits -> 1 << bits)
                     .toArray();
+            int nulls = table % 3 == 2 ? 6 : 1;
             List<List<byte[]>> rows = IntStream.range(0, table == 1 ? 1024 : random.nextInt(1, 40))
                     .mapToObj(_ -> Arrays.stream(longest)
-                            .mapToObj(length -> random.nextInt(8) == 0 ? NULL : bytes(random.nextInt(length + 1)))
+                            .mapToObj(length -> random.nextInt(8) < nulls ? NULL : bytes(random.nextInt(length + 1)))
                             .toList())
                     .toList();
             assertAgree(Arrays.stream(longest).mapToObj(_ -> ColumnType.BYTES).toList(), rows);
@@ -131,16 +133,19 @@ class RowHashTest {
     void sumsCarryWhenEveryProductIsLargest() {
         long[] ones = new long[NhKernel.MOST_LANES];
         Arrays.fill(ones, -1);
-        NhSums small = new NhSums(ones.length);
-        NhSums large = new NhSums(ones.length);
+        NhSums sums = new NhSums();
         BigInteger expected = BigInteger.ZERO;
         for (int term = 0; term < 130_000; term++) {
-            kernel.addPairs(new NhPairs[] {new NhPairs(ones, 0, ones, 2, ones)}, 1, 1, small);
-            kernel.addPairs(new NhPairs[] {new NhPairs(ones, 0, ones, 0, ones)}, 1, 1, large);
-            expected = expected.add(unsigned(-1));
+            kernel.addPairs(ones, 0, ones, 2, ones, 1, sums.parts, 0);
+            kernel.addMultiples(ones, 0, 1, 1, sums.parts, 0);
+            kernel.addPairs(ones, 0, ones, 0, ones, 1, sums.parts, 1);
+            kernel.addMultiples(ones, 0, -1, 1, sums.parts, 1);
+            expected = expected.add(unsigned(-1)).add(unsigned(-1));
         }
-        assertThat(number(small.low(0), small.high(0))).isEqualTo(expected);
-        assertThat(number(large.low(0), large.high(0)))
+        sums.merge(1);
+        assertThat(number(NhSums.low(sums.terms, 0), NhSums.high(sums.terms, 0)))
+                .isEqualTo(expected);
+        assertThat(number(NhSums.low(sums.terms, 1), NhSums.high(sums.terms, 1)))
                 .isEqualTo(expected.multiply(unsigned(-1)).mod(BigInteger.ONE.shiftLeft(128)));
     }
 
@@ -159,28 +164,53 @@ class RowHashTest {
         return hashes(names, names, types, rows);
     }
 
+    /** The hashes, which are the same in whichever shape each column comes. */
     private List<BigInteger> hashes(
             List<String> names, List<String> slots, List<ColumnType> types, List<List<byte[]>> rows) {
         RowHash hash = new RowHash(new Secrets(SECRET), names, slots);
-        hash.begin(rows.size(), kernel);
-        for (int column = 0; column < types.size(); column++) {
-            ColumnVector vector = new ColumnVector(types.get(column), RowReader.BATCH_ROWS);
-            int[] present = new int[rows.size()];
-            for (int row = 0; row < rows.size(); row++) {
-                byte[] value = rows.get(row).get(column);
-                if (!Encoding.isNull(value, 0)) {
-                    present[row] = 1;
-                    vector.putBytes(types.get(column), value, Encoding.HEADER_BYTES, Encoding.payloadLength(value, 0));
-                }
+        List<List<BigInteger>> results = new ArrayList<>();
+        for (int turn = 0; turn < 3; turn++) {
+            hash.begin(rows.size(), kernel);
+            for (int column = 0; column < types.size(); column++) {
+                int index = column;
+                List<byte[]> values = rows.stream().map(row -> row.get(index)).toList();
+                hash.add(column, shaped(types.get(column), values, Shape.values()[(turn + column) % 3]));
             }
-            vector.spread(present, rows.size());
-            hash.add(column, vector);
+            long[] halves = new long[2 * rows.size()];
+            hash.finish(halves);
+            results.add(IntStream.range(0, rows.size())
+                    .mapToObj(row -> number(halves[2 * row], halves[2 * row + 1]))
+                    .toList());
         }
-        long[] halves = new long[2 * rows.size()];
-        hash.finish(halves);
-        return IntStream.range(0, rows.size())
-                .mapToObj(row -> number(halves[2 * row], halves[2 * row + 1]))
-                .toList();
+        assertThat(results).containsOnly(results.getFirst());
+        return results.getFirst();
+    }
+
+    private enum Shape {
+        ONE_ENTRY_A_ROW,
+        WITHOUT_NULLS,
+        DICTIONARY
+    }
+
+    private ColumnValues shaped(ColumnType type, List<byte[]> values, Shape shape) {
+        // Entries that no row uses put the others on both sides of a batch's length.
+        int unused = shape == Shape.DICTIONARY && random.nextInt(4) == 0 ? RowReader.BATCH_ROWS - 2 : 0;
+        ColumnVector entries = new ColumnVector(type, unused + RowReader.BATCH_ROWS);
+        for (int entry = 0; entry < unused; entry++) {
+            entries.putBytes(type, NULL, 0, entry % NULL.length);
+        }
+        int[] rows = IntStream.range(0, values.size())
+                .filter(row -> !Encoding.isNull(values.get(row), 0))
+                .toArray();
+        for (int row : rows) {
+            entries.putBytes(type, values.get(row), Encoding.HEADER_BYTES, Encoding.payloadLength(values.get(row), 0));
+        }
+        int[] indexes = IntStream.range(unused, unused + rows.length).toArray();
+        Object dictionary = shape == Shape.DICTIONARY ? new Object() : null;
+        ColumnValues shaped = new ColumnValues(entries, dictionary, indexes, rows, rows.length, values.size());
+        return shape == Shape.ONE_ENTRY_A_ROW
+                ? ColumnValues.of(shaped.expand(new ColumnVector(type, RowReader.BATCH_ROWS)))
+                : shaped;
     }
 
     static BigInteger number(long low, long high) {

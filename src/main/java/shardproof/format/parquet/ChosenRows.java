@@ -94,8 +94,8 @@ final class ChosenRows implements RowReader.Batch {
             gathered.set(index);
             if (choice.needs(index)) {
                 out.gather(keys.column(index), keyRows, size);
-            } else if (others.column(index).size() > size) {
-                out.gather(out, otherRows, size);
+            } else {
+                out.gather(others.column(index), otherRows, size);
             }
         }
         return out;

@@ -17,6 +17,7 @@ final class ChunkReader {
     private final Memory.Buffer assemblyBuffer;
     private final Dictionary dictionary;
     private final ChunkCheck check;
+    private final boolean flat;
 
     private @Nullable StoredColumn column;
     private @Nullable Chunk chunk;
@@ -31,7 +32,14 @@ final class ChunkReader {
     private int entriesSkipped;
     private @Nullable DataPage content;
 
+    /** For a leaf of a nested column. */
     ChunkReader(ReadContext context) {
+        this(context, false);
+    }
+
+    /** A {@code flat} column gives the rows that have a value, in place of levels. */
+    ChunkReader(ReadContext context, boolean flat) {
+        this.flat = flat;
         this.context = context;
         pageBuffer = context.memory.new Buffer();
         assemblyBuffer = context.memory.new Buffer();
@@ -153,7 +161,7 @@ final class ChunkReader {
     }
 
     private int decode(DataPage open, int entries, StoredValues out) throws FileFault {
-        int count = open.readLevels(entries, out);
+        int count = flat ? open.readPresentRows(entries, out.presentRows) : open.readLevels(entries, out);
         if (count > 0 && isIndexed()) {
             open.readIndexes(count, dictionary().size(), out.indexes);
         } else if (count > 0) {

@@ -1,5 +1,6 @@
 package shardproof.format.parquet;
 
+import shardproof.format.ColumnValues;
 import shardproof.format.FileFault;
 import shardproof.row.ColumnVector;
 
@@ -14,7 +15,15 @@ sealed interface ColumnReader permits FlatColumnReader, NestedColumnReader {
     /** How many rows the next batch may have, if that is no more than a batch; at least one. */
     int available() throws FileFault;
 
-    void read(int rows, ColumnVector out) throws FileFault;
+    /** The result may use {@code out}, and arrays of the {@link ReadContext} that the next read of any column overwrites. */
+    default ColumnValues values(int rows, ColumnVector out) throws FileFault {
+        read(rows, out);
+        return ColumnValues.of(out);
+    }
+
+    default void read(int rows, ColumnVector out) throws FileFault {
+        throw new UnsupportedOperationException();
+    }
 
     void skip(int rows);
 

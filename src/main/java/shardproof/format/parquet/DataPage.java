@@ -60,6 +60,11 @@ final class DataPage {
         return entries - absent;
     }
 
+    /** For a flat column: lists those of the next rows that have a value, unless all have, and returns how many. */
+    int readPresentRows(int rows, int[] out) throws FileFault {
+        return definitions == null || definitions.skipRun(1, rows) ? rows : definitions.listOnes(out, rows);
+    }
+
     void readValues(int count, StoredValues out) throws FileFault {
         if (decoder == null) {
             throw cursor.damaged();

@@ -20,6 +20,7 @@ final class Dictionary {
     private int width;
     private int size;
     private int longest;
+    private int bytes;
 
     Dictionary(Memory memory) {
         pageBuffer = memory.new Buffer();
@@ -41,6 +42,7 @@ final class Dictionary {
         width = column.width();
         size = header.values;
         longest = width;
+        bytes = header.contentBytes;
         if (type == Type.BYTE_ARRAY) {
             findStarts(cursor);
         } else {
@@ -51,6 +53,11 @@ final class Dictionary {
 
     int size() {
         return size;
+    }
+
+    /** The bytes of all entries, as they are stored. */
+    int bytes() {
+        return bytes;
     }
 
     /** The bytes of the longest entry. */

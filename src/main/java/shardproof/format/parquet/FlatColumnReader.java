@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
+import shardproof.format.ColumnValues;
 import shardproof.format.FileFault;
 import shardproof.row.ColumnType;
 import shardproof.row.ColumnVector;
@@ -11,18 +12,28 @@ import shardproof.row.InvalidValueException;
 
 /** Reads a column that the file stores as one value a row. A batch lies within one page, so that no array is copied. */
 final class FlatColumnReader implements ColumnReader {
-    /** A converted entry takes 24 bytes. A larger dictionary stays as it is stored, and its rows are converted. */
+    /** A larger dictionary stays as it is stored, and its rows are converted, unless its entries are costly. */
     private static final int MOST_CONVERTED_ENTRIES = 8192;
 
-    /** Converting a dictionary pays if it has this many rows for each entry. */
+    /** An entry that needs no conversion is hashed about as fast as its term is fetched from beyond the nearest cache. */
+    private static final int MOST_FREE_ENTRIES = 1024;
+
+    /** Sharing a dictionary pays if it has this many rows for each entry. */
     private static final int LEAST_ROWS_PER_ENTRY = 4;
 
-    /** Parsing text costs so much more than a lookup that few repeats pay for it. */
-    private static final int MOST_PARSED_ENTRIES = 32_768;
+    /** Parsing text, or hashing a long value, costs so much more than a lookup that few repeats pay for it. */
+    private static final int MOST_COSTLY_ENTRIES = 32_768;
 
+    private static final int COSTLY_ENTRY_BYTES = 64;
+
+    /** How rows get at their dictionary's entries. */
     private enum Lookup {
         UNDECIDED,
-        CONVERTED,
+        /** The entries are converted once, and batches hold indexes. */
+        SHARED,
+        /** The entries are converted once, and batches hold copies. */
+        COPIED,
+        /** Each row's entry is converted. */
         STORED
     }
 
@@ -32,6 +43,7 @@ final class FlatColumnReader implements ColumnReader {
     private final Memory.Share copies;
     private final Memory.Share convertedShare;
     private ColumnVector converted;
+    private Object dictionaryIdentity = new Object();
     private Lookup lookup = Lookup.UNDECIDED;
     private Plan.@Nullable Flat plan;
     private long rowsInGroup;
@@ -42,7 +54,7 @@ final class FlatColumnReader implements ColumnReader {
     FlatColumnReader(ColumnType type, ReadContext context) {
         this.context = context;
         this.type = type;
-        chunk = new ChunkReader(context);
+        chunk = new ChunkReader(context, true);
         copies = context.memory.new Share();
         convertedShare = context.memory.new Share();
         converted = new ColumnVector(type, 0);
@@ -52,7 +64,7 @@ final class FlatColumnReader implements ColumnReader {
         plan = newPlan;
         row = firstRow;
         rowsInGroup = group.rows();
-        lookup = newPlan.conversion().isFree() ? Lookup.STORED : Lookup.UNDECIDED;
+        lookup = Lookup.UNDECIDED;
         int leaf = newPlan.leaf();
         try {
             chunk.open(
@@ -90,24 +102,25 @@ final class FlatColumnReader implements ColumnReader {
     }
 
     @Override
-    public void read(int rows, ColumnVector out) throws FileFault {
+    public ColumnValues values(int rows, ColumnVector out) throws FileFault {
         StoredValues values = context.values;
         out.clear();
         int count;
-        boolean done;
+        Lookup way;
         try {
             count = chunk.read(rows, values);
-            done = count == 0 || (chunk.isIndexed() && lookUp(values, count, out));
+            way = count > 0 && chunk.isIndexed() ? lookUp(values, count, out) : Lookup.STORED;
         } catch (FileFault e) {
             throw e.inColumn(name());
         }
-        if (!done) {
-            convert(values, count, rows, out);
-        }
-        if (count < rows) {
-            out.spread(values.definitions, rows);
+        int[] present = count < rows ? values.presentRows : ColumnValues.IN_ORDER;
+        if (way == Lookup.STORED && count > 0) {
+            convert(values, count, present, out);
         }
         row += rows;
+        return way == Lookup.SHARED
+                ? new ColumnValues(converted, dictionaryIdentity, values.indexes, present, count, rows)
+                : new ColumnValues(out, null, ColumnValues.IN_ORDER, present, count, rows);
     }
 
     @Override
@@ -129,28 +142,38 @@ final class FlatColumnReader implements ColumnReader {
         }
     }
 
-    /** Puts the indexes' entries in {@code out} and returns true, or else leaves them in {@code values} as stored. */
-    private boolean lookUp(StoredValues values, int count, ColumnVector out) throws FileFault {
+    /** Copies the indexes' entries to {@code out}, or leaves them in {@code values} as stored, or does neither. */
+    private Lookup lookUp(StoredValues values, int count, ColumnVector out) throws FileFault {
         Dictionary dictionary = chunk.dictionary();
         if (lookup == Lookup.UNDECIDED) {
-            lookup = paysToConvert(dictionary) && convertAll(dictionary) ? Lookup.CONVERTED : Lookup.STORED;
+            Lookup best = bestLookup(dictionary);
+            lookup = best == Lookup.STORED || convertAll(dictionary) ? best : Lookup.STORED;
+            dictionaryIdentity = new Object();
         }
-        if (lookup == Lookup.CONVERTED) {
+        if (lookup == Lookup.COPIED) {
             out.gather(converted, values.indexes, count);
-        } else {
+        } else if (lookup == Lookup.STORED) {
             dictionary.gather(values.indexes, count, values);
         }
-        return lookup == Lookup.CONVERTED;
+        return lookup;
     }
 
-    private boolean paysToConvert(Dictionary dictionary) {
+    private Lookup bestLookup(Dictionary dictionary) {
         Conversion conversion = requireNonNull(plan).conversion();
-        if (conversion.expands() && (long) dictionary.size() * dictionary.longest() > BATCH_BYTES) {
-            return false;
+        int entries = dictionary.size();
+        if (conversion.expands() && (long) entries * dictionary.longest() > BATCH_BYTES) {
+            return Lookup.STORED;
         }
-        return conversion.parses()
-                ? dictionary.size() <= Math.min(MOST_PARSED_ENTRIES, rowsInGroup * 3 / 4)
-                : dictionary.size() <= Math.min(MOST_CONVERTED_ENTRIES, rowsInGroup / LEAST_ROWS_PER_ENTRY);
+        if (entries <= Math.min(MOST_CONVERTED_ENTRIES, rowsInGroup / LEAST_ROWS_PER_ENTRY)) {
+            return conversion.isFree() && entries > MOST_FREE_ENTRIES ? Lookup.STORED : Lookup.SHARED;
+        }
+        if (entries > Math.min(MOST_COSTLY_ENTRIES, rowsInGroup * 3 / 4)) {
+            return Lookup.STORED;
+        }
+        if (dictionary.bytes() >= entries * COSTLY_ENTRY_BYTES) {
+            return Lookup.SHARED;
+        }
+        return conversion.parses() ? Lookup.COPIED : Lookup.STORED;
     }
 
     /** Returns false for an invalid entry, which is a fault only in a row that uses it. */
@@ -167,16 +190,18 @@ final class FlatColumnReader implements ColumnReader {
         } catch (InvalidValueException e) {
             return false;
         } finally {
-            convertedShare.resize((long) converted.capacity() * ColumnVector.ENTRY_BYTES + converted.copiedBytes());
+            long entryBytes = ColumnVector.ENTRY_BYTES + ColumnValues.KEPT_ENTRY_BYTES;
+            convertedShare.resize(converted.capacity() * entryBytes + converted.copiedBytes());
         }
     }
 
-    private void convert(StoredValues values, int count, int rows, ColumnVector out) throws FileFault {
+    private void convert(StoredValues values, int count, int[] present, ColumnVector out) throws FileFault {
         Plan.Flat conversions = requireNonNull(plan);
         try {
             conversions.conversion().convert(values, count, out);
         } catch (InvalidValueException strict) {
-            FileFault fault = fault(strict, out.size(), count < rows);
+            FileFault fault = new FileFault(Code.VALUE_INVALID, String.valueOf(strict.getMessage()))
+                    .inColumn(name(), row + present[out.size()]);
             if (conversions.lenient() == null) {
                 throw fault;
             }
@@ -189,18 +214,6 @@ final class FlatColumnReader implements ColumnReader {
             context.defer(fault);
         }
         copies.resize(2L * out.copiedBytes());
-    }
-
-    /** Takes the value's place among those of the batch that are not NULL. */
-    private FileFault fault(InvalidValueException cause, int value, boolean hasNulls) {
-        int at = value;
-        if (hasNulls) {
-            at = -1;
-            for (int seen = 0; seen <= value; seen += context.values.definitions[at]) {
-                at++;
-            }
-        }
-        return new FileFault(Code.VALUE_INVALID, String.valueOf(cause.getMessage())).inColumn(name(), row + at);
     }
 
     private String name() {

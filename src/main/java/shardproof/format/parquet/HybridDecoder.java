@@ -56,6 +56,18 @@ final class HybridDecoder {
         }
     }
 
+    /** Lists the places of the ones among the next values, which have one bit each, and returns how many they are. */
+    int listOnes(int[] out, int count) throws FileFault {
+        int ones = 0;
+        for (int first = 0; first < count; first += Long.SIZE) {
+            long bits = readBits(Math.min(Long.SIZE, count - first));
+            for (; bits != 0; bits &= bits - 1) {
+                out[ones++] = first + Long.numberOfTrailingZeros(bits);
+            }
+        }
+        return ones;
+    }
+
     /** A packed run may end in padding, but a repeated one is exact. */
     void requireEnd() throws FileFault {
         if (!packed && left > 0) {
@@ -86,6 +98,29 @@ final class HybridDecoder {
                         cursor.position + length)) {
             cursor.position += length;
         }
+    }
+
+    /** Up to 64 values of one bit each, the first in the lowest bit. */
+    private long readBits(int count) throws FileFault {
+        long bits = 0;
+        for (int done = 0; done < count; ) {
+            if (left == 0) {
+                nextRun();
+            }
+            int step = (int) Math.min(left, count - done);
+            long run = -repeated;
+            if (packed) {
+                int at = (int) (bitPosition >>> 3);
+                int shift = (int) (bitPosition & 7);
+                run = LittleEndian.longAt(cursor.bytes, at) >>> shift
+                        | (long) cursor.bytes[at + Long.BYTES] << 1 << (Long.SIZE - 1 - shift);
+                bitPosition += step;
+            }
+            bits |= (run & ~(-1L << (step >> 1) << (step - (step >> 1)))) << done;
+            left -= step;
+            done += step;
+        }
+        return bits;
     }
 
     private void unpack(int[] out, int from, int to) {

@@ -4,32 +4,34 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static shardproof.format.RowReader.BATCH_ROWS;
 
-import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import shardproof.format.ColumnValues;
 import shardproof.format.FileFault;
 import shardproof.format.PathValues;
 import shardproof.format.RowReader;
 import shardproof.row.Column;
+import shardproof.row.ColumnType;
 import shardproof.row.ColumnVector;
-import shardproof.row.Encoding;
 
 /** Cuts row groups into batches, each as long as every column can give at once. */
 final class RowGroupReader implements RowReader.Batch {
-    private static final byte[] NULL = new byte[Encoding.HEADER_BYTES];
-
     private final List<Column> columns;
     private final ReadContext context;
-    private final boolean[] decoded;
-
-    // Each is made when a file first needs it.
-    private final @Nullable ColumnVector[] vectors;
-    private final @Nullable FlatColumnReader[] flatReaders;
-    private final @Nullable NestedColumnReader[] nestedReaders;
+    private final BatchColumn[] batchColumns;
 
     /** For the open row group; null for a column that the file does not hold, or that this reader leaves out. */
     private final @Nullable ColumnReader[] readers;
+
+    // Each is made when a file first needs it.
+    private final @Nullable FlatColumnReader[] flatReaders;
+    private final @Nullable NestedColumnReader[] nestedReaders;
+
+    /** For the columns that are taken once. */
+    private final Map<ColumnType, ColumnVector> shared = new EnumMap<>(ColumnType.class);
 
     /** Reads the other columns of the rows that a second read chooses. */
     private @Nullable RowGroupReader others;
@@ -48,8 +50,8 @@ final class RowGroupReader implements RowReader.Batch {
     RowGroupReader(List<Column> columns, ReadContext context) {
         this.columns = columns;
         this.context = context;
-        vectors = new ColumnVector[columns.size()];
-        decoded = new boolean[columns.size()];
+        batchColumns =
+                columns.stream().map(column -> new BatchColumn(column.type())).toArray(BatchColumn[]::new);
         flatReaders = new FlatColumnReader[columns.size()];
         nestedReaders = new NestedColumnReader[columns.size()];
         readers = new ColumnReader[columns.size()];
@@ -90,30 +92,42 @@ final class RowGroupReader implements RowReader.Batch {
 
     @Override
     public ColumnVector column(int index) throws FileFault {
-        ColumnVector vector = vector(index);
-        if (!decoded[index]) {
-            decoded[index] = true;
-            ColumnReader reader = readers[index];
-            if (reader != null) {
-                reader.read(size, vector);
-            } else {
-                checkState(!isStored(index), "a column is asked for that was not opened");
-                vector.repeat(path.bound().getOrDefault(columns.get(index).name(), NULL), size);
-            }
-            if (!path.unbound().isEmpty() && context.checksReadBack()) {
-                checkFolder(columns.get(index).name(), vector);
-            }
-        }
-        return vector;
+        values(index);
+        return batchColumns[index].expanded();
     }
 
-    /** The vector that {@link #column} fills. */
-    ColumnVector vector(int index) {
-        ColumnVector vector = vectors[index];
-        if (vector == null) {
-            vector = vectors[index] = new ColumnVector(columns.get(index).type(), BATCH_ROWS);
+    @Override
+    public ColumnValues values(int index) throws FileFault {
+        BatchColumn column = batchColumns[index];
+        if (!column.isRead) {
+            column.isRead = true;
+            ColumnReader reader = readers[index];
+            if (reader != null) {
+                column.keep(reader.values(size, column.entries()));
+            } else {
+                checkState(!isStored(index), "a column is asked for that was not opened");
+                column.repeat(path.bound().get(columns.get(index).name()), size);
+            }
+            if (namesFolder(index)) {
+                checkFolder(columns.get(index).name(), column.expanded());
+            }
         }
-        return vector;
+        return column.values();
+    }
+
+    @Override
+    public ColumnValues takeValues(int index) throws FileFault {
+        ColumnReader reader = readers[index];
+        if (reader == null || batchColumns[index].isRead || namesFolder(index)) {
+            return values(index);
+        }
+        batchColumns[index].isRead = true;
+        return reader.values(size, shared.computeIfAbsent(columns.get(index).type(), BatchColumn::newVector));
+    }
+
+    /** The vector that {@link #column} may fill. */
+    ColumnVector vector(int index) {
+        return batchColumns[index].expansion();
     }
 
     /** Goes to the first row of some of the job's columns. */
@@ -148,11 +162,13 @@ final class RowGroupReader implements RowReader.Batch {
     /** Makes the next rows, which are {@link #available}, the batch while {@code sink} takes {@code view}. */
     void handOver(int rows, RowReader.Batch view, RowReader.BatchSink sink) throws FileFault {
         size = rows;
-        Arrays.fill(decoded, false);
+        for (BatchColumn column : batchColumns) {
+            column.nextBatch();
+        }
         sink.accept(view);
         for (int index = 0; index < readers.length; index++) {
             ColumnReader reader = readers[index];
-            if (reader != null && !decoded[index]) {
+            if (reader != null && !batchColumns[index].isRead) {
                 reader.skip(size);
             }
         }
@@ -166,11 +182,9 @@ final class RowGroupReader implements RowReader.Batch {
                 reader.release();
             }
             readers[index] = null;
-            ColumnVector vector = vectors[index];
-            if (vector != null) {
-                vector.release();
-            }
+            batchColumns[index].release();
         }
+        shared.values().forEach(ColumnVector::release);
         if (others != null) {
             others.release();
         }
@@ -209,11 +223,15 @@ final class RowGroupReader implements RowReader.Batch {
         }
     }
 
+    /** Whether a folder that the job's pattern does not bind is named after the column, and must be held to it. */
+    private boolean namesFolder(int index) {
+        return !path.unbound().isEmpty()
+                && context.checksReadBack()
+                && path.unbound().containsKey(columns.get(index).name());
+    }
+
     private void checkFolder(String name, ColumnVector values) {
-        byte[] encoded = path.unbound().get(name);
-        if (encoded == null) {
-            return;
-        }
+        byte[] encoded = requireNonNull(path.unbound().get(name));
         boolean same = encoded.length > 0;
         if (same) {
             ColumnVector expected = new ColumnVector(values.type(), 1);

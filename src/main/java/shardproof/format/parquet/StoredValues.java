@@ -18,7 +18,10 @@ final class StoredValues {
     /** Dictionary indexes. */
     final int[] indexes = new int[BATCH_ROWS];
 
-    /** For a flat column, 1 for a row that has a value and 0 for NULL. Unset if no entry is NULL. */
+    /** For a flat column, the rows that have a value. Unset if all have. */
+    final int[] presentRows = new int[BATCH_ROWS];
+
+    /** For a nested column. Unset if all entries have a value. */
     final int[] definitions = new int[BATCH_ROWS];
 
     final int[] repetitions = new int[BATCH_ROWS];

@@ -1,0 +1,145 @@
+package shardproof.scan;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+import static shardproof.format.RowReader.BATCH_ROWS;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import shardproof.format.ColumnValues;
+import shardproof.format.FileFault;
+import shardproof.format.RowReader;
+import shardproof.row.Encoder;
+
+/** The arrays that a scanner fills for each of a reader's batches. */
+final class PlacedRows implements RowBatch {
+    private static final boolean[] NONE = new boolean[BATCH_ROWS];
+
+    final int[] cells = new int[BATCH_ROWS];
+    final long[] hashes = new long[2 * BATCH_ROWS];
+    final long[] fingerprints = new long[BATCH_ROWS];
+    final boolean[] misplaced = new boolean[BATCH_ROWS];
+
+    // These two keep the rows' numbers in the reader's batch.
+    final int[] ruleShards = new int[BATCH_ROWS];
+    final ColumnValues[] key;
+
+    int size;
+    boolean hasContent;
+
+    private final int columns;
+    private final KeyMix fingerprinter;
+    private final Encoder encoder = new Encoder();
+    private RowReader.@Nullable Batch batch;
+
+    /** Each row's number in the reader's batch. */
+    private int[] numbers = ColumnValues.IN_ORDER;
+
+    PlacedRows(int keyColumns, int columns, KeyMix fingerprinter) {
+        key = new ColumnValues[keyColumns];
+        this.columns = columns;
+        this.fingerprinter = fingerprinter;
+    }
+
+    /** Stands for all rows of the batch, of which none is misplaced yet. */
+    void begin(RowReader.Batch next) {
+        batch = next;
+        size = next.size();
+        numbers = ColumnValues.IN_ORDER;
+        hasContent = false;
+        Arrays.fill(misplaced, 0, size, false);
+    }
+
+    /** Leaves only the given rows, which rise. */
+    void keep(int[] kept, int count) {
+        for (int row = 0; row < count; row++) {
+            int from = kept[row];
+            cells[row] = cells[from];
+            hashes[2 * row] = hashes[2 * from];
+            hashes[2 * row + 1] = hashes[2 * from + 1];
+            fingerprints[row] = fingerprints[from];
+            misplaced[row] = misplaced[from];
+        }
+        numbers = kept;
+        size = count;
+    }
+
+    /** Lets go of a file's dictionaries. */
+    void release() {
+        batch = null;
+        Arrays.fill(key, null);
+    }
+
+    @Override
+    public int size() {
+        return size;
+    }
+
+    @Override
+    public boolean hasContent() {
+        return hasContent;
+    }
+
+    @Override
+    public int[] cells() {
+        return cells;
+    }
+
+    @Override
+    public long[] hashes() {
+        return hashes;
+    }
+
+    @Override
+    public long[] keyFingerprints() {
+        return fingerprints;
+    }
+
+    @Override
+    public int rowGroup() {
+        return requireNonNull(batch).rowGroup();
+    }
+
+    @Override
+    public int ruleShard(int row) {
+        return ruleShards[numbers[row]];
+    }
+
+    @Override
+    public int[][] columnFingerprints() {
+        checkState(hasContent, "the rows' content was not read");
+        RowReader.Batch read = requireNonNull(batch);
+        int[][] all = new int[size][columns];
+        long[] mixed = new long[read.size()];
+        for (int column = 0; column < columns; column++) {
+            try {
+                fingerprinter.start(read.column(column), mixed);
+            } catch (FileFault e) {
+                throw new AssertionError("every column was decoded for the hash", e);
+            }
+            for (int row = 0; row < size; row++) {
+                all[row][column] = (int) mixed[numbers[row]];
+            }
+        }
+        return all;
+    }
+
+    @Override
+    public boolean anyMisplaced() {
+        return !Arrays.equals(misplaced, 0, size, NONE, 0, size);
+    }
+
+    @Override
+    public boolean misplaced(int row) {
+        return misplaced[row];
+    }
+
+    @Override
+    public byte[] key(int row) {
+        encoder.clear();
+        for (ColumnValues column : key) {
+            column.entries().encode(column.indexes()[numbers[row]], encoder);
+        }
+        return encoder.toByteArray();
+    }
+}
