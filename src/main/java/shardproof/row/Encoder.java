@@ -78,6 +78,12 @@ public final class Encoder extends ValueWriter {
         mapEntries.sort(bytes, start + HEADER_BYTES, start + Encoding.length(bytes, start));
     }
 
+    /** Appends bytes to the payload of a string that has been begun. */
+    void append(byte[] source, int offset, int length) {
+        int start = extend(length);
+        System.arraycopy(source, offset, bytes, start, length);
+    }
+
     /** Appends zeros, for the caller to overwrite. */
     public void reserve(int length) {
         int start = extend(length);

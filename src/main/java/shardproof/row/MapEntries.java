@@ -9,15 +9,15 @@ final class MapEntries {
     /** Up to this many entries, counting the keys below each one beats sorting, since it has no branch to mispredict. */
     private static final int MOST_COUNTED = 32;
 
-    /** Below this, a key's length is all in the last byte of its header. */
-    private static final int SHORT_KEY_BYTES = 128;
+    /** A key of this length or more has no bytes in its head. */
+    private static final int LONG_KEY_BYTES = 127;
 
     private byte[] copy = new byte[0];
 
     /** Where each entry starts, and then where the last one ends. */
     private int[] starts = new int[MOST_COUNTED + 1];
 
-    /** Each key's length and first seven bytes. */
+    /** Each key's length and first bytes, and in the lowest bits its entry's number. */
     private final long[] heads = new long[MOST_COUNTED];
 
     private final int[] counted = new int[MOST_COUNTED];
@@ -28,7 +28,10 @@ final class MapEntries {
         if (count < 2) {
             return;
         }
-        int[] order = count <= MOST_COUNTED && orderByHeads(bytes, count) ? counted : orderByKeys(bytes, count);
+        if (count <= MOST_COUNTED && findHeads(bytes, count)) {
+            return;
+        }
+        int[] order = count <= MOST_COUNTED ? orderByHeads(bytes, count) : orderByKeys(bytes, count);
         copy = copy.length < to - from ? new byte[to - from] : copy;
         System.arraycopy(bytes, from, copy, 0, to - from);
         for (int place = 0, at = from; place < count; place++) {
@@ -54,24 +57,46 @@ final class MapEntries {
         return count;
     }
 
-    /** Returns false if the heads do not tell all keys apart. */
-    private boolean orderByHeads(byte[] bytes, int count) {
-        int lengths = 0;
+    /** Returns whether the heads show that the keys are in order, as PostgreSQL prints them. */
+    private boolean findHeads(byte[] bytes, int count) {
+        long previous = -1;
+        long signs = 0;
         for (int entry = 0; entry < count; entry++) {
             int length = Encoding.payloadLength(bytes, starts[entry]);
-            lengths |= length;
-            heads[entry] = ColumnVector.word(bytes, starts[entry] + Encoding.HEADER_BYTES - 1, length + 1);
+            long head = length < LONG_KEY_BYTES
+                    ? ColumnVector.word(bytes, starts[entry] + Encoding.HEADER_BYTES - 1, length + 1) & -MOST_COUNTED
+                    : Long.MAX_VALUE & -MOST_COUNTED;
+            heads[entry] = head | entry;
+            signs |= head - previous - 1;
+            previous = head;
         }
-        long places = 0;
-        for (int entry = 0; entry < count && lengths < SHORT_KEY_BYTES; entry++) {
+        return signs >= 0;
+    }
+
+    private int[] orderByHeads(byte[] bytes, int count) {
+        for (int entry = 0; entry < count; entry++) {
             int below = 0;
             for (int other = 0; other < count; other++) {
                 below += (int) ((heads[other] - heads[entry]) >>> (Long.SIZE - 1));
             }
             counted[below] = entry;
-            places |= 1L << below;
         }
-        return Long.bitCount(places) == count;
+        // An insertion sort orders the keys whose heads are alike.
+        for (int next = 1; next < count; next++) {
+            int entry = counted[next];
+            int place = next;
+            for (; place > 0 && (heads[counted[place - 1]] ^ heads[entry]) < MOST_COUNTED; place--) {
+                int order = compareKeys(bytes, counted[place - 1], entry);
+                if (order == 0) {
+                    throw repeatedKey();
+                } else if (order < 0) {
+                    break;
+                }
+                counted[place] = counted[place - 1];
+            }
+            counted[place] = entry;
+        }
+        return counted;
     }
 
     private int[] orderByKeys(byte[] bytes, int count) {
@@ -82,10 +107,14 @@ final class MapEntries {
         for (int place = 0; place < count; place++) {
             order[place] = sorted[place];
             if (place > 0 && compareKeys(bytes, order[place - 1], order[place]) == 0) {
-                throw InvalidValueException.of("repeats a key of a map, or a member of a JSON object");
+                throw repeatedKey();
             }
         }
         return order;
+    }
+
+    private static InvalidValueException repeatedKey() {
+        return InvalidValueException.of("repeats a key of a map, or a member of a JSON object");
     }
 
     private int compareKeys(byte[] bytes, int leftEntry, int rightEntry) {

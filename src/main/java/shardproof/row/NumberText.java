@@ -13,6 +13,7 @@ final class NumberText {
             Pattern.compile("[+-]?([0-9]++(\\.[0-9]*+)?|\\.[0-9]++)([eE][+-]?[0-9]{1,6})?");
     private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
     private static final int DIGITS_THAT_FIT_A_LONG = 18;
+    private static final int[] POWERS_OF_TEN = {1, 10, 100, 1000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000};
     private static final int MAX_LENIENT_DIGITS = 150_000;
     private static final String TOO_LONG = "has more than " + ValueWriter.MAX_DIGITS + " digits";
 
@@ -72,62 +73,52 @@ final class NumberText {
         return value;
     }
 
-    /** Reads the common form, a few digits with perhaps a sign and a point, without allocating. */
+    /**
+     * Reads the common form, up to 18 digits with perhaps a sign and a point. It takes eight characters at once, since
+     * the end of a loop over them is mostly mispredicted, and so needs a word of room after the text.
+     */
     private static boolean parseShort(byte[] text, int from, int to, ColumnType type, ValueWriter out) {
-        boolean negative = from < to && text[from] == '-';
-        int start = negative ? from + 1 : from;
+        if (from == to || to > text.length - Long.BYTES) {
+            return false;
+        }
+        int sign = (((text[from] & 0xff) ^ '-') - 1) >> 31;
+        int start = from - sign;
         if (start == to || to - start > DIGITS_THAT_FIT_A_LONG) {
             return false;
         }
-        if (to - start <= Long.BYTES
-                && start + Long.BYTES <= text.length
-                && parseWord(text, start, to - start, negative, type, out)) {
-            return true;
-        }
         long unscaled = 0;
         int scale = 0;
-        for (int at = start; at < to; at++) {
-            int digit = text[at] - '0';
-            if (digit >= 0 && digit <= 9) {
-                unscaled = unscaled * 10 + digit;
-            } else if (text[at] == '.' && type == ColumnType.DECIMAL && scale == 0 && at < to - 1) {
-                scale = to - 1 - at;
-            } else {
-                return false;
+        do {
+            int count = Math.min(to - start, Long.BYTES);
+            long digits = (Encoding.longAt(text, start) ^ ('0' * EACH_BYTE)) >>> (Long.SIZE - Byte.SIZE * count);
+            long others = (digits | (digits + (0x80 - 10) * EACH_BYTE)) & (EACH_BYTE << 7);
+            start += count;
+            if (others != 0) {
+                int after = Long.numberOfTrailingZeros(others) / Byte.SIZE;
+                boolean onePoint = scale == 0 && Long.bitCount(others) == 1 && text[start - 1 - after] == '.';
+                scale = to - start + after;
+                if (!onePoint || scale == 0 || type != ColumnType.DECIMAL) {
+                    return false;
+                }
+                long fraction = (1L << (Byte.SIZE * after)) - 1;
+                digits = ((digits >>> Byte.SIZE) & ~fraction) | (digits & fraction);
+                count--;
             }
+            unscaled = unscaled * POWERS_OF_TEN[count] + valueOf(digits);
+        } while (start < to);
+        if (type == ColumnType.DECIMAL) {
+            out.putDecimal((unscaled ^ sign) - sign, scale);
+        } else {
+            out.putInt((unscaled ^ sign) - sign);
         }
-        put(negative ? -unscaled : unscaled, scale, type, out);
         return true;
     }
 
-    /** Reads up to eight characters at once, since the end of a loop over them is mostly mispredicted. */
-    private static boolean parseWord(
-            byte[] text, int start, int length, boolean negative, ColumnType type, ValueWriter out) {
-        long digits = (Encoding.longAt(text, start) ^ ('0' * EACH_BYTE)) >>> (Long.SIZE - Byte.SIZE * length);
-        long others = (digits | (digits + (0x80 - 10) * EACH_BYTE)) & (EACH_BYTE << 7);
-        int scale = 0;
-        if (others != 0) {
-            scale = Long.numberOfTrailingZeros(others) / Byte.SIZE;
-            boolean onePoint = Long.bitCount(others) == 1 && text[start + length - 1 - scale] == '.';
-            if (!onePoint || scale == 0 || type != ColumnType.DECIMAL) {
-                return false;
-            }
-            long fraction = (1L << (Byte.SIZE * scale)) - 1;
-            digits = ((digits >>> Byte.SIZE) & ~fraction) | (digits & fraction);
-        }
+    /** Takes eight digits, one in each byte. */
+    private static long valueOf(long digits) {
         long pairs = (digits + (digits >>> 8) * 10) & 0x00ff_00ff_00ff_00ffL;
         long fours = (pairs + (pairs >>> 16) * 100) & 0x0000_ffff_0000_ffffL;
-        long unscaled = (fours + (fours >>> 32) * 10_000) & 0xffff_ffffL;
-        put(negative ? -unscaled : unscaled, scale, type, out);
-        return true;
-    }
-
-    private static void put(long unscaled, int scale, ColumnType type, ValueWriter out) {
-        if (type == ColumnType.DECIMAL) {
-            out.putDecimal(unscaled, scale);
-        } else {
-            out.putInt(unscaled);
-        }
+        return (fours + (fours >>> 32) * 10_000) & 0xffff_ffffL;
     }
 
     private static String matching(Pattern pattern, byte[] text, int from, int to, String cause) {

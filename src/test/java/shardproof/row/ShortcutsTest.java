@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.math.LongMath;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -17,15 +19,15 @@ import org.junit.jupiter.api.Test;
 class ShortcutsTest {
     /** Only a text with room after it is read as a word. */
     @Test
-    void aShortNumberIsReadAlikeAsAWordAndByItsCharacters() {
+    void aShortNumberIsReadAlikeAsWordsAndByTheLibrary() {
         Random random = new Random(1);
         String others = ".....-+/:e \u0080\u00ba\u00ff";
         int valid = 0;
         for (int i = 0; i < 50_000; i++) {
             StringBuilder text = new StringBuilder(random.nextInt(4) == 0 ? "-" : "");
-            for (int left = random.nextInt(1, 8); left > 0; left--) {
+            for (int left = random.nextInt(1, 21); left > 0; left--) {
                 text.append(
-                        random.nextInt(5) > 0
+                        random.nextInt(12) > 0
                                 ? (char) random.nextInt('0', '9' + 1)
                                 : others.charAt(random.nextInt(others.length())));
             }
@@ -37,6 +39,21 @@ class ShortcutsTest {
         assertThat(valid).isBetween(10_000, 40_000);
         assertThat(parse(ColumnType.DECIMAL, "99999999", "")).isEqualTo(parse(ColumnType.DECIMAL, "9.9999999e7", ""));
         assertThat(parse(ColumnType.DECIMAL, "-12345.67", "")).isEqualTo(parse(ColumnType.DECIMAL, "-1234567e-2", ""));
+    }
+
+    @Test
+    void aDecimalLosesTheZerosThatBigDecimalStrips() {
+        Random random = new Random(3);
+        for (int i = 0; i < 50_000; i++) {
+            long unscaled = i == 0 ? Long.MIN_VALUE : random.nextLong() >> random.nextInt(Long.SIZE);
+            unscaled -= i % 2 == 0 ? 0 : unscaled % LongMath.pow(10, random.nextInt(19));
+            BigDecimal shortest = BigDecimal.valueOf(unscaled, i % 7).stripTrailingZeros();
+            Encoder out = new Encoder();
+            out.putDecimal(unscaled, i % 7);
+            assertThat(Encoding.intAt(out.array(), Encoding.HEADER_BYTES)).isEqualTo(shortest.scale());
+            assertThat(Encoding.longAt(out.array(), Encoding.HEADER_BYTES + Integer.BYTES))
+                    .isEqualTo(shortest.unscaledValue().longValueExact());
+        }
     }
 
     @Test
