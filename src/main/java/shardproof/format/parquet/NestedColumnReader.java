@@ -7,6 +7,7 @@ import com.google.common.annotations.VisibleForTesting;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
+import shardproof.format.ColumnValues;
 import shardproof.format.FileFault;
 import shardproof.row.ColumnVector;
 import shardproof.row.Encoder;
@@ -130,21 +131,21 @@ final class NestedColumnReader implements ColumnReader {
     }
 
     @Override
-    public void read(int rows, ColumnVector vector) {
+    public ColumnValues values(int rows, ColumnVector vector) {
         StoredValues slices = context.values;
+        byte[] bytes = out.array();
         int count = 0;
         for (int row = 0; row < rows; row++) {
-            int start = starts[handedOut++];
+            int start = starts[handedOut + row];
             slices.offsets[count] = start + Encoding.HEADER_BYTES;
-            slices.lengths[count] = starts[handedOut] - slices.offsets[count];
-            slices.definitions[row] = Encoding.isNull(out.array(), start) ? 0 : 1;
-            count += slices.definitions[row];
+            slices.lengths[count] = starts[handedOut + row + 1] - start - Encoding.HEADER_BYTES;
+            slices.presentRows[count] = row;
+            count += Encoding.isNull(bytes, start) ? 0 : 1;
         }
+        handedOut += rows;
         vector.clear();
-        vector.putSlices(out.array(), slices.offsets, slices.lengths, count);
-        if (count < rows) {
-            vector.spread(slices.definitions, rows);
-        }
+        vector.putSlices(bytes, slices.offsets, slices.lengths, count);
+        return new ColumnValues(vector, null, ColumnValues.IN_ORDER, slices.presentRows, count, rows);
     }
 
     @Override

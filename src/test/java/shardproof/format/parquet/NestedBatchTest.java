@@ -59,8 +59,9 @@ class NestedBatchTest {
                     var reader = new NestedColumnReader(context, mostAtOnce);
                     reader.open(nested, footer, group, 0);
                     var vector = new ColumnVector(nested.root().column().type(), BATCH_ROWS);
+                    var entries = new ColumnVector(vector.type(), BATCH_ROWS);
                     for (long left = group.rows(); left > 0; left -= vector.size()) {
-                        reader.read(reader.available(), vector);
+                        reader.values(reader.available(), entries).expand(vector);
                         values.add(hex(vector));
                     }
                     reader.finish();
