@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The keys are dealt into strata that hold a half, a quarter, an eighth of them and so on, each with a table of its own. When
  * more keys differ than the first strata can tell apart, the later ones still name a random sample, and its size
- * estimates the rest. A stratum with fewer rows than cells keeps the rows themselves.
+ * estimates the rest. The rare strata, which have fewer rows than cells, keep the rows themselves in one list.
  */
 final class DifferenceTable {
     /** The top bits of a key's fingerprint, which are its short fingerprint. The rest of a word checks a division. */
@@ -37,21 +37,22 @@ final class DifferenceTable {
     /** A sample has one key of even weight in this many, if there are any, so that altered rows show in its list. */
     private static final int KEYS_PER_EVEN_KEY = 128;
 
-    /** A division leaves a bit of the key open for each trailing zero too many. So many bits are guessed. */
-    private static final int MOST_GUESSED_BITS = 4;
-
     private static final int STRATA = 24;
-    private static final long[] SPREADERS = {0x9e37_79b9_7f4a_7c15L, 0xbf58_476d_1ce4_e5b9L, 0x94d0_49bb_1331_11ebL};
     private static final int ENTRY_BYTES = 2 * Long.BYTES;
 
-    private final int fullBits;
-    private int mostBits;
-    private final @Nullable Stratum[] strata = new Stratum[STRATA];
+    private int bits;
 
-    /** Rows wait here, since the tables of many interleaved shards would not stay in the processor's cache. */
-    private long[] queue = new long[8];
+    /** The first strata. */
+    private Stratum[] dense = {};
 
-    private int queued;
+    /**
+     * Keys and their weights: those of the rare strata up to {@link #settled}, and then new ones of any. Those wait here,
+     * since the cells of many interleaved shards would not stay in the processor's cache.
+     */
+    private long[] entries = new long[16];
+
+    private int settled;
+    private int used;
 
     /**
      * The keys that differ.
@@ -88,9 +89,8 @@ final class DifferenceTable {
         }
     }
 
-    DifferenceTable(int mostBits) {
-        this.mostBits = mostBits;
-        fullBits = mostBits;
+    DifferenceTable(int bits) {
+        this.bits = bits;
     }
 
     static long shortFingerprint(long fingerprint) {
@@ -118,70 +118,83 @@ final class DifferenceTable {
     }
 
     void add(long fingerprint, long hashWord) {
-        if (queued == queue.length) {
+        if (used == entries.length) {
             makeRoom();
         }
-        queue[queued++] = shortFingerprint(fingerprint);
-        queue[queued++] = 2 * hashWord + 1;
+        entries[used++] = shortFingerprint(fingerprint);
+        entries[used++] = 2 * hashWord + 1;
     }
 
-    /** Adds a stored table, or subtracts it if {@code sign} is -1. */
+    /** Adds a stored table, or subtracts it if {@code sign} is -1. The sum has the smaller of their sizes. */
     void add(ByteBuffer stored, int sign) {
-        for (int left = Packer.readInt(stored); left > 0; left--) {
-            Stratum stratum = stratum(Packer.readInt(stored));
-            int bits = Packer.readInt(stored);
-            long[] words = Packer.readWords(stored, Packer.readInt(stored));
-            if (bits == 0) {
-                for (int at = 0; at < words.length; at += 2) {
-                    stratum.add(words[at], sign * words[at + 1]);
-                }
-            } else {
-                stratum.addCells(words, bits, sign);
+        int otherBits = Packer.readInt(stored);
+        int otherDense = Packer.readInt(stored);
+        if (otherDense > 0) {
+            shrink(otherBits);
+            makeDense(otherDense);
+        }
+        for (int number = 0; number < otherDense; number++) {
+            dense[number].add(Packer.readWords(stored, 6 << otherBits), otherBits, sign);
+        }
+        for (int left = Packer.readInt(stored); left > 0; left -= 2) {
+            if (used == entries.length) {
+                makeRoom();
             }
+            entries[used++] = stored.getLong();
+            entries[used++] = sign * stored.getLong();
         }
     }
 
-    /** What the table would take, stored with strata of {@code bits} at most. */
-    long bytes(int bits) {
-        return occupied().stream()
-                .mapToLong(stratum -> (long) Math.min(stratum.used / 2, 3 << stratum.limit(bits)) * ENTRY_BYTES)
-                .sum();
+    /** About what the table would take, stored with strata of {@code mostBits} at most. */
+    long bytes(int mostBits) {
+        settle();
+        int cells = 3 << Math.min(bits, mostBits);
+        int more = moreStrataFor(used / 2, cells);
+        return ((long) (dense.length + more) * cells + (used / 2 >> more)) * ENTRY_BYTES;
     }
 
-    void write(int bits, Packer out) {
-        shrink(bits);
-        FileRecord.writeList(
-                occupied(),
-                out,
-                stratum -> out.count(stratum.number)
-                        .count(stratum.bits)
-                        .count(stratum.used)
-                        .words(stratum.words, stratum.used));
+    void write(int mostBits, Packer out) {
+        shrink(mostBits);
+        settle();
+        out.count(bits).count(dense.length).room(Math.toIntExact(bytes(bits)) + ENTRY_BYTES);
+        for (Stratum stratum : dense) {
+            out.words(stratum.words, stratum.words.length);
+        }
+        out.count(used).words(entries, used);
     }
 
-    /** Folds the strata that are larger than {@code bits}, and keeps them all within that size from now on. */
-    void shrink(int bits) {
-        mostBits = Math.min(mostBits, bits);
-        for (Stratum stratum : strata) {
-            if (stratum != null && stratum.used > 6 << stratum.limit(mostBits)) {
-                stratum.fold(stratum.limit(mostBits));
+    /** Folds the strata if they are larger than {@code mostBits}, and keeps them within that size from now on. */
+    void shrink(int mostBits) {
+        if (mostBits < bits) {
+            for (int number = 0; number < dense.length; number++) {
+                Stratum folded = new Stratum(number, mostBits);
+                folded.add(dense[number].words, bits, 1);
+                dense[number] = folded;
             }
+            bits = mostBits;
+            settle();
+            entries = Arrays.copyOf(entries, Math.min(entries.length, mostWords()));
         }
     }
 
     /** Takes the table apart. */
     Difference decode() {
+        settle();
         Map<Long, Long> keys = new LinkedHashMap<>();
         long totalWeight = 0;
-        long sampled = 0;
+        for (int at = 0; at < used; at += 2) {
+            keys.merge(entries[at], entries[at + 1], DifferenceTable::sumOrNull);
+            totalWeight += entries[at + 1];
+        }
+        long sampled = keys.size();
         double sampledShare = 1;
-        for (Stratum stratum : occupied().reversed()) {
+        for (int number = dense.length - 1; number >= 0; number--) {
             int before = keys.size();
-            totalWeight += stratum.totalWeight();
-            if (stratum.decode(keys)) {
+            totalWeight += dense[number].totalWeight();
+            if (dense[number].decode((key, weight) -> keys.merge(key, weight, DifferenceTable::sumOrNull))) {
                 sampled += keys.size() - before;
             } else {
-                sampledShare -= Math.scalb(1.0, -stratum.number - 1);
+                sampledShare -= Math.scalb(1.0, -number - 1);
             }
         }
         boolean complete = sampledShare == 1;
@@ -189,190 +202,67 @@ final class DifferenceTable {
         return new Difference(keys, complete, Math.max(estimate, keys.size()), totalWeight);
     }
 
-    private List<Stratum> occupied() {
-        drain();
-        List<Stratum> occupied = new ArrayList<>();
-        for (Stratum stratum : strata) {
-            if (stratum != null) {
-                occupied.add(stratum);
-            }
-        }
-        return occupied;
+    static int stratumOf(long key) {
+        return Long.numberOfTrailingZeros(key | 1L << (STRATA - 1));
+    }
+
+    /** Room for the most entries that stay, and as many new ones. */
+    private int mostWords() {
+        return 24 << bits;
     }
 
     private void makeRoom() {
-        if (queue.length < 16 << mostBits) {
-            queue = Arrays.copyOf(queue, 2 * queue.length);
+        if (entries.length >= mostWords()) {
+            settle();
         } else {
-            drain();
+            entries = Arrays.copyOf(entries, Math.min(4 * entries.length, mostWords()));
         }
     }
 
-    private void drain() {
-        for (int at = 0; at < queued; at += 2) {
-            stratum(stratumOf(queue[at])).add(queue[at], queue[at + 1]);
+    /** Moves the new entries to their strata, and gives cells to each further stratum that has more rows than that. */
+    private void settle() {
+        moveToCells();
+        while (used / 2 > 2 * (3 << bits)) {
+            makeDense(dense.length + 1);
         }
-        queued = 0;
+    }
+
+    private static int moreStrataFor(int entries, int cells) {
+        return Integer.SIZE - Integer.numberOfLeadingZeros(Math.max(0, entries - 1) / (2 * cells));
+    }
+
+    private void makeDense(int strata) {
+        int before = dense.length;
+        if (strata > before) {
+            dense = Arrays.copyOf(dense, strata);
+            for (int number = before; number < strata; number++) {
+                dense[number] = new Stratum(number, bits);
+            }
+            settled = 0;
+            moveToCells();
+        }
+    }
+
+    private void moveToCells() {
+        Stratum[] strata = dense;
+        long[] words = entries;
+        int kept = settled;
+        for (int at = settled, end = used; at < end; at += 2) {
+            long key = words[at];
+            long weight = words[at + 1];
+            int number = stratumOf(key);
+            if (number < strata.length) {
+                strata[number].add(key, weight);
+            } else {
+                words[kept++] = key;
+                words[kept++] = weight;
+            }
+        }
+        settled = kept;
+        used = kept;
     }
 
     private static @Nullable Long sumOrNull(long left, long right) {
         return left + right == 0 ? null : left + right;
-    }
-
-    private static int stratumOf(long key) {
-        return Long.numberOfTrailingZeros(key | 1L << (STRATA - 1));
-    }
-
-    private Stratum stratum(int number) {
-        Stratum stratum = strata[number];
-        if (stratum == null) {
-            stratum = new Stratum(number);
-            strata[number] = stratum;
-        }
-        return stratum;
-    }
-
-    private final class Stratum {
-        final int number;
-
-        /** While {@link #bits} is 0, keys and their weights; after that, each cell's weights and products. */
-        long[] words = new long[4];
-
-        int used;
-        int bits;
-
-        Stratum(int number) {
-            this.number = number;
-        }
-
-        /** In a table that is not of full size, the first stratum gets a bit more, since it is the first to fail. */
-        int limit(int tableBits) {
-            return Math.min(fullBits, number == 0 ? tableBits + 1 : tableBits);
-        }
-
-        void add(long key, long weight) {
-            if (bits == 0) {
-                addEntry(key, weight);
-                return;
-            }
-            long product = key * weight;
-            for (int hash = 0; hash < 3; hash++) {
-                int at = cell(key, hash);
-                words[at] += weight;
-                words[at + 1] += product;
-            }
-        }
-
-        /** A table of more cells is folded: each bit less joins neighbouring cells. */
-        void addCells(long[] other, int otherBits, int sign) {
-            if (bits == 0 || bits > otherBits) {
-                fold(Math.min(otherBits, limit(mostBits)));
-            }
-            int shift = otherBits - bits;
-            for (int cell = 0; cell < other.length / 2; cell++) {
-                words[2 * (cell >> shift)] += sign * other[2 * cell];
-                words[2 * (cell >> shift) + 1] += sign * other[2 * cell + 1];
-            }
-        }
-
-        void fold(int newBits) {
-            long[] old = words;
-            int oldUsed = used;
-            int oldBits = bits;
-            bits = newBits;
-            used = 6 << newBits;
-            words = new long[used];
-            if (oldBits != 0) {
-                addCells(old, oldBits, 1);
-            }
-            for (int at = 0; oldBits == 0 && at < oldUsed; at += 2) {
-                add(old[at], old[at + 1]);
-            }
-        }
-
-        long totalWeight() {
-            long sum = 0;
-            // Each third of the cells holds every key once.
-            for (int at = 0; at < (bits == 0 ? used : used / 3); at += 2) {
-                sum += words[bits == 0 ? at + 1 : at];
-            }
-            return sum;
-        }
-
-        /** Adds the keys that it can name with their weights, and returns whether those are all. */
-        boolean decode(Map<Long, Long> keys) {
-            if (bits == 0) {
-                Map<Long, Long> weights = new TreeMap<>();
-                for (int at = 0; at < used; at += 2) {
-                    weights.merge(words[at], words[at + 1], DifferenceTable::sumOrNull);
-                }
-                keys.putAll(weights);
-                return true;
-            }
-            Deque<Integer> toTry = new ArrayDeque<>();
-            for (int at = 0; at < used; at += 2) {
-                if (words[at] != 0) {
-                    toTry.add(at);
-                }
-            }
-            // A cell of several keys can pass for one by chance, so the loop needs a bound of its own.
-            for (int found = 0; found < used && !toTry.isEmpty(); ) {
-                int at = toTry.remove();
-                long key = soleKey(at);
-                if (key >= 0) {
-                    found++;
-                    keys.merge(key, words[at], DifferenceTable::sumOrNull);
-                    add(key, -words[at]);
-                    for (int hash = 0; hash < 3; hash++) {
-                        toTry.add(cell(key, hash));
-                    }
-                }
-            }
-            return Arrays.stream(words).allMatch(word -> word == 0);
-        }
-
-        /** The one key of a cell, or -1 if the cell holds none or several. */
-        private long soleKey(int at) {
-            int zeros = Long.numberOfTrailingZeros(words[at]);
-            int knownBits = Math.min(KEY_BITS, Long.SIZE - zeros);
-            if (knownBits < KEY_BITS - MOST_GUESSED_BITS) {
-                return -1;
-            }
-            long known = ((words[at + 1] >>> zeros) * inverse(words[at] >>> zeros)) & ((1L << knownBits) - 1);
-            if (known * words[at] == words[at + 1] && stratumOf(known) == number) {
-                for (long key = known; key < 1L << KEY_BITS; key += 1L << knownBits) {
-                    if (cell(key, at >> (bits + 1)) == at) {
-                        return key;
-                    }
-                }
-            }
-            return -1;
-        }
-
-        /** Modulo 2^64, by Newton's iteration, which doubles the correct bits from three. */
-        private static long inverse(long odd) {
-            long inverse = odd;
-            for (int step = 0; step < 5; step++) {
-                inverse *= 2 - odd * inverse;
-            }
-            return inverse;
-        }
-
-        private int cell(long key, int hash) {
-            return 2 * (hash << bits | (int) ((key * SPREADERS[hash]) >>> (Long.SIZE - bits)));
-        }
-
-        private void addEntry(long key, long weight) {
-            if (used == 6 << limit(mostBits)) {
-                fold(limit(mostBits));
-                add(key, weight);
-                return;
-            }
-            if (used == words.length) {
-                words = Arrays.copyOf(words, Math.min(2 * used, 6 << limit(mostBits)));
-            }
-            words[used++] = key;
-            words[used++] = weight;
-        }
     }
 }
