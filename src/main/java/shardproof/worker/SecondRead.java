@@ -61,9 +61,9 @@ record SecondRead(TaskContext context, TaskStores stores, InputReader reader) {
         }
 
         boolean isFetchedWhole() {
-            return rowGroups == null
-                    || checksums().isEmpty()
-                    || (Stores.isRemote(file().path()) && file().size() <= MOST_WHOLE_REMOTE_BYTES);
+            return checksums().isEmpty()
+                    || (Stores.isRemote(file().path())
+                            && (rowGroups == null || file().size() <= MOST_WHOLE_REMOTE_BYTES));
         }
 
         long mostHelpers() {
@@ -136,7 +136,7 @@ record SecondRead(TaskContext context, TaskStores stores, InputReader reader) {
             // The blocks' checksums cost a tenth of the SHA-256.
             if (fetched.failure() != null
                     || target.checksums().isEmpty()
-                    || !target.checksums().match(0, fetched.buffer().bytes())) {
+                    || !target.checksums().equals(fetched.blockChecksums())) {
                 requireSameSha256(target, fetched);
             }
             parse(target, fetched::content, parse);
@@ -159,8 +159,6 @@ record SecondRead(TaskContext context, TaskStores stores, InputReader reader) {
         };
         try {
             parse(target, content, parse);
-        } catch (FileBlocks.Failure failure) {
-            throw contradiction(target, failure.refusal);
         } finally {
             opened.forEach(FileBlocks::close);
         }
@@ -170,6 +168,8 @@ record SecondRead(TaskContext context, TaskStores stores, InputReader reader) {
     private void parse(Target target, Supplier<FileContent> content, Parse parse) throws IOException {
         try {
             parse.accept(target, content, (FileRole.Data) context.layout.classify(target.file()));
+        } catch (FileBlocks.Failure failure) {
+            throw contradiction(target, failure.refusal);
         } catch (FileFault fault) {
             throw new RefusalException(Result.Refused.of(ChunkScan.refusal(target.file(), fault)));
         }
