@@ -146,7 +146,7 @@ final class DifferenceTable {
         settle();
         int cells = 3 << Math.min(bits, mostBits);
         int more = moreStrataFor(used / 2, cells);
-        return ((long) (dense.length + more) * cells + (used / 2 >> more)) * ENTRY_BYTES;
+        return ((long) (dense.length + more) * cells + ((used / 2) >> more)) * ENTRY_BYTES;
     }
 
     void write(int mostBits, Packer out) {

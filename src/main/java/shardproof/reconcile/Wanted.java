@@ -110,13 +110,18 @@ public final class Wanted implements RowScanner.RowFilter {
     }
 
     boolean namesAny(long[] fingerprints, int size) {
+        return countNamed(fingerprints, size) > 0;
+    }
+
+    int countNamed(long[] fingerprints, int size) {
+        int named = 0;
         for (int row = 0; row < size; row++) {
             long key = DifferenceTable.shortFingerprint(fingerprints[row]);
             if (mayName(key) && Arrays.binarySearch(allKeys, key) >= 0) {
-                return true;
+                named++;
             }
         }
-        return false;
+        return named;
     }
 
     boolean wantsBucket(int cell) {
