@@ -4,7 +4,9 @@ import java.lang.reflect.ParameterizedType;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Refusal;
 import shardproof.job.Job;
+import shardproof.task.Chunk;
 import shardproof.task.Report;
 
 /** Everything that can be asked of the service. Over HTTP each is a POST of the record as JSON. */
@@ -197,6 +199,10 @@ public sealed interface Request<R> {
     /** Says which file a careful task reads next, so that the file can be named if it kills the worker. */
     @Route("/v1/reading")
     record Reading(String task, String path) implements Work<Reply.Done> {}
+
+    /** Names a bad file that a scan has met, ahead of that scan's report. */
+    @Route("/v1/finding")
+    record Finding(String job, String revision, Chunk chunk, Refusal finding) implements Work<Reply.Done> {}
 
     /** Reads a job's current context. */
     @Route("/v1/context")

@@ -93,6 +93,7 @@ final class Coordinator implements Service {
             case Request.Check request -> current(() -> check(caller, request));
             case Request.Poll request -> onLoop(() -> poll(request));
             case Request.Finish request -> onLoop(() -> finish(request));
+            case Request.Finding request -> onLoop(() -> finding(request));
             case Request.Reading request ->
                 onLoop(() -> {
                     scheduler.reading(request.task(), request.path());
@@ -194,6 +195,14 @@ final class Coordinator implements Service {
             if (driver != null) {
                 driver.session.account(report, scheduler.finish(request.worker(), report));
             }
+        }
+        return CompletableFuture.completedFuture(new Reply.Done());
+    }
+
+    private CompletableFuture<Reply.Done> finding(Request.Finding request) {
+        JobDriver driver = drivers.find(request.job(), request.revision());
+        if (driver != null) {
+            driver.findings.report(request.chunk(), request.finding());
         }
         return CompletableFuture.completedFuture(new Reply.Done());
     }

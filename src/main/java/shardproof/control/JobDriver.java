@@ -28,6 +28,7 @@ final class JobDriver {
     private static final String TIMER = "timer";
 
     final Session session;
+    final Findings findings;
 
     private final ChangeDetector detector;
     private @Nullable Verification verification;
@@ -37,7 +38,8 @@ final class JobDriver {
     JobDriver(Session session) {
         this.session = session;
         this.detector = new ChangeDetector(session);
-        session.onFinding(new Findings(session)::report);
+        findings = new Findings(session);
+        session.onFinding(findings::report);
         session.ledger.listen(JobLog::event);
     }
 

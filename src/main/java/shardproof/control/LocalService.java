@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletionException;
+import org.slf4j.LoggerFactory;
 import shardproof.api.Api;
 import shardproof.api.Request;
 import shardproof.api.UnavailableException;
@@ -13,6 +14,7 @@ import shardproof.common.PrivateFiles;
 import shardproof.control.session.Futures;
 import shardproof.ledger.Ledger;
 import shardproof.log.NotLeaderException;
+import shardproof.log.local.FolderMark;
 import shardproof.log.local.LocalLog;
 import shardproof.store.Store;
 import shardproof.store.Stores;
@@ -22,8 +24,10 @@ import shardproof.workstore.EvidenceStore;
 /** The whole service in this process, with its ledger and its work store in one folder. */
 public final class LocalService implements Api, AutoCloseable {
     private static final String LEDGER = "ledger";
+    private static final String COPIED = "the state folder is a copy, and may be an older backup";
 
     private final String caller = "local:" + System.getProperty("user.name");
+    private final Path ledgerFolder;
     private final LocalLog log;
     private final Store store;
     private final ControlService control;
@@ -33,7 +37,18 @@ public final class LocalService implements Api, AutoCloseable {
         Ledger ledger = new Ledger();
         PrivateFiles.createFolder(folder.resolve("work"));
         this.store = store;
-        log = LocalLog.open(folder.resolve(LEDGER), ledger);
+        ledgerFolder = folder.resolve(LEDGER);
+        log = LocalLog.open(ledgerFolder, ledger);
+        try {
+            if (FolderMark.showsCopy(ledgerFolder)) {
+                LoggerFactory.getLogger(LocalService.class).warn("Voiding every verdict, since {}", COPIED);
+                log.append(ledger.recoveryEntry(COPIED)).join();
+            }
+            FolderMark.renew(ledgerFolder);
+        } catch (IOException | RuntimeException e) {
+            log.close();
+            throw e;
+        }
         // Do not resume the run of a command that was killed. The next verify reuses its finished tasks.
         control = new ControlService(ledger, log, store, workFolder(folder.toRealPath()), Duration.ZERO, false);
         worker = Worker.start("local", this, store, folder.resolve("spool"), slots);
@@ -52,7 +67,11 @@ public final class LocalService implements Api, AutoCloseable {
     /** Answers {@link Request.Read}s from what is committed now, without waiting for a process that has the folder. */
     public static Api read(Path folder) throws IOException {
         Ledger ledger = new Ledger();
+        boolean copied = isState(folder) && FolderMark.showsCopy(folder.resolve(LEDGER));
         LocalLog.read(folder.resolve(LEDGER), ledger);
+        if (copied) {
+            ledger.apply(ledger.recoveryEntry(COPIED));
+        }
         Views views = new Views(ledger, new EvidenceStore(Stores.open(), workFolder(folder)), Views.Live.NOTHING);
         return new Api() {
             @Override
@@ -90,6 +109,12 @@ public final class LocalService implements Api, AutoCloseable {
     public void close() throws IOException {
         control.close();
         worker.close();
+        try {
+            FolderMark.renew(ledgerFolder);
+        } catch (IOException e) {
+            // What the command has done is committed, and the mark from its start still stands.
+            LoggerFactory.getLogger(LocalService.class).debug("The state folder's mark was not renewed", e);
+        }
         log.close();
         store.close();
     }

@@ -72,6 +72,15 @@ public final class Layout {
         }
     }
 
+    /** Whether an archive file's path says which shard its rows belong to. */
+    public static boolean archivePathNamesShard(Job job) {
+        PathPattern pattern = PathPattern.archive(job.archivePath(), job.columns());
+        return pattern.columns().contains(job.shardColumn())
+                || pattern.names().stream()
+                        .flatMap(name -> name.placeholders().stream())
+                        .anyMatch(Placeholder.Shard.class::isInstance);
+    }
+
     /** The archive's top folder, which ends in a slash. */
     public String archiveRoot() {
         return archiveRoot;

@@ -364,7 +364,7 @@ final class JobLedger {
             shards.add(ShardState.initial(current ? shards.getFirst().generation() : 0));
         }
         for (int shard = 0; current && shard < shards.size(); shard++) {
-            shards.set(shard, Migration.withTerms(shards.get(shard), shard, job));
+            shards.set(shard, Migration.withReader(Migration.withTerms(shards.get(shard), shard, job), job));
         }
         Terms hashing = EditRule.hashing(job, JobState.lastReleases(shards).values());
         context = new JobContext(context.id(), job, context.hashKey(), hashing.slots(), hashing.formerMeanings());
@@ -461,7 +461,7 @@ final class JobLedger {
         if (!shards.get(shard).accepts(decision) || (stopped && decision.basis() != null)) {
             return;
         }
-        ShardState state = shards.get(shard).withDecision(decision);
+        ShardState state = Migration.withReader(shards.get(shard).withDecision(decision), context.job());
         // In format 1, a released shard could be VERIFIED without its released rows.
         if (decision.verdict() == Verdict.VERIFIED && version > 1) {
             Decision.Basis basis = requireNonNull(decision.basis());

@@ -7,6 +7,7 @@ import shardproof.certificate.BadEvidenceException;
 import shardproof.certificate.Certificate;
 import shardproof.common.BadInputException;
 import shardproof.job.Job;
+import shardproof.job.Layout;
 import shardproof.manifest.Manifest;
 import shardproof.reconcile.Verdict;
 import shardproof.row.Column;
@@ -56,6 +57,16 @@ public final class Migration {
                         .map(release -> withTerms(release, shard, job))
                         .toList(),
                 state.holding());
+    }
+
+    /** A verdict of 0.4.0 needs a review only if one bad read could have hidden a row from it. */
+    static ShardState withReader(ShardState state, Job job) {
+        return state.standing() != null
+                        && Objects.requireNonNull(state.decision()).reader() == 1
+                        && job.range() == null
+                        && Layout.archivePathNamesShard(job)
+                ? state.confirmed()
+                : state;
     }
 
     /** A release that the history does not have was imported, unchecked and without its envelopes. */

@@ -33,8 +33,8 @@ public record Decision(
         @Nullable String statement,
         int reader) {
 
-    /** Raise this whenever input that used to pass may now be refused. Up to 0.3.0 it was 0. */
-    public static final int READER = 1;
+    /** Raise this whenever input that used to pass may now be refused. Up to 0.3.0 it was 0, and in 0.4.0 it was 1. */
+    public static final int READER = 2;
 
     public Decision {
         code = code == null && verdict == Verdict.REFUSED ? Code.UNSPECIFIED : code;

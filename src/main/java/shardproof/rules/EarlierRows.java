@@ -24,7 +24,7 @@ public final class EarlierRows {
 
     /** Where another job's archive lies, seen from this job's. */
     public enum Place {
-        /** The two overlap, or did at a release. */
+        /** The two overlap or did at a release, or this one has a copy of a file with released rows. */
         SAME,
         /** It holds no file any more, so it may have been moved here. */
         VANISHED,

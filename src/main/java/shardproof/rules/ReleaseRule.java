@@ -26,6 +26,10 @@ public final class ReleaseRule {
             + " manifest/, as `manifest --out` or a bundle saved them, into the work store's evidence/. Or, once verify"
             + " exits with 0, finish the deletion from the list that release printed";
 
+    private static final Refusal VERIFY_AGAIN = new Refusal(
+            Code.VERIFY_AGAIN,
+            "an earlier version gave this verdict; run verify, which holds its files to today's rules");
+
     private ReleaseRule() {}
 
     /**
@@ -76,6 +80,9 @@ public final class ReleaseRule {
         if (recorded != null) {
             return recorded;
         }
+        if (state.needsReview()) {
+            return VERIFY_AGAIN;
+        }
         Decision decision = Objects.requireNonNull(state.decision());
         Decision.Source source = Objects.requireNonNull(decision.basis()).source();
         if (!Objects.equals(state.statement(), facts.inspected())) {
@@ -114,11 +121,8 @@ public final class ReleaseRule {
             return new Refusal(
                     Code.ARCHIVE_IN_DOUBT, "the archive could not be read again; verify tries anew: " + doubt);
         }
-        return state.needsReview()
-                ? new Refusal(
-                        Code.VERIFY_AGAIN,
-                        "an earlier version gave this verdict; run verify, which holds its files to today's rules")
-                : null;
+        // Replay must keep every release that was recorded, so this cannot rise with Decision.READER.
+        return Objects.requireNonNull(state.decision()).reader() == 0 ? VERIFY_AGAIN : null;
     }
 
     /** A certificate passes only if its statement is, byte for byte, that of the verdict that stands. */

@@ -13,7 +13,7 @@ import shardproof.row.Column;
  * Decision.Source#export}.
  *
  * @param slots the columns that own a place in the row hash's key, in its order
- * @param formerMeanings whether values were read as 0.3.0 read them, which the job must then keep doing
+ * @param formerMeanings whether values may have been read as 0.3.0 read them
  * @param placing null if an earlier version released the shard, and the job has since been edited
  */
 public record Terms(

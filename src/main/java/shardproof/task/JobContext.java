@@ -16,7 +16,7 @@ import shardproof.scan.RowScanner;
  * @param id random, and the same for as long as the job's name is kept
  * @param hashKey secret, in Base64
  * @param slots the columns that own a place in the row hash's key, in its order; fixed once a shard is released
- * @param formerMeanings whether values are read as 0.3.0 read them, because a release from then rests on that
+ * @param formerMeanings whether a release of this job may rest on values as 0.3.0 read them
  */
 public record JobContext(String id, Job job, String hashKey, List<String> slots, boolean formerMeanings) {
     /** Differs between any two builds that could give a kept task different results. */

@@ -126,6 +126,9 @@ public sealed interface Result {
         }
     }
 
+    @JsonTypeName("redigested")
+    record Redigested(Digest rows, boolean anyMisplaced) implements Result {}
+
     @JsonTypeName("counted")
     record Counted(long collisions) implements Result {}
 
@@ -232,6 +235,10 @@ public sealed interface Result {
     /** The other folders that overlap the archive's, and the FUSE mount on which it lies. */
     @JsonTypeName("identified")
     record Identified(List<String> overlapping, @Nullable String fuseMount) implements Result {}
+
+    /** The first few files that were recognized, and whether every file that was looked for has been. */
+    @JsonTypeName("recognized")
+    record Recognized(List<String> paths, boolean all) implements Result {}
 
     /** Names of work objects, or paths. */
     @JsonTypeName("named")

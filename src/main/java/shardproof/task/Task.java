@@ -129,6 +129,21 @@ public sealed interface Task<R extends Result> {
     @JsonTypeName("reread")
     record Reread(List<Stored> scans, List<Integer> shards) implements Task<Result.Done> {}
 
+    /**
+     * Reads again the bytes in which a wrong bit could have hidden a row, to see that their checksums are as recorded.
+     *
+     * @param lacking the shards whose rows could have left the range
+     * @param unexplained the shards to which rows could have moved
+     */
+    @JsonTypeName("confirm-placement")
+    record ConfirmPlacement(List<Stored> scans, List<Integer> lacking, List<Integer> unexplained)
+            implements Kept<Result.Done> {}
+
+    /** Sums up a shard's archive rows as they were read for an earlier release. */
+    @JsonTypeName("redigest")
+    record Redigest(List<Stored> scans, int shard, List<String> slots, boolean formerMeanings, boolean nullFolderIsText)
+            implements Kept<Result.Redigested> {}
+
     /** Stores manifest pages of exactly those files of a live archive that hold a shard's rows. */
     @JsonTypeName("write-pages")
     record WritePages(int shard, List<Ref> summaries) implements Kept<Result.Paged> {}
@@ -196,6 +211,16 @@ public sealed interface Task<R extends Result> {
      */
     @JsonTypeName("covered")
     record Covered(List<Page> pages, List<Files> now, boolean deletable) implements Task<Result.Named> {}
+
+    /** Looks in {@code now}, under any path, for the files with rows that {@code pages} and {@code nodes} list. */
+    @JsonTypeName("recognize")
+    record Recognize(List<Page> pages, List<String> nodes, List<Files> now, By by) implements Task<Result.Recognized> {
+        /** Equal content shows a copy. An equal version shows the very same local file. */
+        public enum By {
+            CONTENT,
+            LOCAL_VERSION
+        }
+    }
 
     /** Asks the store when a sample of the shards' files expire, from every {@code parts}th page of an archive's node. */
     @JsonTypeName("expiry")

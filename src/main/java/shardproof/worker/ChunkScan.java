@@ -4,7 +4,6 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,7 +22,6 @@ import shardproof.store.StoredFile;
 import shardproof.task.Result;
 import shardproof.task.Task;
 import shardproof.workstore.Block;
-import shardproof.workstore.LostObjectException;
 import shardproof.workstore.Scratch;
 
 /**
@@ -73,10 +71,10 @@ final class ChunkScan {
 
     private Result.ScanOutcome run(InputReader reader, List<StoredFile> files) throws IOException {
         Map<StoredFile, ScannedFile> inherited = task.base() == null ? Map.of() : inherit(task.base(), files);
-        ScanFaults faults = new ScanFaults();
+        ScanFaults faults = new ScanFaults(new ScanFindings(context, stores, task));
         List<ScannedFile> all = new FileScans(context, reader, summary, index, faults).scan(files, inherited);
         faults.requireAllRead();
-        return faults.outcome(store(all));
+        return faults.outcome(store(all, faults.findings.otherContent()));
     }
 
     /** Takes over the sound files that are unchanged, unless one of the others cannot be subtracted. */
@@ -108,7 +106,7 @@ final class ChunkScan {
         return kept.stream().collect(Collectors.toMap(file -> file.entry().file(), file -> file));
     }
 
-    private Result.Scanned store(List<ScannedFile> all) throws IOException {
+    private Result.Scanned store(List<ScannedFile> all, @Nullable Refusal otherContent) throws IOException {
         List<FileEntry> entries = all.stream().map(ScannedFile::entry).toList();
         if (archive && context.job.live()) {
             ListMultimap<Integer, FileEntry> byShard =
@@ -131,28 +129,7 @@ final class ChunkScan {
                 stores.scratch().put(blocks),
                 index.finish(),
                 ScanFaults.deferred(all, context.job.shardCount()),
-                otherContent(entries));
-    }
-
-    /** Names a file whose checksum is not the one that an earlier reading recorded for the same version. */
-    private @Nullable Refusal otherContent(List<FileEntry> entries) throws IOException {
-        if (task.earlierPage() == null) {
-            return null;
-        }
-        Map<StoredFile, String> earlier = new HashMap<>();
-        try {
-            ScanPages.read(context.job, stores, task.earlierPage())
-                    .forEach(entry -> earlier.put(entry.file(), entry.sha256()));
-        } catch (LostObjectException e) {
-            return null;
-        }
-        return entries.stream()
-                .filter(entry -> entry.sha256() != null
-                        && earlier.get(entry.file()) != null
-                        && !entry.sha256().equals(earlier.get(entry.file())))
-                .map(entry -> InputReader.unstable(entry.file()))
-                .findFirst()
-                .orElse(null);
+                otherContent);
     }
 
     static Refusal refusal(StoredFile file, FileFault fault) {

@@ -121,6 +121,7 @@ final class FileScans {
             if (fault.liesInFile() && ++confirmedFaults <= MAX_CONFIRMED_FAULTS) {
                 confirm(fetched, sha256);
             }
+            faults.findings.read(file, sha256);
             faults.note(ChunkScan.refusal(file, fault), fault.liesInFile());
             return new ScannedFile(FileEntry.unread(file), summary.endFile(serial, false, BlockChecksums.NONE, null));
         }
@@ -131,6 +132,7 @@ final class FileScans {
                 || ((!sound || result.deferredFault() != null) && ++confirmedFaults <= MAX_CONFIRMED_FAULTS)) {
             confirm(fetched, sha256);
         }
+        faults.findings.read(file, sha256);
         faults.noteUnmapped(file, result.unmapped());
         int shard = record.shards().size() == 1 ? record.shards().getFirst() : FileEntry.ANY_SHARD;
         long outside = result.outsideRows();

@@ -26,7 +26,7 @@ import shardproof.workstore.Scratch;
 /** The tasks that write, check and compare manifests and file fingerprints. */
 record Manifests(TaskContext context, Scratch scratch) {
     /** About what a file's entry takes in memory. */
-    private static final long ENTRY_BYTES = 1000;
+    static final long ENTRY_BYTES = 1000;
 
     Result.Sealed seal(Task.Seal task) throws IOException {
         return new Result.Sealed(context.evidence.put(task.node().bytes()));
@@ -179,7 +179,7 @@ record Manifests(TaskContext context, Scratch scratch) {
                 .toList();
     }
 
-    private Changes.Part part(Task.Files files) {
+    Changes.Part part(Task.Files files) {
         String identity =
                 files.page() != null ? files.page() : files.chunk().span().id();
         return new Changes.Part(identity, files.chunk().span(), () -> {
@@ -193,7 +193,7 @@ record Manifests(TaskContext context, Scratch scratch) {
         });
     }
 
-    private List<FileEntry> page(String sha256) throws IOException {
+    List<FileEntry> page(String sha256) throws IOException {
         return ScanPages.read(context.job, new TaskStores(scratch, context.evidence), sha256);
     }
 }

@@ -19,14 +19,21 @@ final class ScanFaults {
     private static final int MAX_DEFERRED_FAULTS = 10;
     private static final int MAX_UNMAPPED_VALUES = 10_000;
 
+    final ScanFindings findings;
+
     private final List<Refusal> faults = new ArrayList<>();
     private final Map<String, Result.Unmapped> unmapped = new TreeMap<>();
     private @Nullable Refusal finding;
     private int unreadable;
 
+    ScanFaults(ScanFindings findings) {
+        this.findings = findings;
+    }
+
     /** A fault that does not lie in the file says nothing of its content, and refuses the task. */
     void note(Refusal fault, boolean liesInFile) {
         faults.add(fault);
+        findings.tell(fault);
         finding = finding == null && liesInFile ? fault : finding;
         if (!liesInFile && ++unreadable == MAX_UNREADABLE) {
             requireAllRead();

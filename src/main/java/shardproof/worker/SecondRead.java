@@ -19,6 +19,7 @@ import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.format.FileContent;
 import shardproof.format.FileFault;
+import shardproof.format.parquet.ColumnBytes;
 import shardproof.job.FileRole;
 import shardproof.manifest.FileEntry;
 import shardproof.reconcile.ArchiveIndex;
@@ -113,15 +114,42 @@ record SecondRead(TaskContext context, TaskStores stores, InputReader reader) {
 
     Result.Done reread(Task.Reread task) throws IOException {
         Set<Integer> shards = Set.copyOf(task.shards());
-        List<Target> targets = new ArrayList<>();
-        for (Task.Stored scan : task.scans()) {
-            ScannedFile.read(context.job, stores, scan.page(), stores.scratch().open(scan.summary())).stream()
-                    .filter(file ->
-                            file.record().shards().stream().anyMatch(shards::contains) || couldHideRows(file.entry()))
-                    .forEach(file -> targets.add(new Target(scan.page(), file, null)));
-        }
+        List<Target> targets = files(task.scans(), null).stream()
+                .filter(target -> target.scanned().record().shards().stream().anyMatch(shards::contains)
+                        || couldHideRows(target.scanned().entry()))
+                .toList();
         reader.forEach(targets, Target::file, this::requireSameSha256);
         return new Result.Done();
+    }
+
+    Result.Done confirmPlacement(Task.ConfirmPlacement task) throws IOException {
+        Placement placement = new Placement(context, context.rule(), task);
+        read(
+                files(task.scans(), new BitSet()).stream()
+                        .filter(target -> !placement.columns(target.scanned()).isEmpty())
+                        .toList(),
+                (target, content, _) -> ColumnBytes.fetch(content.get(), placement.columns(target.scanned())));
+        return new Result.Done();
+    }
+
+    Result.Redigested redigest(Task.Redigest task) throws IOException {
+        try (FormerReading reading = new FormerReading(context, task)) {
+            read(
+                    files(task.scans(), null).stream()
+                            .filter(target -> target.scanned().record().shards().contains(task.shard()))
+                            .toList(),
+                    (_, content, role) -> reading.add(content.get(), role));
+            return reading.result();
+        }
+    }
+
+    private List<Target> files(List<Task.Stored> scans, @Nullable BitSet rowGroups) throws IOException {
+        List<Target> all = new ArrayList<>();
+        for (Task.Stored scan : scans) {
+            ScannedFile.read(context.job, stores, scan.page(), stores.scratch().open(scan.summary()))
+                    .forEach(file -> all.add(new Target(scan.page(), file, rowGroups)));
+        }
+        return all;
     }
 
     /** Whether a wrong bit could have moved a row out of the range, or to another shard without making it misplaced. */

@@ -6,11 +6,17 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import shardproof.api.Api;
 import shardproof.api.Reply;
+import shardproof.api.Request;
+import shardproof.api.UnavailableException;
+import shardproof.common.Refusal;
 import shardproof.job.Job;
 import shardproof.job.Layout;
 import shardproof.job.ShardRule;
@@ -24,6 +30,7 @@ import shardproof.scan.RowScanner;
 import shardproof.store.Listing;
 import shardproof.store.Store;
 import shardproof.store.Stores;
+import shardproof.task.Chunk;
 import shardproof.workstore.EvidenceStore;
 import shardproof.workstore.Ref;
 import shardproof.workstore.Scratch;
@@ -56,6 +63,9 @@ public final class TaskContext {
 
     /** How many tasks should run at once. */
     final int capacity;
+
+    /** Takes what a task finds before it ends. */
+    volatile BiConsumer<Chunk, Refusal> findings = (_, _) -> {};
 
     private final Reply.Context context;
     private final Path folder;
@@ -92,6 +102,16 @@ public final class TaskContext {
 
     public String revision() {
         return context.revision();
+    }
+
+    void tellFindings(Api leader) {
+        findings = (chunk, finding) -> {
+            try {
+                leader.call(new Request.Finding(job.name(), revision(), chunk, finding));
+            } catch (UnavailableException e) {
+                // The task's report has the finding too, and is repeated until a leader takes it.
+            }
+        };
     }
 
     SpillDirectory newOwnDisk() {
@@ -131,14 +151,11 @@ public final class TaskContext {
 
     RowScanner borrowScanner() throws IOException {
         RowScanner idle = scanners.poll();
-        return idle != null
-                ? idle
-                : new RowScanner(
-                        job,
-                        rule(),
-                        context.context().hashKeyBytes(),
-                        context.context().slots(),
-                        context.context().formerMeanings());
+        return idle != null ? idle : newScanner(context.context().slots(), false);
+    }
+
+    RowScanner newScanner(List<String> slots, boolean formerMeanings) throws IOException {
+        return new RowScanner(job, rule(), context.context().hashKeyBytes(), slots, formerMeanings);
     }
 
     void giveBack(RowScanner scanner) {
@@ -152,7 +169,7 @@ public final class TaskContext {
         }
     }
 
-    private synchronized ShardRule rule() throws IOException {
+    synchronized ShardRule rule() throws IOException {
         if (rule == null) {
             String map = job.mapSha256();
             rule = ShardRule.of(job, map == null ? null : evidence.get(map));

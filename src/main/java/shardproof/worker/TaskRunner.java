@@ -78,6 +78,8 @@ public final class TaskRunner {
             case Task.Extract task -> secondRead.extract(task);
             case Task.CountCollisions task -> secondRead.countCollisions(task);
             case Task.Reread task -> secondRead.reread(task);
+            case Task.ConfirmPlacement task -> secondRead.confirmPlacement(task);
+            case Task.Redigest task -> secondRead.redigest(task);
             case Task.CheckUnique task -> reconciliations.checkUnique(task);
             case Task.Merge task -> reconciliations.merge(task);
             case Task.Compare task -> reconciliations.compare(task);
@@ -91,6 +93,7 @@ public final class TaskRunner {
             case Task.FingerprintFiles task -> manifests.fingerprintFiles(task);
             case Task.Match task -> manifests.match(task);
             case Task.Covered task -> manifests.covered(task);
+            case Task.Recognize task -> new SameFiles(context, manifests).recognize(task);
             case Task.Expiry task -> new ArchiveProbes(context).expiry(task);
             case Task.Identify task -> new ArchiveProbes(context).identify(task);
             case Task.Sweep task -> {

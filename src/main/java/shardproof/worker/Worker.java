@@ -236,6 +236,7 @@ public final class Worker implements AutoCloseable {
                 }
                 taskContext = new TaskContext(
                         context, store, folder, slots, Runtime.getRuntime().maxMemory());
+                taskContext.tellFindings(api);
                 taskContexts.put(assignment.job(), taskContext);
             }
             capacity = taskContext.capacity;

@@ -60,7 +60,6 @@ final class RandomOperator {
     private int states;
     private int stepsUntilResume = -1;
     private boolean restored;
-    private boolean noRepairFollows;
 
     private record Verified(RandomOperatorJob job, long changes) {}
 
@@ -93,12 +92,14 @@ final class RandomOperator {
             log.accept("at the end");
             operator.service.resume();
             operator.readStandingReports();
-            operator.noRepairFollows = true;
             for (Verified each : List.copyOf(operator.lastVerified.values())) {
                 operator.attempt("AUDIT", () -> operator.audit(each.job()));
             }
             operator.counts.put("wrong reads", (long) operator.files.misreads());
             return operator.counts;
+        } catch (RandomOperatorModel.Coincidence e) {
+            log.accept(e.getMessage());
+            return Map.of("ended, as a wrong read hid a real offender", 1L);
         } finally {
             operator.service.close();
         }
@@ -382,20 +383,14 @@ final class RandomOperator {
         });
     }
 
-    /**
-     * A wrong bit in one column. Where the store has no checksum, nothing reveals one that moves a row out of the range,
-     * or to another shard while the path names none; see docs/stores.md. Only an audit must see through those.
-     */
+    /** A wrong bit in one column. It may move the row to another shard, or out of the range. */
     private Row flip(Row row, int column) {
-        boolean bound = noRepairFollows || jobFiles.stream().allMatch(RandomOperatorJob::bindsWorkspace);
-        boolean whole =
-                noRepairFollows || jobFiles.stream().allMatch(file -> file.job().range() == null);
         // No comparison can notice the same wrong value in both copies of a row.
         int nth = files.misreads();
-        if (column < 3 && bound) {
+        if (column < 3) {
             return row.withWorkspace(row.workspace() ^ 1);
         }
-        if (column == 3 && whole) {
+        if (column == 3) {
             return row.withDay(row.day() ^ (4L << nth));
         }
         return column % 2 == 0
@@ -489,10 +484,7 @@ final class RandomOperator {
         try (RandomOperatorService temporary = newState()) {
             upload(bundle, temporary);
             boolean given = withJobFile && job.name().equals(bundle.job().name());
-            noRepairFollows = true;
             audit(temporary, given ? job : bundle.job(), bundle.releases(), true);
-        } finally {
-            noRepairFollows = false;
         }
     }
 

@@ -30,6 +30,7 @@ final class RandomOperatorFiles {
     private final Consumer<String> log;
     private final NavigableMap<String, File> files = new TreeMap<>();
     private final Set<File> misread = new HashSet<>();
+    private final Set<File> displaced = new HashSet<>();
     private final Set<File> rotten = new HashSet<>();
     private final Multiset<String> reads = HashMultiset.create();
     private long changes;
@@ -171,6 +172,15 @@ final class RandomOperatorFiles {
         return reads.count(path);
     }
 
+    /** Whether one read has given the file's first row another workspace or day. */
+    boolean wasDisplaced(File file) {
+        return displaced.contains(file);
+    }
+
+    boolean wasMisread(File file) {
+        return misread.contains(file);
+    }
+
     int misreads() {
         return misread.size();
     }
@@ -189,6 +199,11 @@ final class RandomOperatorFiles {
         byte[] bytes = parquet(new File(file.path(), file.version(), rows, file.textColumn()));
         if (bytes.length != listed.size() || !misread.add(file)) {
             return null;
+        }
+        Row first = file.rows().getFirst();
+        if (first.workspace() != rows.getFirst().workspace()
+                || first.day() != rows.getFirst().day()) {
+            displaced.add(file);
         }
         log.accept("one read of " + file + " gives " + rows);
         return bytes;

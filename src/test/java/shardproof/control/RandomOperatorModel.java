@@ -5,6 +5,7 @@ import static shardproof.control.RandomOperatorFiles.DATA;
 import static shardproof.control.RandomOperatorFiles.rowsOf;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.FormatMethod;
 import com.google.errorprone.annotations.FormatString;
@@ -31,6 +32,7 @@ final class RandomOperatorModel {
     static final String VERIFIED = "a VERIFIED is true of the files";
     static final String PRINTED = "a printed file's rows are all in the archive";
     static final String EXTRA = "a released key is never extra";
+    static final String ABSENT = "a row that is said to be absent is absent";
     static final String KEEP = "the report says to keep what may be the only copy";
     static final String ADVICE = "no row is lost by following advice";
     static final String AUDIT = "no released row is lost without the audit failing";
@@ -44,6 +46,7 @@ final class RandomOperatorModel {
     /** The rows that were once VERIFIED, or were purged from a source because the archive had them. */
     private final Set<Content> owed = new LinkedHashSet<>();
 
+    private final Set<Row> calledAbsent = new HashSet<>();
     private final Set<Row> superseded = new HashSet<>();
 
     /** A row as far as a job compared it. */
@@ -76,7 +79,13 @@ final class RandomOperatorModel {
         }
     }
 
-    record Release(RandomOperatorJob job, int shard, List<Content> rows, List<File> covered, List<File> printed) {}
+    record Release(
+            RandomOperatorJob job,
+            int shard,
+            List<Content> rows,
+            List<File> covered,
+            List<File> printed,
+            List<File> archived) {}
 
     /** A broken invariant. */
     static final class Violation extends AssertionError {
@@ -84,6 +93,18 @@ final class RandomOperatorModel {
 
         Violation(String invariant, String detail) {
             super(invariant + ": " + detail);
+        }
+    }
+
+    /**
+     * One wrong read has hidden the very row that offends, and no report has had a part in that. Only reading everything
+     * twice could tell, so the run ends there.
+     */
+    static final class Coincidence extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        Coincidence(File file) {
+            super("a wrong read of " + file + " has hidden a row that offends");
         }
     }
 
@@ -140,6 +161,7 @@ final class RandomOperatorModel {
         if (shard.verdict() == Verdict.VERIFIED) {
             passed(job, shard.shard());
         } else if (shard.verdict() == Verdict.MISMATCH && shard.offenders() != null) {
+            shard.offenders().forEach(offender -> requireAbsent(job, shard, offender));
             shard.offenders().stream()
                     .filter(offender -> offender.kind() == Offender.Kind.EXTRA)
                     .forEach(offender -> calledExtra(job, shard, offender));
@@ -148,6 +170,15 @@ final class RandomOperatorModel {
 
     /** Checks a VERIFIED, or a check that passed, and returns the shard's rows. */
     List<Content> passed(RandomOperatorJob job, int shard) {
+        try {
+            return checkPass(job, shard);
+        } catch (Violation violation) {
+            endIfOffenderWasHidden(job, shard);
+            throw violation;
+        }
+    }
+
+    private List<Content> checkPass(RandomOperatorJob job, int shard) {
         List<File> source = source(job, shard);
         List<File> archive = archive(job);
         for (File file : archive) {
@@ -204,7 +235,15 @@ final class RandomOperatorModel {
         for (Row row : rowsOf(printed)) {
             require(job.inRange(row) && Content.of(job, row).isIn(archived), PRINTED, "%s of %s", row, printed);
         }
-        Release release = new Release(job, shard, rows, source, printed);
+        Release release = new Release(
+                job,
+                shard,
+                rows,
+                source,
+                printed,
+                archive(job).stream()
+                        .filter(file -> !compared(job, shard, List.of(file)).isEmpty())
+                        .toList());
         advised(job, () -> releases.add(release));
         return release;
     }
@@ -270,6 +309,45 @@ final class RandomOperatorModel {
         }
     }
 
+    /** A list that is cut off may leave out the misread row itself, which then keeps the shard from passing. */
+    private void requireAbsent(RandomOperatorJob job, ShardStatus shard, Offender offender) {
+        List<File> side = offender.kind() == Offender.Kind.EXTRA ? source(job, shard.shard()) : archive(job);
+        if (offender.kind() == Offender.Kind.EXTRA
+                || offender.kind() == Offender.Kind.MISSING
+                || offender.archiveCopy() == Offender.Copy.ABSENT) {
+            List<Row> present = rowsOf(side).stream()
+                    .filter(hasKey(offender).and(job::inRange))
+                    .toList();
+            require(
+                    present.isEmpty() || Boolean.TRUE.equals(shard.truncated()),
+                    ABSENT,
+                    "%s, but there is %s",
+                    offender,
+                    present);
+            calledAbsent.addAll(present);
+        }
+    }
+
+    private void endIfOffenderWasHidden(RandomOperatorJob job, int shard) {
+        List<Row> source = rowsOf(source(job, shard));
+        List<Row> archive = rowsOf(archive(job));
+        for (File file : Iterables.concat(source(job, shard), archive(job))) {
+            if (files.wasDisplaced(file) && !calledAbsent.contains(file.rows().getFirst())) {
+                Row row = file.rows().getFirst();
+                Predicate<List<Row>> once =
+                        side -> side.stream().filter(row::sameKey).toList().equals(List.of(row));
+                boolean sound = once.test(source)
+                        && once.test(archive)
+                        && (source(job, shard).contains(file) || isSound(job, file, shard));
+                if (!sound
+                        && job.inRange(row)
+                        && (job.shardOf(row) == shard || job.shardOf(row) < 0 || source.contains(row))) {
+                    throw new Coincidence(file);
+                }
+            }
+        }
+    }
+
     private void calledExtra(RandomOperatorJob job, ShardStatus shard, Offender offender) {
         Predicate<Row> key = hasKey(offender);
         for (Release release : releases) {
@@ -298,13 +376,20 @@ final class RandomOperatorModel {
                 shard.reason());
     }
 
-    /** The service cannot tell a copy of another job's archive from another table with the same columns. */
+    /** The service cannot tell a copy in which every file is rewritten from another table with the same columns. */
     private boolean keptElsewhere(Release release, RandomOperatorJob job, Predicate<Row> key) {
         List<File> elsewhere = files.below(DATA).stream()
                 .filter(file -> !file.path().startsWith(job.archiveTop()))
                 .toList();
         RandomOperatorJob then = release.job();
-        return !then.name().equals(job.name())
+        boolean recognized = archive(job).stream()
+                .anyMatch(file -> !files.wasMisread(file)
+                        && release.archived().stream()
+                                .anyMatch(old -> !files.wasMisread(old)
+                                        && old.rows().equals(file.rows())
+                                        && Objects.equals(old.textColumn(), file.textColumn())));
+        return !recognized
+                && !then.name().equals(job.name())
                 && !then.archiveTop().equals(job.archiveTop())
                 && (!files.below(then.archiveTop()).isEmpty()
                         || lasting(elsewhere).stream().anyMatch(key));

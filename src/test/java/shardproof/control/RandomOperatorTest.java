@@ -83,6 +83,7 @@ class RandomOperatorTest {
             a job releases during another's run | SECOND_JOB 0 0, DELETE_FROM_DATABASE 0 1, SOURCE_PATH 0 2, PAUSE 3 60, RELEASE 0 0
             a job verifies what another calls extra elsewhere | SWAP_SIDES 5 22, VERIFY 1 1, SECOND_JOB 1 69, SWAP_SIDES 5 56, VERIFY 1 1
             a job releases the archive of another's verdict | MIRROR_SOURCE 0 0, SECOND_JOB 0 0, SWAP_SIDES 0 0, VERIFY 0 0, OTHER_JOB 0 0, RELEASE 0 0, OTHER_JOB 0 0, VERIFY 0 0
+            a source row is misread out of the range | RANGE 0 86, WRONG_BYTES 3 0, FOLLOW_ADVICE 0 10, VERIFY 0 0
             """)
     void whatTheHuntFoundStaysFixed(String name, String steps) {
         assertThat(failure(RandomOperatorStep.parse(steps), new HashMap<>()))

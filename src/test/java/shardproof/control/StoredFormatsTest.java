@@ -158,6 +158,14 @@ class StoredFormatsTest {
     }
 
     @Test
+    void aVerdictOfFormat3NeedsNoReviewWhereNoReadCouldHaveHiddenARow() throws IOException {
+        Ledger ledger = new Ledger();
+        LocalLog.read(state.resolve("ledger"), ledger);
+
+        assertThat(ledger.state("notes").shards()).allMatch(shard -> shard.needsReview() == (format < 3));
+    }
+
+    @Test
     void whatIsWrittenTodayIsInAFormatThatIsKeptHere() {
         assertThat(Json.MAPPER
                         .readTree(new Ledger().recoveryEntry(""))
@@ -236,6 +244,8 @@ class StoredFormatsTest {
         try (LocalLog log = LocalLog.open(folder.resolve("ledger"), new Ledger())) {
             log.append(Ledger.encode(new Command.Doubt("notes", DOUBT))).join();
         }
+        // With its mark, the copy would count as a backup.
+        Files.delete(folder.resolve("ledger/mark"));
         for (Path file : filesIn(folder.resolve("ledger"))) {
             Files.write(
                     Files.createDirectories(kept.resolve("ledger")).resolve(file.getFileName()),

@@ -9,18 +9,26 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.cli.Result;
 
 /** A bundle as 0.3.0 wrote it, with the archive that it released, which has since moved. */
+@ParameterizedClass
+@ValueSource(strings = {"bundle-1", "bundle-1-0.4.0"})
 class OldBundleTest {
-    private static final Path KEPT = Path.of("src/test/resources/bundle-1").toAbsolutePath();
-    private static final Path BUNDLE = KEPT.resolve("bundle.zip");
-    private static final Path KEY = KEPT.resolve("public-key.pem");
+    private final Path kept;
+    private final Path bundle;
 
     @TempDir
     Path root;
 
     private Path passphrase;
+
+    OldBundleTest(String folder) {
+        kept = Path.of("src/test/resources", folder).toAbsolutePath();
+        bundle = kept.resolve("bundle.zip");
+    }
 
     @BeforeEach
     void savePassphrase() throws IOException {
@@ -29,8 +37,8 @@ class OldBundleTest {
 
     @Test
     void itIsInspectedAndAudited() {
-        assertThat(open("inspect-evidence", BUNDLE).expect(0).out()).contains("genuine receipt", "holds the digests");
-        assertThat(open("audit", KEPT.resolve("job.yaml"), "--bundle", BUNDLE)
+        assertThat(open("inspect-evidence", bundle).expect(0).out()).contains("genuine receipt", "holds the digests");
+        assertThat(open("audit", kept.resolve("job.yaml"), "--bundle", bundle)
                         .expect(0)
                         .out())
                 .contains("2 VERIFIED");
@@ -38,9 +46,9 @@ class OldBundleTest {
 
     @Test
     void itIsRestoredAndBundledAgain() {
-        Path job = KEPT.resolve("job.yaml");
+        Path job = kept.resolve("job.yaml");
         Path state = root.resolve("state");
-        open("restore", "--bundle", BUNDLE, "--state", state).expect(0);
+        open("restore", "--bundle", bundle, "--state", state).expect(0);
         Result.run("audit", job, "--state", state).expect(0);
 
         Path again = root.resolve("again.zip");
@@ -50,7 +58,9 @@ class OldBundleTest {
     }
 
     private Result open(Object... arguments) {
-        return Result.run(Stream.concat(Stream.of(arguments), Stream.of("--key", KEY, "--passphrase-file", passphrase))
+        return Result.run(Stream.concat(
+                        Stream.of(arguments),
+                        Stream.of("--key", kept.resolve("public-key.pem"), "--passphrase-file", passphrase))
                 .toArray());
     }
 }

@@ -80,7 +80,7 @@ record Answers(Estate estate, Set<Integer> damaged) {
             case Task.Compare task -> compared(task);
             case Task.Collect task ->
                 new Result.Collected(ref(task, 0, task.leads().size()));
-            case Task.Reread _, Task.WritePages _, Task.Decode _ ->
+            case Task.Reread _, Task.Redigest _, Task.WritePages _, Task.Decode _ ->
                 throw new UnsupportedOperationException(
                         "the load's archive is neither live nor audited, and its tables clear");
             case Task.Extract task -> extracted(task);
@@ -95,6 +95,8 @@ record Answers(Estate estate, Set<Integer> damaged) {
                         .filter(_ -> task.deletable())
                         .map(Page::sha256)
                         .toList());
+            case Task.ConfirmPlacement _ -> new Result.Done();
+            case Task.Recognize _ -> new Result.Recognized(List.of(), false);
             case Task.Expiry _ -> new Result.Expiries(Map.of());
             case Task.Identify _ -> new Result.Identified(List.of(), null);
             case Task.Match _ -> throw new UnsupportedOperationException("the load loses no manifest");

@@ -72,10 +72,12 @@ class ReleaseRuleTest {
         assertThat(refusal()).isEqualTo(CAUSE);
     }
 
-    @Test
-    void anEarlierReadersVerdictPassesOnceItIsConfirmed() {
-        state = pending().withDecision(Samples.decision(VERIFIED, basis(ROWS), "statement", 0));
+    @ParameterizedTest
+    @CsvSource({"0, true", "1, false"})
+    void anEarlierReadersVerdictPassesOnceItIsConfirmed(int reader, boolean refusedInReplay) {
+        state = pending().withDecision(Samples.decision(VERIFIED, basis(ROWS), "statement", reader));
         assertThat(refusal().code()).isEqualTo(Code.VERIFY_AGAIN);
+        assertThat(ReleaseRule.ledgerRefusal(0, state, null, null) != null).isEqualTo(refusedInReplay);
         state = state.confirmed();
         assertThat(refusal()).isNull();
     }
@@ -97,8 +99,8 @@ class ReleaseRuleTest {
         assertThat(refusal()).isEqualTo(CAUSE);
         objections = List.of();
         state = pending()
-                .withDecision(
-                        new Decision(0, 1, VERIFIED, CAUSE.code(), CAUSE.reason(), basis(ROWS), null, "statement", 1));
+                .withDecision(new Decision(
+                        0, 1, VERIFIED, CAUSE.code(), CAUSE.reason(), basis(ROWS), null, "statement", Decision.READER));
         assertThat(refusal()).isEqualTo(CAUSE);
     }
 
@@ -130,7 +132,8 @@ class ReleaseRuleTest {
     void aCertificateMustBeTheVeryOneThatStands() throws Exception {
         String envelope = Files.readString(KEPT.resolve("certificate.json"));
         String key = Files.readString(KEPT.resolve("public-key.pem"));
-        state = pending().withDecision(Samples.decision(VERIFIED, basis(ROWS), Envelope.open(envelope, key), 1));
+        state = pending()
+                .withDecision(Samples.decision(VERIFIED, basis(ROWS), Envelope.open(envelope, key), Decision.READER));
 
         assertThat(ReleaseRule.certificateRefusal(envelope, key, "notes", 0, state))
                 .isNull();

@@ -31,6 +31,8 @@ class NamesTest {
                         "compare compareTasks",
                         "extract extractTasks",
                         "decode decodeTasks",
+                        "redigest redigestTasks",
+                        "confirm-placement confirmPlacementTasks",
                         "write-pages writePagesTasks",
                         "seal sealTasks");
     }

@@ -15,6 +15,7 @@ import shardproof.common.Refusal;
 import shardproof.control.listing.ListingSnapshot;
 import shardproof.control.session.Futures;
 import shardproof.control.session.Session;
+import shardproof.control.session.TaskFailures;
 import shardproof.job.FileRole;
 import shardproof.job.Layout;
 import shardproof.job.Locations;
@@ -22,8 +23,10 @@ import shardproof.ledger.JobState;
 import shardproof.ledger.Ledger;
 import shardproof.manifest.Page;
 import shardproof.rules.Decision;
+import shardproof.rules.EarlierRows;
 import shardproof.rules.Release;
 import shardproof.rules.Terms;
+import shardproof.store.Stores;
 import shardproof.task.Task;
 
 /**
@@ -74,6 +77,7 @@ public record ArchiveFolder(
                     .filter(entry -> overlapping.contains(entry.getKey()))
                     .forEach(entry -> objections.add(
                             releasedFiles(session, listing, layout.archiveRoot(), entry.getKey(), entry.getValue())));
+            objections.add(renamedFiles(session, listing, others));
             return Futures.each(objections, each -> each)
                     .thenApply(found -> new ArchiveFolder(
                             found.stream().flatMap(List::stream).distinct().toList(),
@@ -99,16 +103,45 @@ public record ArchiveFolder(
                         .anyMatch(page -> page.span().mayOverlap(files.chunk().span())))
                 .toList();
         return session.run(new Task.Covered(pages, listed, false))
-                .thenApply(found -> found.names().stream()
-                        .map(path -> new Refusal(
-                                Code.RELEASED_FILE_IN_ARCHIVE,
-                                path + ": has been released for deletion, so it cannot count as an archive file"))
-                        .toList())
+                .thenApply(found -> releasedRefusals(found.names()))
                 .exceptionallyCompose(failure -> ReleasedShard.lostPageOf(release.source(), failure)
                         ? objection(
                                 Code.RELEASED_FILE_IN_ARCHIVE,
                                 folder + ": files in it have been released for deletion, and their manifest is lost")
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    /**
+     * A local file stays a released one when a folder above it is renamed. Moving it into its release's own archive is a
+     * repair, so only other archives are searched.
+     */
+    private static CompletableFuture<List<Refusal>> renamedFiles(
+            Session session, ListingSnapshot listing, List<JobState> others) {
+        String archive = Locations.topFolder(session.job.archivePath());
+        List<Page> pages = Stream.concat(Stream.of(session.state()), others.stream())
+                .filter(job -> EarlierRows.similarKeys(EarlierRows.keyNames(session.job), job.job()))
+                .flatMap(job -> job.shards().stream())
+                .flatMap(shard -> shard.releases().stream())
+                .filter(release -> release.terms() == null
+                        || !Locations.topFolder(release.terms().archivePath()).equals(archive))
+                .flatMap(release -> release.source().pages().stream())
+                .filter(page -> !Stores.isRemote(page.span().first()))
+                .toList();
+        if (pages.isEmpty() || Stores.isRemote(archive)) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        Task.Recognize task = new Task.Recognize(
+                pages, List.of(), List.copyOf(listing.chunks().get(FileRole.ARCHIVE)), Task.Recognize.By.LOCAL_VERSION);
+        // A lost manifest must not stop the audit of an archive that has moved.
+        return TaskFailures.ignore(session.run(task).thenApply(found -> releasedRefusals(found.paths())), List.of());
+    }
+
+    private static List<Refusal> releasedRefusals(List<String> paths) {
+        return paths.stream()
+                .map(path -> new Refusal(
+                        Code.RELEASED_FILE_IN_ARCHIVE,
+                        path + ": has been released for deletion, so it cannot count as an archive file"))
+                .toList();
     }
 
     private static CompletableFuture<List<Refusal>> objection(Code code, String reason) {

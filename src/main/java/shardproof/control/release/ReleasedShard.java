@@ -139,11 +139,7 @@ public final class ReleasedShard {
 
     /** Only an earlier version could let a job stray from a release's columns. */
     private boolean digestApplies() {
-        Release release = Objects.requireNonNull(state.release());
-        return EditRule.difference(release, session.job) == null
-                && Objects.requireNonNull(release.terms())
-                        .slots()
-                        .equals(listing.state().context().slots());
+        return EditRule.difference(Objects.requireNonNull(state.release()), session.job) == null;
     }
 
     /** A verdict needs no released file, but while all are there they restore lost pages. Says whether they are. */

@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +43,7 @@ public final class ScanCache {
     /** By owner and first path, the id of the latest scan. It is filled from the ledger when first needed. */
     private @Nullable Map<Integer, NavigableMap<String, String>> latest;
 
-    private Consumer<Refusal> onFinding = _ -> {};
+    private BiConsumer<Chunk, Refusal> onFinding = (_, _) -> {};
     private boolean anyScannedAhead;
 
     private record Kept(String id, Result.Scanned scan) {}
@@ -55,10 +55,10 @@ public final class ScanCache {
     }
 
     /**
-     * Tells {@code listener} at once when an archive file cannot be read or parsed, or has other content than was
+     * Tells {@code listener} at once when a file of a chunk cannot be read or parsed, or has other content than was
      * recorded for its version. By then no kept scan vouches for what the file held before.
      */
-    void onFinding(Consumer<Refusal> listener) {
+    void onFinding(BiConsumer<Chunk, Refusal> listener) {
         onFinding = listener;
     }
 
@@ -98,7 +98,7 @@ public final class ScanCache {
                         finished(id, outcome, base);
                     } else if (Futures.cause(failure) instanceof TaskFailedException
                             && TaskFailedException.of(failure) instanceof Result.Refused refused) {
-                        report(chunk.owner(), refused.refusals().getFirst());
+                        report(chunk, refused.refusals());
                     }
                 });
     }
@@ -114,8 +114,13 @@ public final class ScanCache {
             }
             Refusal cause = Objects.requireNonNull(lost.contradiction());
             boolean again = !contradicted.add(cause);
+            List<Chunk> chunks = latest(owner).values().stream()
+                    .flatMap(id -> Stream.ofNullable(results.find(id) instanceof Result.Scanned scan ? scan : null))
+                    .filter(scan -> lost.names().contains(scan.page()))
+                    .map(Result.Scanned::chunk)
+                    .toList();
             return session.tasks.forgetObjects(Set.copyOf(lost.names())).thenApply(forgotten -> {
-                report(owner, cause);
+                chunks.forEach(chunk -> onFinding.accept(chunk, cause));
                 throw new TaskFailedException(again ? Result.Refused.of(cause) : lost);
             });
         });
@@ -158,9 +163,9 @@ public final class ScanCache {
         String id = outcome instanceof Result.Partial ? partialId(scan) : scanId;
         if (outcome instanceof Result.Partial partial) {
             results.keep(id, new KeptResult(owner, new Result.Partial(scan, List.of(), List.of())));
-            report(owner, ScanStage.refusals(session.job, List.of(partial)).getFirst());
+            report(scan.chunk(), ScanStage.refusals(session.job, List.of(partial)));
         } else if (scan.otherContent() != null) {
-            report(owner, scan.otherContent());
+            onFinding.accept(scan.chunk(), scan.otherContent());
         }
         latest(owner).put(scan.chunk().span().first(), id);
         if (base != null && !base.id().equals(id)) {
@@ -169,10 +174,8 @@ public final class ScanCache {
         }
     }
 
-    private void report(int owner, Refusal finding) {
-        if (owner == FileRole.ARCHIVE) {
-            onFinding.accept(finding);
-        }
+    private void report(Chunk chunk, List<Refusal> faults) {
+        faults.reversed().forEach(fault -> onFinding.accept(chunk, fault));
     }
 
     /** Of the scans whose paths overlap the chunk's, which the listing therefore no longer has, the one with most files. */

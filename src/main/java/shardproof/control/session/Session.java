@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import shardproof.common.Code;
@@ -19,6 +19,7 @@ import shardproof.ledger.Command;
 import shardproof.ledger.JobState;
 import shardproof.ledger.Ledger;
 import shardproof.log.Log;
+import shardproof.task.Chunk;
 import shardproof.task.JobContext;
 import shardproof.task.Report;
 import shardproof.task.Result;
@@ -100,7 +101,7 @@ public final class Session {
     }
 
     /** See {@link ScanCache#onFinding}. */
-    public void onFinding(Consumer<Refusal> listener) {
+    public void onFinding(BiConsumer<Chunk, Refusal> listener) {
         scans.onFinding(listener);
     }
 

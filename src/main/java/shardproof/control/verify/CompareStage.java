@@ -60,8 +60,8 @@ final class CompareStage {
         failures = sides.failures();
         layout = new Layout(session.job);
         folder = Suppliers.memoize(() -> failures.watch(ArchiveFolder.inspect(session, listing)));
-        otherJobs =
-                Suppliers.memoize(() -> Guards.otherJobs(session, folder.get().join()));
+        otherJobs = Suppliers.memoize(() ->
+                Guards.otherJobs(session, folder.get().join(), archive().join().scans()));
     }
 
     /** The archive, which is not read until a shard has a source to compare it with. */

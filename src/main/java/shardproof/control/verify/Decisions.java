@@ -38,15 +38,11 @@ record Decisions(Session session, JobState job) {
     /** Small entries keep the log's heartbeats flowing. */
     private static final int ENTRY_BYTES = Log.MAX_ENTRY_BYTES / 8;
 
-    private static final String FORMER_MEANINGS =
-            "this job reads values as 0.3.0 did, for the sake of an earlier release, so an"
-                    + " infinite date or timestamp may show as altered; verify the shard under another job name before you rewrite a row";
-
     Decision of(ShardComparison found, Judge.Ruling ruling, Decision.Offences offences) {
         int shard = found.shard();
         long generation = job.shard(shard).generation();
         Verdict verdict = ruling.verdict();
-        Decision decision = new Decision(
+        return new Decision(
                 shard,
                 generation,
                 verdict,
@@ -56,9 +52,6 @@ record Decisions(Session session, JobState job) {
                 verdict == Verdict.MISMATCH ? offences : null,
                 verdict == Verdict.VERIFIED ? Statements.certificate(session, shard, generation, found.basis()) : null,
                 Decision.READER);
-        boolean mayBeInfinity =
-                verdict == Verdict.MISMATCH && job.context().formerMeanings() && offences.has(Offender.Kind.ALTERED);
-        return mayBeInfinity ? decision.withAdvice(FORMER_MEANINGS) : decision;
     }
 
     /** Records the misplaced source rows that these decisions report, and has any report of their copies say to keep them. */

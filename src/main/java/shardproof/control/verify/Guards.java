@@ -2,12 +2,14 @@ package shardproof.control.verify;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import shardproof.control.listing.ListingSnapshot;
 import shardproof.control.release.ArchiveFolder;
 import shardproof.control.release.ReleasedShard;
@@ -21,6 +23,7 @@ import shardproof.ledger.JobState;
 import shardproof.manifest.Changes;
 import shardproof.manifest.Page;
 import shardproof.reconcile.Comparison;
+import shardproof.rules.Decision;
 import shardproof.rules.EarlierRows;
 import shardproof.rules.Release;
 import shardproof.rules.ReleasedRowsGuard;
@@ -29,7 +32,6 @@ import shardproof.store.NoSuchBucketException;
 import shardproof.store.PathRange;
 import shardproof.store.Store;
 import shardproof.store.StoredFile;
-import shardproof.task.Result;
 import shardproof.task.Task;
 
 /** Gathers the facts for a shard's {@link ReleasedRowsGuard}, from the ledger and from earlier manifests. */
@@ -75,9 +77,10 @@ record Guards(
                 .thenApply(names -> names.stream().flatMap(Optional::stream).findFirst());
     }
 
+    /** A copy under another path counts too. */
     private CompletableFuture<Boolean> lacksFiles(ScanStage.Scans source, List<Page> pages) {
-        Task.Diff diff = new Task.Diff(null, pages, source.written(), null, Task.Diff.Scope.FIRST_LOSS);
-        return TaskFailures.ignore(session.run(diff).thenApply(Result.Differences::anyLoss), true);
+        Task.Recognize task = new Task.Recognize(pages, List.of(), source.written(), Task.Recognize.By.CONTENT);
+        return TaskFailures.ignore(session.run(task).thenApply(found -> !found.all()), true);
     }
 
     private CompletableFuture<Optional<String>> whyKeep(
@@ -100,18 +103,42 @@ record Guards(
     }
 
     /** The ledger's other jobs, and where their archives lie. */
-    static CompletableFuture<List<EarlierRows.OtherJob>> otherJobs(Session session, ArchiveFolder folder) {
+    static CompletableFuture<List<EarlierRows.OtherJob>> otherJobs(
+            Session session, ArchiveFolder folder, ScanStage.Scans archive) {
         Set<String> sharing =
                 folder.sharing().stream().map(other -> other.job().name()).collect(Collectors.toSet());
         return Futures.each(session.ledger.others(session.job.name()), other -> {
-            CompletableFuture<EarlierRows.Place> place =
-                    sharing.contains(other.job().name())
-                            ? CompletableFuture.completedFuture(EarlierRows.Place.SAME)
-                            : session.offLoop(() -> holdsNoFile(session.environment.store(), other.job())
-                                    ? EarlierRows.Place.VANISHED
-                                    : EarlierRows.Place.ELSEWHERE);
+            CompletableFuture<EarlierRows.Place> place = sharing.contains(
+                            other.job().name())
+                    ? CompletableFuture.completedFuture(EarlierRows.Place.SAME)
+                    : holdsCopy(session, archive, other)
+                            .thenCompose(copy -> copy
+                                    ? CompletableFuture.completedFuture(EarlierRows.Place.SAME)
+                                    : session.offLoop(() -> holdsNoFile(session.environment.store(), other.job())
+                                            ? EarlierRows.Place.VANISHED
+                                            : EarlierRows.Place.ELSEWHERE));
             return place.thenApply(found -> new EarlierRows.OtherJob(kept(other), found));
         });
+    }
+
+    /** Whether the archive has the bytes of a file that held the other job's released rows; true if that cannot be told. */
+    private static CompletableFuture<Boolean> holdsCopy(Session session, ScanStage.Scans archive, JobState other) {
+        Collection<Release> releases = other.lastReleases().values();
+        if (releases.isEmpty() || !EarlierRows.similarKeys(EarlierRows.keyNames(session.job), other.job())) {
+            return CompletableFuture.completedFuture(false);
+        }
+        Task.Recognize task = new Task.Recognize(
+                releases.stream()
+                        .flatMap(release -> release.source().pages().stream())
+                        .toList(),
+                Stream.concat(releases.stream().map(Release::basis), other.standing().stream())
+                        .map(Decision.Basis::archiveNode)
+                        .distinct()
+                        .toList(),
+                archive.written(),
+                Task.Recognize.By.CONTENT);
+        return TaskFailures.ignore(
+                session.run(task).thenApply(found -> !found.paths().isEmpty()), true);
     }
 
     /** False too if this node may not look: the rows are then to be kept only if the jobs have the same key. */

@@ -24,7 +24,6 @@ import shardproof.control.session.Session;
 import shardproof.control.session.TaskFailedException;
 import shardproof.control.session.TaskFailures;
 import shardproof.ledger.Command;
-import shardproof.reconcile.Verdict;
 import shardproof.rules.Decision;
 import shardproof.rules.Judge;
 import shardproof.rules.ShardState;
@@ -91,7 +90,11 @@ final class Round {
         }
         phase("comparing", shards.size());
         Map<Integer, CompletableFuture<ShardComparison>> opened = new TreeMap<>();
-        shards.forEach(shard -> opened.put(shard, stage.open(shard)));
+        shards.forEach(shard -> opened.put(
+                shard,
+                stage.open(shard)
+                        .thenCompose(found ->
+                                new FormerReadings(sides, stage.archive().join().scans()).apply(found))));
         return Futures.each(opened.values(), each -> each.exceptionally(failure -> null))
                 .thenCompose(compared -> {
                     CompletableFuture<ScanStage.Archive> archive = stage.archiveIfRead();
@@ -120,15 +123,16 @@ final class Round {
     }
 
     private CompletableFuture<Void> decide(Map<Integer, CompletableFuture<ShardComparison>> opened, long listingTicks) {
-        List<ShardComparison> judged = opened.values().stream()
+        List<ShardComparison> all = opened.values().stream()
                 .filter(compared -> !compared.isCompletedExceptionally())
                 .map(CompletableFuture::join)
-                .filter(found -> isJudged(found.shard()))
                 .toList();
+        List<ShardComparison> judged =
+                all.stream().filter(found -> isJudged(found.shard())).toList();
         List<ShardComparison> damaged =
                 judged.stream().filter(found -> found.facts().needsJoin()).toList();
         reread = rereadLosses(judged);
-        Map<Integer, CompletableFuture<DrillDown.Outcome>> drilled = drill(damaged);
+        Map<Integer, CompletableFuture<DrillDown.Outcome>> drilled = drill(damaged, all);
 
         List<CompletableFuture<List<Decision>>> quick = new ArrayList<>();
         List<CompletableFuture<List<Decision>>> slow = new ArrayList<>();
@@ -162,16 +166,20 @@ final class Round {
         return state.standing() == null || state.isProvisional();
     }
 
-    private Map<Integer, CompletableFuture<DrillDown.Outcome>> drill(List<ShardComparison> damaged) {
+    private Map<Integer, CompletableFuture<DrillDown.Outcome>> drill(
+            List<ShardComparison> damaged, List<ShardComparison> all) {
         if (damaged.isEmpty()) {
             return Map.of();
         }
         phase("drilling down", damaged.size());
-        return new DrillDown(session, failures, stage.archive().join().scans(), listing.bytes())
+        ScanStage.Scans archive = stage.archive().join().scans();
+        Map<Integer, CompletableFuture<DrillDown.Outcome>> drilled = new DrillDown(
+                        session, failures, archive, listing.bytes())
                 .start(damaged.stream()
                         .map(found -> new DrillDown.Subject(
                                 found.shard(), found.source(), found.facts().comparison()))
                         .toList());
+        return new HiddenRows(sides, archive, all, review.voided()).confirmed(drilled, reread);
     }
 
     /** Completes with the shard's new decision, if it is to have one. */
@@ -205,10 +213,13 @@ final class Round {
         }
         return compared.thenCompose(found -> {
             Judge.Ruling ruling = Judge.decide(found.facts(), Judge.Drilled.NOTHING, Decision.Offences.UNKNOWN);
-            return (ruling.verdict() == Verdict.MISMATCH
-                            ? explainLoss(found, ruling)
-                            : CompletableFuture.completedFuture(ruling))
-                    .thenApply(explained -> decisions.of(found, explained, Decision.Offences.UNKNOWN));
+            CompletableFuture<Judge.Ruling> confirmed = switch (ruling.verdict()) {
+                case MISMATCH -> explainLoss(found, ruling);
+                // A source may be refused for holding too few rows.
+                case REFUSED -> HiddenRows.confirmSource(sides, found).thenApply(done -> ruling);
+                default -> CompletableFuture.completedFuture(ruling);
+            };
+            return confirmed.thenApply(explained -> decisions.of(found, explained, Decision.Offences.UNKNOWN));
         });
     }
 

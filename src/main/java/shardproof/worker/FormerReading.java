@@ -1,0 +1,73 @@
+package shardproof.worker;
+
+import static shardproof.scan.RowBatch.BUCKETS;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import shardproof.format.FileContent;
+import shardproof.format.FileFault;
+import shardproof.format.RowReader;
+import shardproof.job.FileRole;
+import shardproof.job.PathValues;
+import shardproof.reconcile.Digest;
+import shardproof.row.ColumnType;
+import shardproof.row.InvalidValueException;
+import shardproof.row.Values;
+import shardproof.scan.RowBatch;
+import shardproof.scan.RowScanner;
+import shardproof.task.Result;
+import shardproof.task.Task;
+
+/** Sums up one shard's archive rows as an earlier version read them for its release. */
+final class FormerReading implements AutoCloseable {
+    private final TaskContext context;
+    private final Task.Redigest task;
+    private final RowScanner scanner;
+    private Digest rows = Digest.EMPTY;
+    private boolean anyMisplaced;
+
+    FormerReading(TaskContext context, Task.Redigest task) throws IOException {
+        this.context = context;
+        this.task = task;
+        scanner = context.newScanner(task.slots(), task.formerMeanings());
+    }
+
+    void add(FileContent file, FileRole.Data role) throws FileFault {
+        Map<String, byte[]> values = new HashMap<>(role.pathValues());
+        if (task.nullFolderIsText()) {
+            values.replaceAll(this::asText);
+        }
+        FileRole.Data then = new FileRole.Data(role.owner(), role.pathShard(), values);
+        scanner.scan(
+                file, then, RowReader.RowGroups.part(0, 1), (cell, _) -> cell / BUCKETS == task.shard(), this::add);
+    }
+
+    Result.Redigested result() {
+        return new Result.Redigested(rows, anyMisplaced);
+    }
+
+    @Override
+    public void close() {
+        scanner.close();
+    }
+
+    private void add(RowBatch batch) {
+        anyMisplaced |= batch.anyMisplaced();
+        for (int row = 0; row < batch.size(); row++) {
+            rows = rows.plus(new Digest(1, batch.hashes()[2 * row + 1], batch.hashes()[2 * row]));
+        }
+    }
+
+    private byte[] asText(String column, byte[] value) {
+        ColumnType type = context.job.typeOf(column);
+        try {
+            return Arrays.equals(value, PathValues.asEnginesRead(type, PathValues.NULL_FOLDER))
+                    ? Values.parse(type, PathValues.NULL_FOLDER)
+                    : value;
+        } catch (InvalidValueException noTextType) {
+            return value;
+        }
+    }
+}
