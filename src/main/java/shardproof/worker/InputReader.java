@@ -8,11 +8,6 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Comparator;
 import java.util.List;
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.Set;
-import java.util.HashSet;
-import shardproof.common.Sha256Batch;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
@@ -165,73 +160,20 @@ final class InputReader {
         // A file's buffer may be twice its size.
         ReadAhead ahead =
                 ReadAhead.forPath(files.apply(items.getFirst()).path()).within(context.budgetBytes / 2);
-        List<Map.Entry<T, Fetched>> window = new ArrayList<>();
         try (Buffers.Lender buffers = context.buffers.new Lender()) {
-            Set<StoredFile> ends = new HashSet<>();
-            Set<StoredFile> inLanes = plan(items.stream().map(files).toList(), ends);
             ahead.forEach(
                     items,
                     item -> files.apply(item).size(),
                     item -> fetch(files.apply(item), buffers),
                     (item, fetched) -> {
-                        if (inLanes.contains(fetched.file)) {
-                            window.add(Map.entry(item, fetched));
-                        } else {
-                            visit(item, fetched, visitor);
-                        }
-                        if (ends.contains(fetched.file)) {
-                            checksumInLanes(window.stream().map(Map.Entry::getValue).toList());
-                            while (!window.isEmpty()) {
-                                Map.Entry<T, Fetched> next = window.removeFirst();
-                                visit(next.getKey(), next.getValue(), visitor);
-                            }
+                        try (fetched) {
+                            begin(fetched.file());
+                            count(fetched);
+                            visitor.visit(item, fetched);
                         }
                     });
-        } finally {
-            window.forEach(left -> left.getValue().close());
         }
         currentFile = null;
-    }
-
-    private <T> void visit(T item, Fetched fetched, Visitor<T> visitor) throws IOException {
-        try (fetched) {
-            begin(fetched.file());
-            count(fetched);
-            visitor.visit(item, fetched);
-        }
-    }
-
-    /** Cuts the files into windows, notes the last of each, and returns those that are hashed together. */
-    private Set<StoredFile> plan(List<StoredFile> files, Set<StoredFile> ends) {
-        Set<StoredFile> inLanes = new HashSet<>();
-        long bytes = 0;
-        for (int from = 0, to = 1; Boolean.getBoolean("shardproof.lanes") && to <= files.size(); to++) {
-            bytes += files.get(to - 1).size();
-            if (to == files.size() || bytes > context.budgetBytes / 4 || to - from == 256) {
-                List<StoredFile> longestFirst = files.subList(from, to).stream()
-                        .sorted(Comparator.comparingLong(StoredFile::size).reversed())
-                        .toList();
-                List<StoredFile> together = longestFirst.subList(
-                        Sha256Batch.alone(longestFirst.stream().mapToLong(StoredFile::size).toArray()), to - from);
-                if (Sha256Batch.isReady(together.stream().mapToLong(StoredFile::size).sum())) {
-                    inLanes.addAll(together);
-                    ends.add(files.get(to - 1));
-                }
-                from = to;
-                bytes = 0;
-            }
-        }
-        return inLanes;
-    }
-
-    private static void checksumInLanes(List<Fetched> window) {
-        List<Fetched> longestFirst = window.stream()
-                .sorted(Comparator.comparingLong((Fetched each) -> each.file.size()).reversed())
-                .toList();
-        List<String> hashes = Sha256Batch.hex(longestFirst.stream().map(each -> each.buffer.bytes()).toList());
-        for (int index = 0; index < hashes.size(); index++) {
-            longestFirst.get(index).sha256 = hashes.get(index);
-        }
     }
 
     /** Announces that a file is about to be parsed. */
