@@ -12,6 +12,12 @@ import shardproof.format.FileFault;
  * page is decompressed only when one of its entries is read. Call {@link #available}, then {@link #read} or {@link #skip}.
  */
 final class ChunkReader {
+    /** A batch of long values is cut to this, so that it stays in the processor's cache from its checks to its hash. */
+    private static final int CACHED_BYTES = 256 << 10;
+
+    /** Fewer rows would not repay the cost of a batch. */
+    private static final int LEAST_ROWS = 16;
+
     private final ReadContext context;
     private final Memory.Buffer pageBuffer;
     private final Memory.Buffer assemblyBuffer;
@@ -93,6 +99,9 @@ final class ChunkReader {
         int most = entriesLeft;
         if (requireNonNull(page).encoding() == Encoding.DELTA_BYTE_ARRAY) {
             most = Math.min(most, content().mostEntries());
+        }
+        if (flat && !isIndexed()) {
+            most = Math.clamp(CACHED_BYTES / Math.max(1, valueBytes()), Math.min(most, LEAST_ROWS), most);
         }
         return expands ? Math.clamp(ColumnReader.BATCH_BYTES / Math.max(1, valueBytes()), 1, most) : most;
     }

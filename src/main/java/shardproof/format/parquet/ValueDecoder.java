@@ -95,26 +95,63 @@ abstract sealed class ValueDecoder {
     }
 
     private static final class PlainArrays extends ValueDecoder {
+        private static final int LINE_BYTES = 64;
+        private static final int AHEAD_BYTES = 32 << 10;
+
+        /** Up to here the page has been brought into the cache. */
+        private int fetched;
+
+        /** Keeps the compiler from dropping those loads. */
+        @SuppressWarnings("UnusedVariable")
+        private int fetchedSum;
+
         PlainArrays(Cursor cursor) {
             super(cursor);
         }
 
         @Override
         void read(int count, StoredValues out) throws FileFault {
+            for (int done = 0; done < count; ) {
+                if (cursor.position >= fetched) {
+                    fetchAhead();
+                }
+                done = walk(done, count, out.offsets, out.lengths);
+            }
+            out.data = cursor.bytes;
+            out.prefixBytes = Integer.BYTES;
+        }
+
+        /**
+         * Each length gives the place of the next, so in a page that is not in the cache every value would wait for
+         * memory in turn. These loads do not depend on each other, and overlap.
+         */
+        private void fetchAhead() {
+            byte[] bytes = cursor.bytes;
+            fetched = cursor.position + AHEAD_BYTES;
+            int sum = 0;
+            for (int at = cursor.position, end = Math.min(fetched, cursor.end); at < end; at += LINE_BYTES) {
+                sum += bytes[at];
+            }
+            fetchedSum += sum;
+        }
+
+        private int walk(int from, int count, int[] offsets, int[] lengths) throws FileFault {
             byte[] bytes = cursor.bytes;
             int position = cursor.position;
-            for (int i = 0; i < count; i++) {
+            int end = cursor.end;
+            int stop = fetched;
+            int i = from;
+            for (; i < count && position < stop; i++) {
                 // At the page's end this reads the slack, and the check then fails whatever it finds.
                 int length = LittleEndian.intAt(bytes, position);
                 position += Integer.BYTES;
-                cursor.require(length >= 0 && length <= cursor.end - position);
-                out.offsets[i] = position;
-                out.lengths[i] = length;
+                cursor.require(length >= 0 && length <= end - position);
+                offsets[i] = position;
+                lengths[i] = length;
                 position += length;
             }
-            out.data = bytes;
-            out.prefixBytes = Integer.BYTES;
             cursor.position = position;
+            return i;
         }
     }
 
