@@ -47,7 +47,7 @@ public final class ArchiveIndex extends KeyIndex {
         super(scratch, budgetBytes);
     }
 
-    /** Tells the row groups of a run that may hold one of the wanted keys. */
+    /** Tells the row group of each row of a run that may have one of the wanted keys. */
     public static void find(Scratch.Index run, Wanted wanted, Consumer<Place> found) throws IOException {
         List<Block> blocks = new ArrayList<>();
         if (wanted.shardsWithKeys().size() > FEW_SHARDS) {
@@ -61,7 +61,8 @@ public final class ArchiveIndex extends KeyIndex {
         for (Block block : blocks) {
             long[] keys = wanted.keysOf(block.id());
             for (Segment segment = new Segment(block.content()); keys.length > 0 && segment.next(); ) {
-                if (holdsAny(segment.payload, Shape.of(segment.payload.getInt(), block.id()), keys)) {
+                Shape shape = Shape.of(segment.payload.getInt(), block.id());
+                for (int left = countMatches(segment.payload, shape, keys); left > 0; left--) {
                     found.accept(segment.place());
                 }
             }
@@ -125,12 +126,13 @@ public final class ArchiveIndex extends KeyIndex {
     }
 
     /** Walks the buckets beside the ascending keys, and skips those in which no key falls a byte at a time. */
-    private static boolean holdsAny(ByteBuffer payload, Shape shape, long[] keys) {
+    private static int countMatches(ByteBuffer payload, Shape shape, long[] keys) {
         int unaryAt = payload.position();
         int keyShift = DifferenceTable.KEY_BITS - shape.bucketBits() - shape.lowBits();
         int bucketShift = keyShift + shape.lowBits();
         int rank = 0;
         int next = 0;
+        int matches = 0;
         for (int index = 0; rank < shape.rows(); index++) {
             int bits = payload.get(unaryAt + index) & 0xff;
             int bitsAfter = (index + 1) * Byte.SIZE;
@@ -143,19 +145,19 @@ public final class ArchiveIndex extends KeyIndex {
                 if (keys[next] >>> bucketShift < bucket) {
                     next = firstFrom(keys, next, bucket << bucketShift);
                     if (next == keys.length) {
-                        return false;
+                        return matches;
                     }
                 }
                 if (keys[next] >>> bucketShift == bucket) {
                     long prefix = bucket << shape.lowBits() | low(payload, unaryAt, shape, rank);
                     int match = firstFrom(keys, next, prefix << keyShift);
                     if (match < keys.length && keys[match] >>> keyShift == prefix) {
-                        return true;
+                        matches++;
                     }
                 }
             }
         }
-        return false;
+        return matches;
     }
 
     private static long low(ByteBuffer payload, int unaryAt, Shape shape, int rank) {

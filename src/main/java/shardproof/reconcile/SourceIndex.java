@@ -54,11 +54,11 @@ public final class SourceIndex extends KeyIndex {
         super(scratch, budgetBytes);
     }
 
-    /** Tells the row groups of a run that may hold one of the wanted keys. */
+    /** Tells the row group of each row of a run that may have one of the wanted keys. */
     public static void find(Scratch scratch, Scratch.Index run, Wanted wanted, Consumer<Place> found)
             throws IOException {
         Sink sink = (segment, fingerprints, size) -> {
-            if (wanted.namesAny(fingerprints, size)) {
+            for (int left = wanted.countNamed(fingerprints, size); left > 0; left--) {
                 found.accept(segment.place());
             }
         };

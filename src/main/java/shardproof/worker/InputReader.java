@@ -58,10 +58,6 @@ final class InputReader {
             return file;
         }
 
-        Buffers.Buffer buffer() {
-            return buffer;
-        }
-
         /** Why the file could not be read, if so. */
         @Nullable
         Refusal failure() {

@@ -67,7 +67,7 @@ class LargeInputTest extends OnSite {
                 .containsExactlyInAnyOrderElementsOf(IntStream.range(0, 6)
                         .mapToObj(file -> "altered 1/" + (107 + 5000 * file))
                         .toList());
-        assertThat(site.takeReads()).filteredOn(path -> path.contains("more-")).hasSize(2 * 12);
+        assertThat(site.counter("filesRead")).isEqualTo(2 * 12 + 2 * Site.WORKSPACES);
     }
 
     @Test

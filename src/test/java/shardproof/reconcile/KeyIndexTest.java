@@ -3,10 +3,11 @@ package shardproof.reconcile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.scan.RowBatch.BUCKETS;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,10 @@ class KeyIndexTest {
         }
         List<One> fromEach = rowGroups.values().stream().map(List::getLast).toList();
         assertThat(find(archive, runs, fromEach)).isEqualTo(rowGroups.keySet());
+
+        Multiset<Place> forAll = count(
+                archive, runs, rowGroups.values().stream().flatMap(List::stream).toList());
+        rowGroups.forEach((place, rows) -> assertThat(forAll.count(place)).isEqualTo(rows.size()));
     }
 
     @Test
@@ -100,6 +105,10 @@ class KeyIndexTest {
     }
 
     private Set<Place> find(boolean archive, List<Ref> runs, List<One> rows) throws IOException {
+        return count(archive, runs, rows).elementSet();
+    }
+
+    private Multiset<Place> count(boolean archive, List<Ref> runs, List<One> rows) throws IOException {
         List<Leads> leads = new ArrayList<>();
         for (int shard = 0; shard < SHARDS; shard++) {
             int own = shard;
@@ -110,7 +119,7 @@ class KeyIndexTest {
             leads.add(new Leads(shard, keys, List.of(), List.of()));
         }
         Wanted wanted = new Wanted(leads, archive ? Side.ARCHIVE : Side.SOURCE);
-        Set<Place> found = new HashSet<>();
+        Multiset<Place> found = HashMultiset.create();
         for (Scratch.Index run : scratch.open(runs)) {
             if (archive) {
                 ArchiveIndex.find(run, wanted, found::add);
