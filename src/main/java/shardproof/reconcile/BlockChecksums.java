@@ -12,18 +12,11 @@ public record BlockChecksums(ByteBuffer stored) {
     /** Far less than a usual page, so that a reader can pass over pages and fetch only their headers. */
     public static final int BLOCK_BYTES = 16 << 10;
 
-    /** For a file that is only ever read whole, and held to its SHA-256. */
+    /** For a file that is never read again. */
     public static final BlockChecksums NONE = new BlockChecksums(ByteBuffer.allocate(0));
 
-    /** Fetching parts of a smaller file saves less than the further reads cost. */
-    private static final int LEAST_FILE_BYTES = 4 * BLOCK_BYTES;
-
     public static BlockChecksums of(MemorySegment file) {
-        return file.byteSize() < LEAST_FILE_BYTES ? NONE : new BlockChecksums(checksums(file));
-    }
-
-    public boolean isEmpty() {
-        return !stored.hasRemaining();
+        return new BlockChecksums(checksums(file));
     }
 
     /** Whether some whole blocks, of which the file's last may be short, are as they were. */

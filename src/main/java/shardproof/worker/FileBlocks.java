@@ -24,6 +24,9 @@ final class FileBlocks implements FileContent, AutoCloseable {
     /** A request to a remote store costs about as much as this many bytes more. */
     private static final int REMOTE_REQUEST_BYTES = 1 << 20;
 
+    /** Fetching parts of a smaller local file saves less than the further reads cost. */
+    private static final int SMALL_FILE_BYTES = 4 * BLOCK_BYTES;
+
     /** So many requests' bytes are kept, since a reader takes the pages of its columns in turn. */
     private static final int KEPT_REQUESTS = 128;
 
@@ -31,7 +34,7 @@ final class FileBlocks implements FileContent, AutoCloseable {
     private final StoredFile file;
     private final BlockChecksums checksums;
     private final boolean whole;
-    private final long requestBytes;
+    private final boolean remote;
     private final long mostKeptBytes;
     private final Buffers.Lender buffers;
 
@@ -63,8 +66,9 @@ final class FileBlocks implements FileContent, AutoCloseable {
         this.file = file;
         this.checksums = checksums;
         this.whole = whole;
-        requestBytes = Stores.isRemote(file.path()) ? REMOTE_REQUEST_BYTES : BLOCK_BYTES;
-        mostKeptBytes = Math.min(KEPT_REQUESTS * requestBytes, context.budgetBytes / 2);
+        remote = Stores.isRemote(file.path());
+        mostKeptBytes =
+                Math.min((long) KEPT_REQUESTS * (remote ? REMOTE_REQUEST_BYTES : BLOCK_BYTES), context.budgetBytes / 2);
         buffers = context.buffers.new Lender();
     }
 
@@ -121,6 +125,7 @@ final class FileBlocks implements FileContent, AutoCloseable {
 
     /** {@code head}, the first of the kept ranges if it is given, holds the first bytes. */
     private Range fetch(long from, long to, @Nullable Range head) throws IOException {
+        long requestBytes = leastRequestBytes();
         // The footer is read from its end.
         long start = (to == size() && head == null ? Math.min(from, Math.max(0, to - requestBytes)) : from)
                 / BLOCK_BYTES
@@ -151,6 +156,14 @@ final class FileBlocks implements FileContent, AutoCloseable {
         kept.addFirst(range);
         keptBytes += end - start;
         return range;
+    }
+
+    /** Remote requests follow one another, so they grow with what was read, and stay few however much is needed. */
+    private long leastRequestBytes() {
+        if (remote) {
+            return Math.max(REMOTE_REQUEST_BYTES, Math.min(bytesRead / 2, mostKeptBytes / 8));
+        }
+        return size() <= SMALL_FILE_BYTES ? SMALL_FILE_BYTES : 1;
     }
 
     /** Returns whether the bytes are as they were. */

@@ -27,12 +27,15 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Api;
 import shardproof.api.JobStatus;
 import shardproof.api.ShardStatus;
 import shardproof.common.Code;
 import shardproof.control.WatchedStore.Moment;
+import shardproof.format.TestColumn;
+import shardproof.format.TestFile;
 import shardproof.reconcile.Offender;
 import shardproof.task.Assignment;
 import shardproof.task.Report;
@@ -78,6 +81,38 @@ class ReadOnceTest extends OnSite {
 
         long stored = Files.size(site.path(source(1))) + Files.size(site.path(archive(1)));
         assertThat(site.counter("bytesRead")).isBetween(stored * 104 / 100, stored * 107 / 100);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"missing, 0", "duplicate, 0", "altered, 2"})
+    void ofALargeRowGroupOnlyTheKeysAndAnAlteredRowsPagesAreReadAgain(String kind, int pages) throws IOException {
+        List<Row> rows = new ArrayList<>(wideRows());
+        site.write(source(1), inPages(rows));
+        switch (kind) {
+            case "missing" -> rows.remove(777);
+            case "duplicate" -> rows.add(rows.get(777));
+            default -> rows.set(777, rows.get(777).withBody("other"));
+        }
+        site.write(archive(1), inPages(rows));
+
+        assertThat(offenders(site.verify(), 1)).containsExactly(kind + " 1/778");
+
+        long stored = Files.size(site.path(source(1))) + Files.size(site.path(archive(1)));
+        // Each side has four pages of bodies. Keys, footers and page headers take under a thirtieth.
+        assertThat(site.counter("bytesRead") - stored).isBetween(stored * pages / 8, stored * pages / 8 + stored / 30);
+    }
+
+    @Test
+    void oneBadReadOfAPageIsNotTakenForAnAlteredRow() throws IOException {
+        List<Row> rows = new ArrayList<>(wideRows());
+        site.write(source(1), inPages(rows));
+        site.write(archive(1), inPages(rows));
+        rows.set(777, rows.get(777).withBody("y" + rows.get(777).body().substring(1)));
+        site.rot(archive(1), inPages(rows));
+        site.store.once(Moment.AFTER_READ, archive(1), 1, site.store::behave);
+
+        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+        assertThat(site.counter("extractTasks")).isPositive();
     }
 
     @ParameterizedTest
@@ -352,6 +387,23 @@ class ReadOnceTest extends OnSite {
     /** A workspace's archive file with another value in its shard column, and of the same size. */
     private static byte[] asWorkspace(int workspace, int other) {
         return Row.file(Lists.transform(Row.all(workspace), row -> new Row(other, row.id(), row.title(), row.body())))
+                .bytes();
+    }
+
+    private static List<Row> wideRows() {
+        return Lists.transform(Row.range(1, 1, 1000), row -> row.withBody("x".repeat(4000)));
+    }
+
+    /** A file of one row group, with bodies in pages of 250 rows. */
+    private static byte[] inPages(List<Row> rows) {
+        return new TestFile(
+                        TestColumn.longs(
+                                "workspace", rows.stream().map(Row::workspace).toArray()),
+                        TestColumn.longs("id", rows.stream().map(Row::id).toArray()),
+                        TestColumn.text("title", rows.stream().map(Row::title).toArray()),
+                        TestColumn.text("body", rows.stream().map(Row::body).toArray())
+                                .paged(250, false))
+                .editHeaders(header -> header.unsetCrc())
                 .bytes();
     }
 

@@ -1,0 +1,128 @@
+package shardproof.worker;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import shardproof.reconcile.ArchiveIndex;
+import shardproof.reconcile.BlockChecksums;
+import shardproof.reconcile.FileRecord;
+import shardproof.reconcile.KeyIndex;
+import shardproof.reconcile.Side;
+import shardproof.reconcile.SourceIndex;
+import shardproof.reconcile.Wanted;
+import shardproof.store.StoredFile;
+import shardproof.store.Stores;
+import shardproof.task.Task;
+import shardproof.workstore.ReadAhead;
+import shardproof.workstore.Ref;
+import shardproof.workstore.Scratch;
+
+/**
+ * A file that is to be read again.
+ *
+ * @param page of the scan that has read it
+ * @param wantedRows the row groups to parse, each as often as it may hold a wanted row; or null to parse all rows
+ */
+record Target(String page, ScannedFile scanned, @Nullable Multiset<Integer> wantedRows) {
+    private static final long SMALL_SEARCH_BYTES = 1 << 20;
+
+    /** A remote file up to this size is fetched with one request, while earlier ones are parsed. */
+    private static final long MOST_WHOLE_REMOTE_BYTES = 8 << 20;
+
+    /** Every file of the scans. */
+    static List<Target> all(
+            TaskContext context, TaskStores stores, List<Task.Stored> scans, @Nullable Multiset<Integer> wantedRows)
+            throws IOException {
+        List<Target> all = new ArrayList<>();
+        for (Task.Stored scan : scans) {
+            ScannedFile.read(context.job, stores, scan.page(), stores.scratch().open(scan.summary()))
+                    .forEach(file -> all.add(new Target(scan.page(), file, wantedRows)));
+        }
+        return all;
+    }
+
+    /** The files of the scans that may hold a wanted row. */
+    static List<Target> find(TaskContext context, TaskStores stores, List<Task.Stored> scans, Wanted wanted)
+            throws IOException {
+        List<Target> targets = new ArrayList<>();
+        // A search holds one run of an index at a time, or a small part of it for a few keys.
+        long searchBytes =
+                wanted.side() == Side.SOURCE && wanted.hasFewKeys() ? SMALL_SEARCH_BYTES : context.budgetBytes / 2;
+        new ReadAhead(stores.scratch().readAhead().requests(), context.budgetBytes)
+                .forEach(
+                        scans,
+                        _ -> searchBytes,
+                        scan -> find(context, stores, scan, wanted),
+                        (_, found) -> targets.addAll(found));
+        return targets;
+    }
+
+    StoredFile file() {
+        return scanned.entry().file();
+    }
+
+    BlockChecksums checksums() {
+        return scanned.record().checksums();
+    }
+
+    /** Null for all. */
+    @Nullable
+    BitSet rowGroups() {
+        if (wantedRows == null) {
+            return null;
+        }
+        BitSet groups = new BitSet();
+        wantedRows.elementSet().forEach(groups::set);
+        return groups;
+    }
+
+    boolean isFetchedWhole() {
+        return Stores.isRemote(file().path()) && (wantedRows == null || file().size() <= MOST_WHOLE_REMOTE_BYTES);
+    }
+
+    long mostHelpers() {
+        long bySize = file().size() / FileParser.BYTES_PER_THREAD;
+        return wantedRows == null
+                ? bySize
+                : Math.min(bySize, wantedRows.elementSet().size() - 1);
+    }
+
+    private static List<Target> find(TaskContext context, TaskStores stores, Task.Stored scan, Wanted wanted)
+            throws IOException {
+        Scratch scratch = stores.scratch();
+        Map<Integer, Multiset<Integer>> rowsBySerial = new HashMap<>();
+        Consumer<KeyIndex.Place> found = place -> rowsBySerial
+                .computeIfAbsent(place.serial(), _ -> HashMultiset.create())
+                .add(place.rowGroup());
+        for (Ref run : wanted.hasKeys() ? scan.index() : List.<Ref>of()) {
+            if (wanted.side() == Side.ARCHIVE) {
+                ArchiveIndex.find(scratch.open(run), wanted, found);
+            } else {
+                SourceIndex.find(scratch, scratch.open(run), wanted, found);
+            }
+        }
+        List<Target> targets = new ArrayList<>();
+        if (rowsBySerial.isEmpty() && !wanted.hasBuckets()) {
+            return targets;
+        }
+        List<FileRecord> records = FileRecord.read(scratch.open(scan.summary()));
+        if (!rowsBySerial.isEmpty() || records.stream().anyMatch(wanted::wantsBucketsOf)) {
+            for (ScannedFile file : ScannedFile.of(context.job, stores, scan.page(), records)) {
+                if (wanted.wantsBucketsOf(file.record())) {
+                    targets.add(new Target(scan.page(), file, null));
+                } else if (rowsBySerial.containsKey(file.record().serial())) {
+                    targets.add(new Target(
+                            scan.page(), file, rowsBySerial.get(file.record().serial())));
+                }
+            }
+        }
+        return targets;
+    }
+}
