@@ -95,12 +95,17 @@ final class Conversion {
 
     /** Appends the values to {@code out}. Arrays are not copied, if they stay as they are. */
     void convert(StoredValues values, int count, ColumnVector out) {
+        if (parses()) {
+            prefetch(values, count);
+        }
         if (free || (unchanged != null && unchanged.contains(values, count))) {
             out.putInts(values.numbers, count);
         } else if (meaning == Meaning.BOOL && type == ColumnType.BOOL) {
             out.putBools(values.numbers, count);
         } else if (doubles) {
             out.putDoubles(values.numbers, count);
+        } else if (meaning == Meaning.FLOAT && type == ColumnType.FLOAT && parameter == Float.SIZE) {
+            convertFloats(values.numbers, count, out);
         } else if (meaning == Meaning.DECIMAL
                 && type == ColumnType.DECIMAL
                 && (!array || narrowDecimals(values, count))) {
@@ -181,6 +186,19 @@ final class Conversion {
             return Double.longBitsToDouble(bits);
         }
         return width == Float.SIZE ? Float.intBitsToFloat((int) bits) : Float.float16ToFloat((short) bits);
+    }
+
+    private static void convertFloats(long[] bits, int count, ColumnVector out) {
+        for (int i = 0; i < count; i++) {
+            out.putFloat(Float.intBitsToFloat((int) bits[i]));
+        }
+    }
+
+    /** Loads each text's start, so that the cache misses in a dictionary overlap. A parser would wait for each in turn. */
+    private static void prefetch(StoredValues values, int count) {
+        for (int i = 0; i < count; i++) {
+            values.numbers[i] = values.data[values.offsets[i]];
+        }
     }
 
     private void convertNumbers(long[] numbers, int count, ColumnVector out) {

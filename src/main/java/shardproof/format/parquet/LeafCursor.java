@@ -25,6 +25,9 @@ final class LeafCursor {
     private int values;
     private long entriesBefore;
 
+    /** Whether no entry of the window continues a list that is empty or NULL, or that the schema does not have. */
+    private boolean sound;
+
     // The next entry in the window, and the next value.
     int entry;
     int value;
@@ -53,10 +56,8 @@ final class LeafCursor {
         chunk.open(pages, newConversion, totalOrder);
     }
 
-    /** A page's bits can hold greater repetition levels than the schema has, and nothing fills those. */
     void setFilledLevels(int[] levels) {
-        filledLevels = Arrays.copyOf(levels, 2 * levels.length);
-        Arrays.fill(filledLevels, levels.length, filledLevels.length, Integer.MAX_VALUE);
+        filledLevels = levels;
     }
 
     /** The greatest repetition level. */
@@ -119,7 +120,7 @@ final class LeafCursor {
 
     /**
      * Returns how many further elements of the list that repeats at {@code level} lie wholly in the window, up to
-     * {@code most}. It returns 0 if an entry continues a list that is empty or NULL.
+     * {@code most}.
      */
     int findElements(int level, int most) {
         if (repetition() == 0) {
@@ -130,24 +131,21 @@ final class LeafCursor {
             return count;
         }
         int[] repetitions = window.repetitions;
-        int[] definitions = window.definitions;
-        if (entry == entries || repetitions[entry] != level) {
+        if (!sound
+                || entry == entries
+                || repetitions[entry] != level
+                || window.definitions[entry] < filledLevels[level]) {
             return 0;
         }
         int started = 0;
-        int signs = 0;
-        int previous = Integer.MAX_VALUE;
         for (int i = entry; i < entries && started <= most; i++) {
-            int repetition = repetitions[i];
             elementStarts[started] = i;
-            started += (repetition - level - 1) >>> 31;
-            if (repetition < level) {
+            started += (repetitions[i] - level - 1) >>> 31;
+            if (repetitions[i] < level) {
                 break;
             }
-            signs |= Math.min(previous, definitions[i]) - filledLevels[repetition];
-            previous = definitions[i];
         }
-        return signs < 0 ? 0 : started - 1;
+        return started - 1;
     }
 
     /** Takes over the elements that another leaf has found, if both have the same levels there. */
@@ -296,5 +294,22 @@ final class LeafCursor {
         if (stored.repetition() == 0) {
             Arrays.fill(window.repetitions, 0, entries, 0);
         }
+        // A page's bits can hold a greater repetition level than the schema has, unless that one fills them.
+        int most = stored.repetition();
+        sound = Integer.bitCount(most + 1) == 1 || continuesFilled(most + 1, Integer.MAX_VALUE);
+        for (int level = 1; level <= most && values < entries && level < filledLevels.length; level++) {
+            sound &= continuesFilled(level, filledLevels[level]);
+        }
+    }
+
+    /** Whether each entry that repeats at this level or deeper, and the one before it, reach the definition level. */
+    private boolean continuesFilled(int level, int filled) {
+        int[] repetitions = window.repetitions;
+        int[] definitions = window.definitions;
+        int signs = 0;
+        for (int i = 1; i < entries; i++) {
+            signs |= (level - 1 - repetitions[i]) & (Math.min(definitions[i - 1], definitions[i]) - filled);
+        }
+        return signs >= 0;
     }
 }
