@@ -109,10 +109,6 @@ public final class Wanted implements RowScanner.RowFilter {
         return shard == KeyIndex.MIXED ? allKeys : soughtKeys.getOrDefault(shard, NO_KEYS);
     }
 
-    boolean namesAny(long[] fingerprints, int size) {
-        return countNamed(fingerprints, size) > 0;
-    }
-
     int countNamed(long[] fingerprints, int size) {
         int named = 0;
         for (int row = 0; row < size; row++) {

@@ -40,10 +40,13 @@ record SecondRead(TaskContext context, TaskStores stores, InputReader reader) {
         Wanted wanted = context.wanted(scratch, task.leads(), task.side());
         JoinRecords records = new JoinRecords(new RunWriter(scratch, context.budgetBytes), wanted);
         SecondTables tables = new SecondTables(scratch, wanted, context.job.offenderCap(), context.budgetBytes / 2);
-        try (FileParser parser = new FileParser(context, wanted)) {
+        RowCountdown countdown = new RowCountdown(wanted);
+        try (FileParser parser = new FileParser(context, countdown)) {
             read(Target.find(context, stores, task.scans(), wanted), (target, content, role) -> {
+                countdown.beginFile(target);
                 records.beginFile(target.file().path());
                 parser.parse(content, target.mostHelpers(), role, target.rowGroups(), (_, batch) -> {
+                    countdown.count(batch);
                     records.add(batch);
                     tables.add(batch);
                 });

@@ -103,6 +103,21 @@ class ReadOnceTest extends OnSite {
     }
 
     @Test
+    void aRowGroupIsReadAgainUpToItsLastWantedRow() throws IOException {
+        List<Row> rows = new ArrayList<>(Row.range(1, 1, 60_000));
+        site.write(source(1), inPages(rows));
+        rows.add(6000, rows.get(7));
+        site.write(archive(1), inPages(rows));
+
+        assertThat(offenders(site.verify(), 1)).containsExactly("duplicate 1/8");
+
+        // Two columns of 8 bytes a row, on two sides.
+        long keyBytes = 32L * rows.size();
+        long stored = Files.size(site.path(source(1))) + Files.size(site.path(archive(1)));
+        assertThat(site.counter("bytesRead") - stored).isBetween(keyBytes / 20, keyBytes / 5);
+    }
+
+    @Test
     void oneBadReadOfAPageIsNotTakenForAnAlteredRow() throws IOException {
         List<Row> rows = new ArrayList<>(wideRows());
         site.write(source(1), inPages(rows));
@@ -394,15 +409,20 @@ class ReadOnceTest extends OnSite {
         return Lists.transform(Row.range(1, 1, 1000), row -> row.withBody("x".repeat(4000)));
     }
 
-    /** A file of one row group, with bodies in pages of 250 rows. */
+    /** A file of one row group, in pages of 250 rows. */
     private static byte[] inPages(List<Row> rows) {
-        return new TestFile(
-                        TestColumn.longs(
-                                "workspace", rows.stream().map(Row::workspace).toArray()),
-                        TestColumn.longs("id", rows.stream().map(Row::id).toArray()),
-                        TestColumn.text("title", rows.stream().map(Row::title).toArray()),
-                        TestColumn.text("body", rows.stream().map(Row::body).toArray())
-                                .paged(250, false))
+        return new TestFile(Stream.of(
+                                TestColumn.longs(
+                                        "workspace",
+                                        rows.stream().map(Row::workspace).toArray()),
+                                TestColumn.longs(
+                                        "id", rows.stream().map(Row::id).toArray()),
+                                TestColumn.text(
+                                        "title", rows.stream().map(Row::title).toArray()),
+                                TestColumn.text(
+                                        "body", rows.stream().map(Row::body).toArray()))
+                        .map(column -> column.paged(250, false))
+                        .toArray(TestColumn[]::new))
                 .editHeaders(header -> header.unsetCrc())
                 .bytes();
     }
