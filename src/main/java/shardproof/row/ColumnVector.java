@@ -19,6 +19,8 @@ public final class ColumnVector extends ValueWriter {
     /** The memory for each value that the vector has room for. */
     public static final int ENTRY_BYTES = 2 * Long.BYTES + 2 * Integer.BYTES;
 
+    private static final long INFINITY_BITS = Double.doubleToLongBits(Double.POSITIVE_INFINITY);
+    private static final long NAN_BITS = Double.doubleToLongBits(Double.NaN);
     private static final int KEPT_BYTES = 32 << 10;
 
     /** For each length up to {@link #HEAD_BYTES}, the bytes of the two words that count. */
@@ -164,9 +166,37 @@ public final class ColumnVector extends ValueWriter {
     /** As {@link #putFloat} for each. Takes the bits of doubles. */
     public void putDoubles(long[] bits, int count) {
         for (int i = 0; i < count; i++) {
-            firstWords[size + i] = Double.doubleToLongBits(Double.longBitsToDouble(bits[i]));
+            // Without a branch, so that the loop is vectorised.
+            long nan = (INFINITY_BITS - (bits[i] & Long.MAX_VALUE)) >> 63;
+            firstWords[size + i] = bits[i] ^ ((bits[i] ^ NAN_BITS) & nan);
         }
         addFirstWords(Long.BYTES, count);
+    }
+
+    /** Appends counts since the epoch, none negative, of a unit of which a second has from 2 to a billion. */
+    public void putTimestamps(long[] units, int count, int perSecond) {
+        // Dividing a number of 63 bits is multiplying by this rounded-up reciprocal, exactly.
+        int shift = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(perSecond - 1);
+        long upper = (1L << (Integer.SIZE + shift)) / perSecond;
+        long lower = ((1L << (Integer.SIZE + shift)) % perSecond << Integer.SIZE) / perSecond;
+        long reciprocal = (upper << Integer.SIZE | lower) + 1;
+        long unit = (long) (NANOS_PER_SECOND / perSecond) << Integer.SIZE;
+        long[] seconds = firstWords;
+        long[] nanos = secondWords;
+        for (int i = 0, first = size; i < count; i++) {
+            long second = Math.unsignedMultiplyHigh(units[i], reciprocal) >>> shift;
+            nanos[first + i] = (units[i] - second * perSecond) * unit;
+            seconds[first + i] = second;
+        }
+        addWords(Encoding.TIMESTAMP_BYTES, count);
+    }
+
+    /** As {@link #putDecimal(long, int)} for each. */
+    public void putDecimals(long[] unscaled, int count, int scale) {
+        System.arraycopy(unscaled, 0, secondWords, size, count);
+        Arrays.fill(firstWords, size, size + count, scale);
+        DecimalWords.encode(firstWords, secondWords, size, size + count);
+        addWords(Integer.BYTES + Long.BYTES, count);
     }
 
     /** Appends payloads without copying them. Until {@link #clear}, all values must come from this same array. */
@@ -259,13 +289,6 @@ public final class ColumnVector extends ValueWriter {
         size = rowCount;
     }
 
-    /** Moves the values apart, to the rows where {@code present} is 1, and makes those where it is 0 NULL. */
-    public void spread(int[] present, int count) {
-        spreadAny(present, count);
-        forget();
-        size = count;
-    }
-
     /** Whether a value equals one of a vector of the same type. */
     public boolean same(int row, ColumnVector other, int otherRow) {
         int length = lengths[row];
@@ -308,20 +331,18 @@ public final class ColumnVector extends ValueWriter {
     /** Appends payloads of one length, whose first words are in place and hold them whole. */
     private void addFirstWords(int length, int count) {
         Arrays.fill(secondWords, size, size + count, 0);
-        Arrays.fill(lengths, size, size + count, length);
-        size += count;
+        addWords(length, count);
     }
 
-    private void spreadAny(int[] present, int count) {
-        for (int row = count - 1, from = size; row >= 0; row--) {
-            // Masks, since a branch on NULL is often mispredicted.
-            int kept = -present[row];
-            from += kept;
-            lengths[row] = lengths[from] | ~kept;
-            firstWords[row] = firstWords[from] & kept;
-            secondWords[row] = secondWords[from] & kept;
-            offsets[row] = offsets[from];
+    /** Appends payloads of one length, whose two words are in place. */
+    private void addWords(int length, int count) {
+        Arrays.fill(lengths, size, size + count, length);
+        if (surveyed == size && count > 0) {
+            shortest = Math.min(shortest, length);
+            longest = Math.max(longest, length);
+            surveyed += count;
         }
+        size += count;
     }
 
     private void forget() {

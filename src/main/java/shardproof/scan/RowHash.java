@@ -87,7 +87,8 @@ final class RowHash {
     /** What every row of the batch adds to its {@link #sums}. */
     private final long[] common = new long[TERM_WORDS];
 
-    private final byte[] plain = new byte[BATCH_ROWS * AES_BYTES];
+    private final byte[] firstBlocks = new byte[BATCH_ROWS * AES_BYTES];
+    private final byte[] secondBlocks = new byte[BATCH_ROWS * AES_BYTES];
     private final byte[] encrypted = new byte[BATCH_ROWS * AES_BYTES];
     private final LongBuffer encryptedWords =
             ByteBuffer.wrap(encrypted).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer();
@@ -152,9 +153,10 @@ final class RowHash {
 
     /** Writes each row's hash: the low half at 2i, and the high half at 2i + 1. */
     void finish(long[] hashes) {
-        Arrays.fill(encrypted, 0, rows * AES_BYTES, (byte) 0);
-        chain(0, innerCipher);
-        chain(1, outerCipher);
+        putBlocks();
+        encrypt(innerCipher, firstBlocks);
+        xor(encrypted, secondBlocks, rows * AES_BYTES);
+        encrypt(outerCipher, secondBlocks);
         encryptedWords.get(0, hashes, 0, 2 * rows);
     }
 
@@ -190,35 +192,50 @@ final class RowHash {
         return slices.computeIfAbsent(type, _ -> new ColumnVector(type, BATCH_ROWS));
     }
 
-    /** Encrypts each row's sum, xored with its last encrypted block. All rows go in one call, which uses the widest AES. */
-    private void chain(int pass, Cipher cipher) {
-        xor(pass, common[BOTTOM + pass], common[MIDDLE + pass], common[TOP + pass]);
+    /** Writes each row's two whole sums. */
+    private void putBlocks() {
+        long[] parts = sums.parts;
+        long[] terms = sums.terms;
+        for (int part = 0; part < NhSums.PARTS; part++) {
+            add(common[part], parts, part * STRIDE, part * STRIDE + rows);
+        }
+        byte[] first = firstBlocks;
+        byte[] second = secondBlocks;
+        for (int row = 0, count = rows; row < count; row++) {
+            putBlock(parts, row, terms, row * TERM_WORDS, first, row * AES_BYTES);
+            putBlock(parts, row + STRIDE, terms, row * TERM_WORDS + 1, second, row * AES_BYTES);
+        }
+    }
+
+    private static void putBlock(long[] parts, int part, long[] terms, int term, byte[] blocks, int at) {
+        long bottom = parts[part + BOTTOM * STRIDE] + terms[term + BOTTOM];
+        long middle = parts[part + MIDDLE * STRIDE] + terms[term + MIDDLE];
+        long top = parts[part + TOP * STRIDE] + terms[term + TOP];
+        WORD.set(blocks, at, NhSums.low(bottom, middle));
+        WORD.set(blocks, at + Long.BYTES, NhSums.high(bottom, middle, top));
+    }
+
+    private static void add(long number, long[] words, int from, int to) {
+        for (int at = from; at < to; at++) {
+            words[at] += number;
+        }
+    }
+
+    private static void xor(byte[] source, byte[] target, int length) {
+        for (int at = 0; at < length; at++) {
+            target[at] ^= source[at];
+        }
+    }
+
+    /** All rows go in one call, which uses the widest AES. */
+    private void encrypt(Cipher cipher, byte[] blocks) {
         try {
             // A cipher that held blocks back would leave an earlier batch's hashes in their place.
-            if (cipher.update(plain, 0, rows * AES_BYTES, encrypted, 0) != rows * AES_BYTES) {
+            if (cipher.update(blocks, 0, rows * AES_BYTES, encrypted, 0) != rows * AES_BYTES) {
                 throw new AssertionError("AES did not encrypt every block");
             }
         } catch (ShortBufferException e) {
             throw new AssertionError("both buffers hold a whole batch", e);
-        }
-    }
-
-    private void xor(int pass, long commonBottom, long commonMiddle, long commonTop) {
-        long[] parts = sums.parts;
-        long[] terms = sums.terms;
-        byte[] in = encrypted;
-        byte[] out = plain;
-        for (int row = 0, count = rows; row < count; row++) {
-            int part = pass * STRIDE + row;
-            int term = row * TERM_WORDS + pass;
-            long bottom = parts[part + BOTTOM * STRIDE] + terms[term + BOTTOM] + commonBottom;
-            long middle = parts[part + MIDDLE * STRIDE] + terms[term + MIDDLE] + commonMiddle;
-            long top = parts[part + TOP * STRIDE] + terms[term + TOP] + commonTop;
-            int at = row * AES_BYTES;
-            long low = (long) WORD.get(in, at) ^ NhSums.low(bottom, middle);
-            long high = (long) WORD.get(in, at + Long.BYTES) ^ NhSums.high(bottom, middle, top);
-            WORD.set(out, at, low);
-            WORD.set(out, at + Long.BYTES, high);
         }
     }
 }

@@ -2,12 +2,19 @@ package shardproof.row;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.math.IntMath;
+import com.google.common.math.LongMath;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Holds a vector that is used over and over equal to a list of encoded values. */
@@ -38,14 +45,44 @@ class ColumnVectorTest {
                 }
             }
             if (random.nextBoolean()) {
-                int[] present = new int[expected.size() + 1];
-                Arrays.fill(present, 1);
-                int gap = random.nextInt(present.length);
-                present[gap] = 0;
+                int gap = random.nextInt(expected.size() + 1);
+                int[] indexes = IntStream.range(0, expected.size()).toArray();
+                int[] rows =
+                        Arrays.stream(indexes).map(i -> i < gap ? i : i + 1).toArray();
                 expected.add(gap, NULL);
-                vector.spread(present, present.length);
+                ColumnVector source = new ColumnVector(ColumnType.INT, CAPACITY);
+                source.copy(vector, 0, rows.length);
+                vector.scatter(source, indexes, rows, rows.length, expected.size());
             }
             assertHolds(vector, expected);
+        }
+    }
+
+    @Test
+    void batchesOfNumbersGiveWhatEachGivesAlone() {
+        for (int round = 0; round < 3000; round++) {
+            long[] numbers = LongStream.generate(this::awkwardNumber).limit(40).toArray();
+            int scale = random.nextInt(-3, 20);
+            assertSame(
+                    ColumnType.DECIMAL,
+                    numbers,
+                    vector -> vector.putDecimals(numbers, numbers.length, scale),
+                    (out, number) -> out.putDecimal(BigDecimal.valueOf(number, scale)));
+            assertSame(
+                    ColumnType.FLOAT,
+                    numbers,
+                    vector -> vector.putDoubles(numbers, numbers.length),
+                    (out, bits) -> out.putFloat(Double.longBitsToDouble(bits)));
+            long[] units = Arrays.stream(numbers)
+                    .map(number -> number & Long.MAX_VALUE)
+                    .toArray();
+            int perSecond = IntMath.pow(1000, 1 + round % 3);
+            assertSame(
+                    ColumnType.TIMESTAMP,
+                    units,
+                    vector -> vector.putTimestamps(units, units.length, perSecond),
+                    (out, count) ->
+                            out.putTimestamp(count / perSecond, count % perSecond * (1_000_000_000 / perSecond)));
         }
     }
 
@@ -57,7 +94,7 @@ class ColumnVectorTest {
         vector.putInts(new long[] {7, 8}, 2);
         copy.gather(vector, both, 2);
 
-        vector.spread(new int[] {0, 1, 1}, 3);
+        vector.scatter(copy, both, new int[] {1, 2}, 2, 3);
         vector.gather(vector, both, 2);
         assertHolds(vector, List.of(NULL, encode(BigInteger.valueOf(7))));
 
@@ -97,7 +134,34 @@ class ColumnVectorTest {
         ColumnVector vector = new ColumnVector(ColumnType.STRING, CAPACITY);
         vector.putBytes(ColumnType.STRING, new byte[0], 0, 0);
 
-        assertThat(vector.shortest() == ColumnVector.NULL_LENGTH).isFalse();
+        assertThat(vector.shortest()).isZero();
+    }
+
+    /** At or beside a multiple of a power of 2, 5 or 10, or an end of the range, or infinity's bits. */
+    private long awkwardNumber() {
+        long power = LongMath.pow(List.of(2, 5, 10, 10).get(random.nextInt(4)), random.nextInt(19));
+        long near = switch (random.nextInt(8)) {
+            case 0 -> 0;
+            case 1 -> Long.MAX_VALUE;
+            case 2 -> Long.MAX_VALUE / power * power;
+            case 3 -> Double.doubleToLongBits(Double.POSITIVE_INFINITY) | (random.nextLong() & Long.MIN_VALUE);
+            default -> (random.nextLong() >> random.nextInt(Long.SIZE)) / power * power;
+        };
+        return (random.nextBoolean() ? near : -near) + (random.nextBoolean() ? 0 : random.nextInt(-1, 2));
+    }
+
+    private static void assertSame(
+            ColumnType type, long[] numbers, Consumer<ColumnVector> batch, ObjLongConsumer<ValueWriter> single) {
+        ColumnVector together = new ColumnVector(type, 1 + numbers.length);
+        together.putNull();
+        batch.accept(together);
+        for (int i = 0; i < numbers.length; i++) {
+            ColumnVector alone = new ColumnVector(type, 1);
+            single.accept(alone, numbers[i]);
+            assertThat(together.same(1 + i, alone, 0))
+                    .as("%s %d", type, numbers[i])
+                    .isTrue();
+        }
     }
 
     private void fill(ColumnVector vector, List<byte[]> expected) {
@@ -128,8 +192,11 @@ class ColumnVectorTest {
 
     private static void assertHolds(ColumnVector vector, List<byte[]> expected) {
         assertThat(vector.size()).isEqualTo(expected.size());
-        assertThat(vector.shortest() == ColumnVector.NULL_LENGTH)
-                .isEqualTo(expected.stream().anyMatch(value -> Encoding.isNull(value, 0)));
+        List<Integer> lengths = expected.stream()
+                .map(value -> Encoding.isNull(value, 0) ? ColumnVector.NULL_LENGTH : Encoding.payloadLength(value, 0))
+                .toList();
+        assertThat(vector.shortest()).isEqualTo(Collections.min(lengths));
+        assertThat(vector.longest()).isEqualTo(Collections.max(lengths));
         for (int row = 0; row < expected.size(); row++) {
             Encoder out = new Encoder();
             vector.encode(row, out);

@@ -5,7 +5,7 @@ import shardproof.format.FileFault;
 import shardproof.row.ColumnVector;
 
 /**
- * Reads one of the job's columns in an open row group. For each batch, call {@link #available}, and then {@link #read} or
+ * Reads one of the job's columns in an open row group. For each batch, call {@link #available}, and then {@link #values} or
  * {@link #skip}.
  */
 sealed interface ColumnReader permits FlatColumnReader, NestedColumnReader {
@@ -16,14 +16,7 @@ sealed interface ColumnReader permits FlatColumnReader, NestedColumnReader {
     int available() throws FileFault;
 
     /** The result may use {@code out}, and arrays of the {@link ReadContext} that the next read of any column overwrites. */
-    default ColumnValues values(int rows, ColumnVector out) throws FileFault {
-        read(rows, out);
-        return ColumnValues.of(out);
-    }
-
-    default void read(int rows, ColumnVector out) throws FileFault {
-        throw new UnsupportedOperationException();
-    }
+    ColumnValues values(int rows, ColumnVector out) throws FileFault;
 
     void skip(int rows);
 

@@ -137,6 +137,13 @@ final class HybridDecoder {
                 out[i + 3] = (int) (four >>> (3 * bits) & mask);
             }
         }
+        if (width <= 2 * MOST_BITS_OF_FOUR) {
+            for (int bits = width; i < to - 1; i += 2, bit += 2L * bits) {
+                long two = LittleEndian.longAt(bytes, (int) (bit >>> 3)) >>> (bit & 7);
+                out[i] = (int) (two & mask);
+                out[i + 1] = (int) (two >>> bits & mask);
+            }
+        }
         for (; i < to; i++) {
             out[i] = (int) (LittleEndian.longAt(bytes, (int) (bit >>> 3)) >>> (bit & 7) & mask);
             bit += width;

@@ -16,6 +16,10 @@ record Times(int perSecond, DayCount dayCount, boolean hasInfinity) {
     private static final int SECONDS_PER_DAY = 86_400;
     private static final int MICROS_PER_SECOND = 1_000_000;
     private static final int NANOS_PER_SECOND = 1_000_000_000;
+
+    /** Every calendar agrees on these, and none stands for infinity. */
+    private static final Bounds SINCE_EPOCH = new Bounds.Integers(0, Long.MAX_VALUE - 1, 0);
+
     private static final long JULIAN_DAY_OF_EPOCH = 2_440_588;
 
     /**
@@ -70,20 +74,13 @@ record Times(int perSecond, DayCount dayCount, boolean hasInfinity) {
         }
     }
 
-    /** Each usual unit has a loop of its own, in which the divisor is a constant. */
     void putTimestamps(StoredValues values, int count, ColumnVector out) {
         long[] units = values.numbers;
-        if (perSecond == MICROS_PER_SECOND) {
-            for (int i = 0; i < count; i++) {
-                putTimestamp(units[i], MICROS_PER_SECOND, out);
-            }
-        } else if (perSecond == NANOS_PER_SECOND) {
-            for (int i = 0; i < count; i++) {
-                putTimestamp(units[i], NANOS_PER_SECOND, out);
-            }
+        if (perSecond > 1 && SINCE_EPOCH.contains(values, count)) {
+            out.putTimestamps(units, count, perSecond);
         } else if (perSecond > 0) {
             for (int i = 0; i < count; i++) {
-                putTimestamp(units[i], perSecond, out);
+                putTimestamp(units[i], out);
             }
         } else {
             for (int i = 0; i < count; i++) {

@@ -156,6 +156,9 @@ abstract sealed class ValueDecoder {
     }
 
     private static final class PlainBooleans extends ValueDecoder {
+        /** What one load gives, wherever in a byte it starts. */
+        private static final int STEP_BITS = Long.SIZE - Byte.SIZE;
+
         private int bitsRead;
 
         PlainBooleans(Cursor cursor) {
@@ -168,10 +171,17 @@ abstract sealed class ValueDecoder {
             int start = cursor.position - Math.ceilDiv(bitsRead, Byte.SIZE);
             int end = bitsRead + count;
             cursor.take(start + Math.ceilDiv(end, Byte.SIZE) - cursor.position);
-            for (int bit = bitsRead; bit < end; bit++) {
-                out.numbers[bit - bitsRead] = cursor.bytes[start + (bit >>> 3)] >> (bit & 7) & 1;
+            for (int first = 0; first < count; first += STEP_BITS) {
+                long bits = LittleEndian.longAt(cursor.bytes, start + first / Byte.SIZE) >>> bitsRead;
+                spread(bits, out.numbers, first, Math.min(count, first + STEP_BITS));
             }
             bitsRead = end % Byte.SIZE;
+        }
+
+        private static void spread(long bits, long[] out, int from, int to) {
+            for (int i = from; i < to; i++, bits >>>= 1) {
+                out[i] = bits & 1;
+            }
         }
     }
 
