@@ -40,6 +40,7 @@ record RandomOperatorStep(Action action, int shard, int pick) {
             Set.of(Action.LATE_ROW, Action.ERASE_ROW, Action.DELETE_FROM_DATABASE, Action.COMPACT),
             Set.of(Action.BACK_UP, Action.ROLL_BACK, Action.ROT, Action.LATE_ROW),
             Set.of(Action.BUNDLE, Action.RESTORE, Action.LOSE_STATE, Action.AUDIT_BUNDLE, Action.LATE_ROW),
+            Set.of(Action.WRONG_BYTES, Action.RANGE, Action.ARCHIVE_PATH, Action.COMPACT),
             TWO_JOBS,
             TWO_JOBS);
 
