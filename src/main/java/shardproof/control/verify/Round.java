@@ -1,5 +1,6 @@
 package shardproof.control.verify;
 
+import shardproof.reconcile.Digest;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.List;
@@ -243,7 +244,7 @@ final class Round {
                         byShard.stream().flatMap(List::stream).toList(), session.environment.stamp(caller)))
                 .thenCompose(all -> detector.listAndRecord(
                                 List.of(), new ChangeDetector.Scope(listing.sourcesListed(), true), caller)
-                        .thenApply(again -> all))
+                        .thenApply(again -> all.stream().filter(this::citesCurrentFiles).toList()))
                 .thenCompose(all -> {
                     all.forEach(decision -> sent.add(decision.shard()));
                     return Futures.inTurn(
@@ -251,6 +252,17 @@ final class Round {
                             entry -> session.commit(new Command.Decide(
                                     session.job.name(), entry, session.environment.stamp(caller), earlierRows)));
                 });
+    }
+
+    /** The ledger holds a decision only against its own shard's files of a live archive, but an offender may cite any. */
+    private boolean citesCurrentFiles(Decision decision) {
+        Digest cited = decision.offences() == null ? null : decision.offences().allArchiveFiles();
+        return cited == null
+                || cited.equals(session.state().shards().stream()
+                        .limit(session.job.shardCount())
+                        .map(ShardState::archiveFiles)
+                        .filter(Objects::nonNull)
+                        .reduce(Digest.EMPTY, Digest::plus));
     }
 
     private void phase(String name, int shards) {
