@@ -55,6 +55,16 @@ public final class EarlierRows {
         return sameArchive ? releases(job, shard, other.kept()) : List.of();
     }
 
+    /** The name of another job with a similar key and a release whose rows this job could give to {@code shard}. */
+    public static @Nullable String releasedElsewhere(Job job, int shard, List<OtherJob> others) {
+        return others.stream()
+                .map(OtherJob::kept)
+                .filter(other -> similarKeys(keyNames(job), other.job()) && !releases(job, shard, other).isEmpty())
+                .map(other -> other.job().name())
+                .findFirst()
+                .orElse(null);
+    }
+
     /** Another job's last releases whose rows this job would compare, and could give to {@code shard}. */
     static List<Release> releases(Job job, int shard, KeptJob other) {
         List<Release> found = new ArrayList<>();

@@ -15,6 +15,7 @@ import shardproof.reconcile.Verdict;
  * @param released whether the shard has a release
  * @param remainingSource null unless files of that release are gone or overwritten
  * @param releasedBy another job that has released rows from this archive which this shard's source may lack
+ * @param releasedElsewhere another job that has released what may be the same rows, from whichever archive
  * @param whyKeep why an extra key may be the only copy of a row that was once VERIFIED
  * @param ranged whether the job has a range
  */
@@ -23,6 +24,7 @@ public record ReleasedRowsGuard(
         boolean released,
         @Nullable RemainingSource remainingSource,
         @Nullable String releasedBy,
+        @Nullable String releasedElsewhere,
         @Nullable String whyKeep,
         boolean ranged) {
 
@@ -44,7 +46,7 @@ public record ReleasedRowsGuard(
 
     /** For a shard that is judged without a join. */
     public static ReleasedRowsGuard none(int shard) {
-        return new ReleasedRowsGuard(shard, false, null, null, null, false);
+        return new ReleasedRowsGuard(shard, false, null, null, null, null, false);
     }
 
     /** Whether the shard is refused whatever the archive holds. */
@@ -70,6 +72,9 @@ public record ReleasedRowsGuard(
         if (released || releasedBy != null) {
             advice.add("the source has changed since a release:"
                     + " an extra or altered row in the archive may be released history, so keep it");
+        } else if (releasedElsewhere != null && offences.has(Offender.Kind.ALTERED)) {
+            advice.add("the job " + releasedElsewhere + " has released what may be the same table:"
+                    + " an altered row in the archive may be the only copy of a released one, so keep it");
         }
         if (extra && whyKeep != null) {
             advice.add(whyKeep + ": an extra row may be the only copy of one that was once VERIFIED, so keep it");

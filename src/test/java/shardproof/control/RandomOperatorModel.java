@@ -338,7 +338,7 @@ final class RandomOperatorModel {
                         side -> side.stream().filter(row::sameKey).toList().equals(List.of(row));
                 boolean sound = once.test(source)
                         && once.test(archive)
-                        && (source(job, shard).contains(file) || isSound(job, file, shard));
+                        && (source(job, shard).contains(file) ? job.shardOf(row) == shard : isSound(job, file, shard));
                 if (!sound
                         && job.inRange(row)
                         && (job.shardOf(row) == shard || job.shardOf(row) < 0 || source.contains(row))) {

@@ -84,6 +84,7 @@ class RandomOperatorTest {
             a job verifies what another calls extra elsewhere | SWAP_SIDES 5 22, VERIFY 1 1, SECOND_JOB 1 69, SWAP_SIDES 5 56, VERIFY 1 1
             a job releases the archive of another's verdict | MIRROR_SOURCE 0 0, SECOND_JOB 0 0, SWAP_SIDES 0 0, VERIFY 0 0, OTHER_JOB 0 0, RELEASE 0 0, OTHER_JOB 0 0, VERIFY 0 0
             a source row is misread out of the range | RANGE 0 86, WRONG_BYTES 3 0, FOLLOW_ADVICE 0 10, VERIFY 0 0
+            another job calls a released row altered | RELEASE 0 116, DELETE_PRINTED 3 60, LATE_ROW 3 29, UPDATE_ROW 4 48, LATE_ROW 5 17, EXPORT 4 85, SWAP_SIDES 0 51, SECOND_JOB 4 88, UPDATE_ROW 4 1, EXPORT 2 10, FOLLOW_ADVICE 4 97
             """)
     void whatTheHuntFoundStaysFixed(String name, String steps) {
         assertThat(failure(RandomOperatorStep.parse(steps), new HashMap<>()))

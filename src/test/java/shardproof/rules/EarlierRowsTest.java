@@ -32,6 +32,17 @@ class EarlierRowsTest {
         assertThat(EarlierRows.releases(Samples.mapped("a"), 0, releasing(JOB))).hasSize(1);
     }
 
+    @Test
+    void aReleaseFromAnotherArchiveCountsIfItsKeyIsSimilar() {
+        List<EarlierRows.OtherJob> others =
+                List.of(new EarlierRows.OtherJob(releasing(JOB), EarlierRows.Place.ELSEWHERE));
+        Job byYear = new Job("other", JOB.columns(), List.of("year"), "year", null, JOB.sources(), JOB.archivePath(), 1);
+
+        assertThat(EarlierRows.releasedElsewhere(JOB, 1, others)).isEqualTo("notes");
+        assertThat(EarlierRows.releasedElsewhere(JOB, 0, others)).isNull();
+        assertThat(EarlierRows.releasedElsewhere(byYear, 1, others)).isNull();
+    }
+
     @ParameterizedTest
     @CsvSource({"5,9,false", "4,9,true", ",2,false", ",3,true", "5,,false", "3,4,true"})
     void onlyRangesThatOverlapShareRows(@Nullable String from, @Nullable String before, boolean shared) {

@@ -190,7 +190,7 @@ class JudgeTest {
 
     private static ReleasedRowsGuard withRemainingSource(long releasedRows) {
         var remainingSource = new ReleasedRowsGuard.RemainingSource(releasedRows, 10, true, "gone", false);
-        return new ReleasedRowsGuard(0, true, remainingSource, null, null, false);
+        return new ReleasedRowsGuard(0, true, remainingSource, null, null, null, false);
     }
 
     private void assertRefused(String reason) {

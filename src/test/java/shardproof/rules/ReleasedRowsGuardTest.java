@@ -49,20 +49,28 @@ class ReleasedRowsGuardTest {
 
     @Test
     void anotherJobsReleasedKeysAreNeverExtra() {
-        var guard = new ReleasedRowsGuard(0, false, null, "last-year", null, false);
+        var guard = new ReleasedRowsGuard(0, false, null, "last-year", null, null, false);
 
         assertRefused(guard.review(DIFFER, EXTRA), "last-year");
         assertThat(guard.review(DIFFER, ALTERED).verdict()).isEqualTo(MISMATCH);
         assertThat(guard.review(DIFFER, ALTERED).reason()).contains("keep");
         assertThat(guard.review(PASS, NONE)).isEqualTo(PASS);
         var both = new ReleasedRowsGuard(
-                0, true, remainingSource(5, true, false).remainingSource(), "last-year", null, false);
+                0, true, remainingSource(5, true, false).remainingSource(), "last-year", null, null, false);
         assertRefused(both.review(DIFFER, EXTRA), "5 of the 6 rows");
     }
 
     @Test
+    void anAlteredRowThatAnotherJobMayHaveReleasedIsToBeKept() {
+        var guard = new ReleasedRowsGuard(0, false, null, null, "last-year", null, false);
+
+        assertThat(guard.review(DIFFER, ALTERED).reason()).contains("last-year", "keep");
+        assertThat(guard.review(DIFFER, MISSING)).isEqualTo(DIFFER);
+    }
+
+    @Test
     void anExtraKeyThatWasOnceVerifiedIsToBeKept() {
-        var guard = new ReleasedRowsGuard(0, false, null, null, "a was removed", false);
+        var guard = new ReleasedRowsGuard(0, false, null, null, null, "a was removed", false);
 
         assertThat(guard.review(DIFFER, EXTRA).reason()).contains("a was removed", "keep");
         assertThat(guard.review(DIFFER, MISSING)).isEqualTo(DIFFER);
@@ -70,7 +78,7 @@ class ReleasedRowsGuardTest {
 
     @Test
     void underARangeAKeyMayHaveCrossedTheCutOff() {
-        var guard = new ReleasedRowsGuard(0, false, null, null, null, true);
+        var guard = new ReleasedRowsGuard(0, false, null, null, null, null, true);
 
         assertThat(guard.review(DIFFER, EXTRA).reason()).contains("outside the range");
         assertThat(guard.review(DIFFER, MISSING).reason()).contains("outside the range");
@@ -79,7 +87,7 @@ class ReleasedRowsGuardTest {
 
     private static ReleasedRowsGuard remainingSource(long rows, boolean filesGone, boolean rowsKept) {
         var remainingSource = new ReleasedRowsGuard.RemainingSource(6, rows, filesGone, "a is gone", rowsKept);
-        return new ReleasedRowsGuard(0, true, remainingSource, null, null, false);
+        return new ReleasedRowsGuard(0, true, remainingSource, null, null, null, false);
     }
 
     private static void assertRefused(Judge.Ruling ruling, String finding) {
