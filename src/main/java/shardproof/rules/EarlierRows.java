@@ -59,7 +59,8 @@ public final class EarlierRows {
     public static @Nullable String releasedElsewhere(Job job, int shard, List<OtherJob> others) {
         return others.stream()
                 .map(OtherJob::kept)
-                .filter(other -> similarKeys(keyNames(job), other.job()) && !releases(job, shard, other).isEmpty())
+                .filter(other -> similarKeys(keyNames(job), other.job())
+                        && !releases(job, shard, other).isEmpty())
                 .map(other -> other.job().name())
                 .findFirst()
                 .orElse(null);

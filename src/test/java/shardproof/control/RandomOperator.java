@@ -354,13 +354,12 @@ final class RandomOperator {
     }
 
     /**
-     * Only an audit can notice rot, and only in its own job's archive. So this needs a single job with a release, whose audit
-     * runs at least until it has read the file.
+     * Only an audit can notice rot. So this needs a job with a release, whose audit runs at least until it has read the
+     * file. Other jobs learn of it from that finding.
      */
     private void rot(boolean unreadable, int pick) {
         Verified last = lastVerified.get(job.name());
-        if (lastVerified.size() > 1
-                || last == null
+        if (last == null
                 || last.changes() < 0
                 || !last.job().equals(job)
                 || model.releasesOf(job.name()).isEmpty()) {

@@ -21,7 +21,7 @@ record RandomOperatorStep(Action action, int shard, int pick) {
     private static final int PICKS = 120;
 
     private static final Set<Action> TWO_JOBS =
-            Set.of(Action.OTHER_JOB, Action.PAUSE, Action.RELEASE_TWO_JOBS, Action.DELETE_FROM_DATABASE);
+            Set.of(Action.OTHER_JOB, Action.PAUSE, Action.RELEASE_TWO_JOBS, Action.DELETE_FROM_DATABASE, Action.ROT);
     private static final List<Action> FIRST_EDITS =
             List.of(Action.MAP, Action.RANGE, Action.LIVE, Action.NOTE_COLUMN, Action.MIRROR_SOURCE);
     private static final List<Action> SECOND_JOBS_EDITS = List.of(

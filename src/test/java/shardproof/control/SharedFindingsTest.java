@@ -9,6 +9,7 @@ import static shardproof.reconcile.Verdict.VERIFIED;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -18,6 +19,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Api;
 import shardproof.common.Code;
 import shardproof.control.WatchedStore.Moment;
+import shardproof.ledger.Command;
+import shardproof.ledger.Ledger;
+import shardproof.log.local.LocalLog;
 import shardproof.worker.TaskRunner;
 import shardproof.worker.Worker;
 
@@ -73,6 +77,24 @@ class SharedFindingsTest extends OnSite {
         site.write("job.yaml", SECOND);
         assertThat(site.release(1, null).code()).isEqualTo(Code.ARCHIVE_IN_DOUBT);
         assertThat(verdicts(site.verify()).get(1)).isEqualTo(stillParquet ? MISMATCH : REFUSED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void evenIfTheFinderHasLostItsScans(boolean stillParquet) throws IOException {
+        site.verifyAs(SECOND);
+        site.verifyAs(Site.JOB);
+        Ledger ledger = new Ledger();
+        LocalLog.read(site.path("state/ledger"), ledger);
+        site.append(
+                new Command.Forget("notes", List.copyOf(ledger.results("notes").keySet()), List.of()));
+        byte[] other = Row.file(Row.altered(1)).bytes();
+        site.rot(archive(1), stillParquet ? other : new byte[other.length]);
+
+        site.audit();
+
+        site.write("job.yaml", SECOND);
+        assertThat(site.release(1, null).code()).isEqualTo(Code.ARCHIVE_IN_DOUBT);
     }
 
     @Test

@@ -36,7 +36,8 @@ class EarlierRowsTest {
     void aReleaseFromAnotherArchiveCountsIfItsKeyIsSimilar() {
         List<EarlierRows.OtherJob> others =
                 List.of(new EarlierRows.OtherJob(releasing(JOB), EarlierRows.Place.ELSEWHERE));
-        Job byYear = new Job("other", JOB.columns(), List.of("year"), "year", null, JOB.sources(), JOB.archivePath(), 1);
+        Job byYear =
+                new Job("other", JOB.columns(), List.of("year"), "year", null, JOB.sources(), JOB.archivePath(), 1);
 
         assertThat(EarlierRows.releasedElsewhere(JOB, 1, others)).isEqualTo("notes");
         assertThat(EarlierRows.releasedElsewhere(JOB, 0, others)).isNull();

@@ -30,7 +30,8 @@ import shardproof.task.Result;
  */
 public final class Findings {
     /** These say something of a file's bytes. Any other fault may be a mistake in the job file. */
-    private static final Set<Code> OF_EVERY_JOB = Set.of(Code.FILE_DAMAGED, Code.FILE_UNREADABLE, Code.FILE_UNSTABLE);
+    private static final Set<Code> OF_EVERY_JOB = Set.of(
+            Code.FILE_DAMAGED, Code.FILE_UNSUPPORTED, Code.FILE_OVER_LIMIT, Code.FILE_UNREADABLE, Code.FILE_UNSTABLE);
 
     private static final int SCANS_PER_ENTRY = 2000;
 
@@ -58,6 +59,12 @@ public final class Findings {
         if (OF_EVERY_JOB.contains(finding.code())) {
             forOtherJobs.put(chunk.span(), finding);
         }
+        commit();
+    }
+
+    /** For a finding that voids this job's verdicts, which then need no doubt. */
+    public void reportToOtherJobs(List<Span> files, Refusal finding) {
+        files.forEach(span -> forOtherJobs.put(span, finding));
         commit();
     }
 

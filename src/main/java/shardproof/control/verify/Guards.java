@@ -59,7 +59,10 @@ record Guards(
                         released != null,
                         remainingSource.join().orElse(null),
                         releasedBy.join().orElse(null),
-                        equal ? null : EarlierRows.releasedElsewhere(session.job, shard, others.get().join()),
+                        equal
+                                ? null
+                                : EarlierRows.releasedElsewhere(
+                                        session.job, shard, others.get().join()),
                         whyKeep.join().orElse(null),
                         session.job.range() != null));
     }

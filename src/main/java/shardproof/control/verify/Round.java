@@ -1,6 +1,5 @@
 package shardproof.control.verify;
 
-import shardproof.reconcile.Digest;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +24,7 @@ import shardproof.control.session.Session;
 import shardproof.control.session.TaskFailedException;
 import shardproof.control.session.TaskFailures;
 import shardproof.ledger.Command;
+import shardproof.reconcile.Digest;
 import shardproof.rules.Decision;
 import shardproof.rules.Judge;
 import shardproof.rules.ShardState;
@@ -244,7 +244,8 @@ final class Round {
                         byShard.stream().flatMap(List::stream).toList(), session.environment.stamp(caller)))
                 .thenCompose(all -> detector.listAndRecord(
                                 List.of(), new ChangeDetector.Scope(listing.sourcesListed(), true), caller)
-                        .thenApply(again -> all.stream().filter(this::citesCurrentFiles).toList()))
+                        .thenApply(again ->
+                                all.stream().filter(this::citesCurrentFiles).toList()))
                 .thenCompose(all -> {
                     all.forEach(decision -> sent.add(decision.shard()));
                     return Futures.inTurn(
