@@ -142,10 +142,23 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <!-- The SDK computes CRC64NVME with this. -->
     <dependency>
       <groupId>software.amazon.awssdk.crt</groupId>
       <artifactId>aws-crt</artifactId>
       <version>0.50.0</version>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-http</artifactId>
+      <version>4.2.21.Final</version>
+    </dependency>
+    <!-- BoringSSL. On a platform that it lacks, Netty uses the JDK's TLS. -->
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-tcnative-boringssl-static</artifactId>
+      <version>2.0.86.Final</version>
+      <scope>runtime</scope>
     </dependency>
 
     <!-- Parquet -->

@@ -23,6 +23,9 @@ public record ReadAhead(int requests, long bytes) {
     private static final ReadAhead NONE = new ReadAhead(1, 0);
     private static final ReadAhead REMOTE = new ReadAhead(64, 48 << 20);
 
+    /** The window doubles whenever the consumer has to wait. One wider than that costs connections and memory. */
+    private static final long FIRST_BYTES = Long.getLong("x.first", 1 << 20);
+
     public interface Fetch<T, V> {
         V apply(T item) throws IOException;
     }
@@ -47,17 +50,21 @@ public record ReadAhead(int requests, long bytes) {
         Queue<FutureTask<V>> window = new ArrayDeque<>();
         int started = 0;
         long held = 0;
+        long allowed = Math.min(bytes, FIRST_BYTES);
         try {
             for (T item : items) {
                 while (requests > 1
                         && started < items.size()
                         && window.size() < requests
-                        && (window.isEmpty() || held + size.applyAsLong(items.get(started)) <= bytes)) {
+                        && (window.isEmpty() || held + size.applyAsLong(items.get(started)) <= allowed)) {
                     T next = items.get(started++);
                     held += size.applyAsLong(next);
                     FutureTask<V> task = new FutureTask<>(() -> fetch.apply(next));
                     window.add(task);
                     Thread.startVirtualThread(task);
+                }
+                if (requests > 1 && !window.element().isDone()) {
+                    allowed = Math.min(bytes, 2 * Math.max(allowed, held));
                 }
                 try {
                     sink.accept(item, requests > 1 ? await(window.remove()) : fetch.apply(item));

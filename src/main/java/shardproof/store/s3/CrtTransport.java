@@ -39,7 +39,7 @@ final class CrtTransport implements HttpTransport {
     /** The event loops and the trusted certificates serve the whole process. */
     private static final Supplier<ClientBootstrap> BOOTSTRAP = Suppliers.memoize(CrtTransport::newBootstrap);
 
-    private static final Supplier<TlsContext> TLS = Suppliers.memoize(TlsTrust::newContext);
+    private static final Supplier<TlsContext> TLS = Suppliers.memoize(CrtTrust::newContext);
 
     private final Duration connectLimit;
     private final Map<Route, Pool> pools = new HashMap<>();
@@ -93,7 +93,7 @@ final class CrtTransport implements HttpTransport {
                     .get(USUAL_HANDSHAKE.toMillis(), TimeUnit.MILLISECONDS);
             pool.hasConnected = true;
         } catch (ExecutionException | TimeoutException e) {
-            TlsTrust.requireAccepted(call.address(), call.origin(), USUAL_HANDSHAKE);
+            CrtTrust.requireAccepted(call.address(), call.origin(), USUAL_HANDSHAKE);
         } catch (InterruptedException e) {
             throw Retries.interrupted();
         }

@@ -22,12 +22,14 @@ import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import shardproof.common.Json;
 import software.amazon.awssdk.checksums.DefaultChecksumAlgorithm;
+import software.amazon.awssdk.checksums.spi.ChecksumAlgorithm;
 
 /**
- * Serves a folder's files over TLS as the bucket {@code data}, each with a CRC64NVME as on Amazon, until standard input
+ * Serves a folder's files over TLS as the bucket {@code data}, each with a checksum as on Amazon, until standard input
  * ends. Writes stay in memory. Once ready, it prints a client's variables as one line of JSON.
  *
- * <p>Arguments: the folder, a key store to create, and the delay of each request in milliseconds.
+ * <p>Arguments: the folder, a key store to create, the delay of each request in milliseconds, and the checksum's
+ * algorithm.
  */
 public final class FolderServer {
     private static final String PASSWORD = "only-a-test";
@@ -41,11 +43,12 @@ public final class FolderServer {
         Path folder = Path.of(arguments[0]);
         Path keys = Path.of(arguments[1]).toAbsolutePath();
         Duration delay = Duration.ofMillis(Long.parseLong(arguments[2]));
+        ChecksumAlgorithm algorithm = DefaultChecksumAlgorithm.fromValue(arguments[3]);
         Bucket bucket = new Bucket();
         try (Stream<Path> files = Files.find(folder, Integer.MAX_VALUE, (_, file) -> file.isRegularFile())) {
             files.toList().parallelStream()
                     .forEach(
-                            file -> bucket.objects().put(folder.relativize(file).toString(), load(file)));
+                            file -> bucket.objects().put(folder.relativize(file).toString(), load(file, algorithm)));
         }
         try (LoopbackS3 server = new LoopbackS3(newTlsContext(keys).getServerSocketFactory(), 1, request -> {
             Thread.sleep(delay);
@@ -82,7 +85,7 @@ public final class FolderServer {
         return List.of("-Djavax.net.ssl.trustStore=" + keys, "-Djavax.net.ssl.trustStorePassword=" + PASSWORD);
     }
 
-    private static ServedObject load(Path file) {
+    private static ServedObject load(Path file, ChecksumAlgorithm algorithm) {
         try (FileChannel channel = FileChannel.open(file)) {
             MemorySegment content = channel.size() < MAPPED_FROM_BYTES
                     ? MemorySegment.ofArray(Files.readAllBytes(file))
@@ -90,7 +93,7 @@ public final class FolderServer {
             String eTag =
                     Hashing.murmur3_128().hashUnencodedChars(file.toString()).toString();
             return new ServedObject(content.byteSize(), eTag, () -> content, Map.of(), List.of())
-                    .withChecksum(DefaultChecksumAlgorithm.CRC64NVME, List.of());
+                    .withChecksum(algorithm, List.of());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

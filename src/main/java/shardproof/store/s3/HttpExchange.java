@@ -1,0 +1,247 @@
+package shardproof.store.s3;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ConnectTimeoutException;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandshakeTimeoutException;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.ref.Reference;
+import java.security.cert.CertificateException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import shardproof.store.s3.HttpTransport.Call;
+import shardproof.store.s3.HttpTransport.Response;
+import shardproof.store.s3.HttpTransport.Sink;
+
+/**
+ * One request and its answer. The connection's event loop does all the work and watches the deadlines, while the caller
+ * waits. Once the exchange has ended, nothing touches the caller's memory.
+ */
+final class HttpExchange {
+    private static final int UPLOAD_PIECE_BYTES = 128 << 10;
+
+    /** Sinks take arrays, as checksums do. This one is small enough to stay in the event loop's cache. */
+    private static final ThreadLocal<byte[]> PIECE = ThreadLocal.withInitial(() -> new byte[Integer.getInteger("x.piece", 32) << 10]);
+
+    private final Call call;
+    private final @Nullable Sink sink;
+    private final ChannelFuture opened;
+    private final Channel channel;
+    private final MemorySegment upload;
+    private final long beganNanos = System.nanoTime();
+    private final CountDownLatch done = new CountDownLatch(1);
+    private final ByteArrayOutputStream kept = new ByteArrayOutputStream(0);
+    private long silentUntilNanos;
+    private @Nullable Future<?> timer;
+    private boolean sent;
+    private boolean keepAlive;
+    private @Nullable Response head;
+    private @Nullable IOException failure;
+
+    /** Hands a connection's events to its current exchange. */
+    static final class Handler extends SimpleChannelInboundHandler<HttpObject> {
+        private @Nullable HttpExchange exchange;
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+            if (exchange == null || exchange.hasEnded()) {
+                var _ = context.close();
+                return;
+            }
+            try {
+                exchange.receive(message);
+            } catch (IOException e) {
+                exchange.end(e);
+            }
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            if (exchange != null) {
+                exchange.fail(cause);
+            }
+            var _ = context.close();
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            if (exchange != null) {
+                exchange.fail(new IOException("the connection closed"));
+            }
+        }
+    }
+
+    HttpExchange(Call call, @Nullable Sink sink, ChannelFuture opened) {
+        this.call = call;
+        this.sink = sink;
+        this.opened = opened;
+        channel = opened.channel();
+        upload = call.body() == null ? MemorySegment.NULL : Segments.forAnyThread(call.body());
+        silentUntilNanos = beganNanos + call.deadlines().answer().toNanos();
+    }
+
+    /** Afterwards the connection is closed, unless it is fit for another request. */
+    Response run() throws IOException {
+        var _ = opened.addListener(_ -> begin());
+        try {
+            done.await();
+        } catch (InterruptedException e) {
+            IOException interrupted = Retries.interrupted();
+            channel.eventLoop().execute(() -> end(interrupted));
+            Uninterruptibles.awaitUninterruptibly(done);
+        } finally {
+            Reference.reachabilityFence(call);
+        }
+        if (failure != null || head == null) {
+            throw failure != null ? failure : new RetryableException("S3 sent no answer");
+        }
+        return new Response(head.status(), head.headers(), kept.toByteArray(), head.waited());
+    }
+
+    private void begin() {
+        try {
+            Handler handler = channel.pipeline().get(Handler.class);
+            if (handler == null || !channel.isActive() || hasEnded()) {
+                throw opened.cause() != null ? opened.cause() : new IOException("the connection closed");
+            }
+            handler.exchange = this;
+            watchDeadlines();
+            HttpRequest request =
+                    new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.valueOf(call.method()), call.target());
+            call.headers().forEach(request.headers()::add);
+            var _ = channel.write(request);
+            sendFrom(0);
+        } catch (Throwable e) {
+            fail(e);
+        }
+    }
+
+    /** One piece at a time, so that no second copy of a large upload is made. A failed write closes the connection. */
+    private void sendFrom(long offset) {
+        if (offset == upload.byteSize()) {
+            sent = true;
+            var _ = channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT);
+            return;
+        }
+        int count = (int) Math.min(UPLOAD_PIECE_BYTES, upload.byteSize() - offset);
+        ByteBuf piece = channel.alloc().directBuffer(count).writerIndex(count);
+        MemorySegment.copy(upload, offset, MemorySegment.ofBuffer(piece.nioBuffer()), 0, count);
+        var _ = channel.writeAndFlush(new DefaultHttpContent(piece)).addListener(written -> {
+            if (written.isSuccess() && !hasEnded()) {
+                sendFrom(offset + count);
+            }
+        });
+    }
+
+    private void watchDeadlines() {
+        long now = System.nanoTime();
+        long left = Math.min(beganNanos + call.deadlines().total().toNanos() - now, silentUntilNanos - now);
+        if (left <= 0) {
+            end(new RetryableException.TimedOut());
+        } else {
+            long nap = Math.min(left, call.deadlines().silence().toNanos());
+            timer = channel.eventLoop().schedule(this::watchDeadlines, nap, NANOSECONDS);
+        }
+    }
+
+    private void receive(HttpObject message) throws IOException {
+        if (message.decoderResult().isFailure()) {
+            fail(message.decoderResult().cause());
+            return;
+        }
+        long now = System.nanoTime();
+        if (message instanceof HttpResponse response && response.status().code() >= 200) {
+            Map<String, String> headers = new HashMap<>();
+            response.headers().forEach(field -> headers.putIfAbsent(Ascii.toLowerCase(field.getKey()), field.getValue()));
+            head = new Response(response.status().code(), headers, new byte[0], Duration.ofNanos(now - beganNanos));
+            keepAlive = HttpUtil.isKeepAlive(response);
+            if (sink != null && head.isSuccess()) {
+                sink.begin(head);
+            }
+        }
+        if (head == null) {
+            return;
+        }
+        silentUntilNanos = now + call.deadlines().silence().toNanos();
+        if (message instanceof HttpContent content) {
+            take(content.content(), head.isSuccess() ? sink : null);
+        }
+        if (message instanceof LastHttpContent) {
+            end(null);
+        }
+    }
+
+    private void take(ByteBuf bytes, @Nullable Sink taker) throws IOException {
+        byte[] piece = PIECE.get();
+        while (bytes.isReadable()) {
+            int count = Math.min(piece.length, bytes.readableBytes());
+            bytes.readBytes(piece, 0, count);
+            if (taker != null) {
+                taker.accept(piece, count);
+            } else if (kept.size() < HttpTransport.LARGEST_KEPT_BODY_BYTES) {
+                kept.write(piece, 0, count);
+            } else {
+                throw new RetryableException("S3's answer is too long");
+            }
+        }
+    }
+
+    private void fail(Throwable cause) {
+        String server = call.origin().getAuthority();
+        if (head != null && !head.isSuccess() && call.body() != null) {
+            // The store may refuse an upload before it has ended, and then close the connection.
+            keepAlive = false;
+            end(null);
+        } else if (cause instanceof ConnectTimeoutException || cause instanceof SslHandshakeTimeoutException) {
+            end(new RetryableException.TimedOut());
+        } else if (Throwables.getCausalChain(cause).stream().anyMatch(CertificateException.class::isInstance)) {
+            end(TlsTrust.notAccepted(server, cause));
+        } else {
+            end(new RetryableException(server + ": " + Throwables.getRootCause(cause).getMessage()));
+        }
+    }
+
+    private boolean hasEnded() {
+        return done.getCount() == 0;
+    }
+
+    /** A failure closes the connection, since using it again would first take the rest of the answer. */
+    private void end(@Nullable IOException cause) {
+        if (hasEnded()) {
+            return;
+        }
+        failure = cause;
+        if (timer != null) {
+            timer.cancel(false);
+        }
+        if (cause != null || !sent || !keepAlive) {
+            // From the pipeline's head, so that the socket is closed now and not once TLS has said goodbye.
+            channel.unsafe().close(channel.voidPromise());
+        }
+        done.countDown();
+    }
+}
