@@ -20,6 +20,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import shardproof.api.Api;
 import shardproof.api.Reply;
@@ -34,6 +35,7 @@ import shardproof.task.Result;
 
 /** Pulls tasks, runs them and hands in their results. It keeps nothing that matters: it may die at any moment. */
 public final class Worker implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
     private static final Duration HEARTBEAT = Duration.ofSeconds(1);
     private static final Duration RETRY = Duration.ofMillis(200);
     private static final Duration RETRY_WHEN_TURNED_AWAY = Duration.ofSeconds(5);
@@ -97,7 +99,7 @@ public final class Worker implements AutoCloseable {
         try {
             SpillDirectory.clear(folder);
         } catch (IOException e) {
-            LoggerFactory.getLogger(Worker.class).warn("Cannot clear {}: {}", folder, e.toString());
+            LOG.warn("Cannot clear {}: {}", folder, e.toString());
         }
         worker.repeat(worker::poll);
         List<Report> unanswered = new ArrayList<>();
@@ -132,7 +134,7 @@ public final class Worker implements AutoCloseable {
             }
             api.call(new Request.Poll(id, name, JobContext.SOFTWARE, Long.MAX_VALUE, 0, 0, List.of(), Map.of(), null));
         } catch (RuntimeException e) {
-            LoggerFactory.getLogger(Worker.class).debug("The leader did not hear that this worker leaves", e);
+            LOG.debug("The leader did not hear that this worker leaves", e);
         }
     }
 
@@ -155,8 +157,7 @@ public final class Worker implements AutoCloseable {
             Thread.sleep(RETRY);
         } catch (RuntimeException | OutOfMemoryError e) {
             if (!threads.isShutdown()) {
-                LoggerFactory.getLogger(Worker.class)
-                        .warn("{}", e instanceof BadInputException ? e.getMessage() : e.toString());
+                LOG.warn("{}", e instanceof BadInputException ? e.getMessage() : e.toString());
                 Thread.sleep(RETRY_WHEN_TURNED_AWAY);
             }
         }
@@ -189,6 +190,7 @@ public final class Worker implements AutoCloseable {
     }
 
     private void execute(Assignment assignment) {
+        long beganMillis = System.currentTimeMillis();
         Report report;
         try {
             TaskContext taskContext = taskContext(assignment);
@@ -202,6 +204,11 @@ public final class Worker implements AutoCloseable {
             Result stalled = new Result.Stalled(String.valueOf(e.getMessage()));
             report = new Report(assignment.id(), assignment.job(), assignment.revision(), stalled, 0, 0, 0);
         }
+        LOG.debug(
+                "Task {} began at {} and took {} ms",
+                assignment.task().getClass().getSimpleName(),
+                beganMillis,
+                System.currentTimeMillis() - beganMillis);
         if (!closing) {
             reports.add(report);
         }
