@@ -24,7 +24,7 @@ public record ReadAhead(int requests, long bytes) {
     private static final ReadAhead REMOTE = new ReadAhead(64, 48 << 20);
 
     /** The window doubles whenever the consumer has to wait. One wider than that costs connections and memory. */
-    private static final long FIRST_BYTES = Long.getLong("x.first", 1 << 20);
+    private static final long FIRST_BYTES = 1 << 20;
 
     public interface Fetch<T, V> {
         V apply(T item) throws IOException;

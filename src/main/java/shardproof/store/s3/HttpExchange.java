@@ -45,7 +45,7 @@ final class HttpExchange {
     private static final int UPLOAD_PIECE_BYTES = 128 << 10;
 
     /** Sinks take arrays, as checksums do. This one is small enough to stay in the event loop's cache. */
-    private static final ThreadLocal<byte[]> PIECE = ThreadLocal.withInitial(() -> new byte[Integer.getInteger("x.piece", 32) << 10]);
+    private static final ThreadLocal<byte[]> PIECE = ThreadLocal.withInitial(() -> new byte[32 << 10]);
 
     private final Call call;
     private final @Nullable Sink sink;

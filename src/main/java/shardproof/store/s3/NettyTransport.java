@@ -32,13 +32,13 @@ final class NettyTransport implements HttpTransport {
     private static final Duration IDLE_LIMIT = Duration.ofSeconds(15);
 
     /** Few system calls and acknowledgements, and yet the bytes stay in the core's cache until they are decrypted. */
-    private static final int READ_BYTES = Integer.getInteger("x.read", 128) << 10;
+    private static final int READ_BYTES = 256 << 10;
 
     private static final int LARGEST_HEAD_BYTES = 64 << 10;
 
-    /** The event loops serve the whole process. */
+    /** They serve the whole process. One takes in about 1 GB a second, and fewer find more to do at each wake-up. */
     private static final EventLoopGroup LOOPS = new MultiThreadIoEventLoopGroup(
-            Integer.getInteger("x.loops", Runtime.getRuntime().availableProcessors()),
+            Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 3),
             new DefaultThreadFactory("s3", true),
             NioIoHandler.newFactory());
 

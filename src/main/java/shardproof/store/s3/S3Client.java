@@ -37,11 +37,7 @@ final class S3Client implements AutoCloseable {
         this.policy = policy;
         credentials = new Credentials(settings.credentials(), policy);
         addresses = new Addresses(resolver, policy);
-        transport = switch (System.getProperty("shardproof.transport", "netty")) {
-            case "crt" -> new CrtTransport(policy.stall());
-            case "socket" -> new SocketTransport(policy.stall());
-            default -> new NettyTransport(policy.stall());
-        };
+        transport = new NettyTransport(policy.stall());
     }
 
     /** Where to send a bucket's requests, and for which region to sign them. */
