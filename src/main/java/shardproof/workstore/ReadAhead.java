@@ -23,7 +23,10 @@ public record ReadAhead(int requests, long bytes) {
     private static final ReadAhead NONE = new ReadAhead(1, 0);
     private static final ReadAhead REMOTE = new ReadAhead(64, 48 << 20);
 
-    /** The window doubles whenever the consumer has to wait. One wider than that costs connections and memory. */
+    /**
+     * The window starts at this size, and doubles with each round of fetches that the consumer has to wait for. A wider
+     * one would only cost connections and memory.
+     */
     private static final long FIRST_BYTES = 1 << 20;
 
     public interface Fetch<T, V> {
@@ -49,6 +52,7 @@ public record ReadAhead(int requests, long bytes) {
         List<String> lost = new ArrayList<>();
         Queue<FutureTask<V>> window = new ArrayDeque<>();
         int started = 0;
+        int startedAtGrowth = 0;
         long held = 0;
         long allowed = Math.min(bytes, FIRST_BYTES);
         try {
@@ -63,8 +67,11 @@ public record ReadAhead(int requests, long bytes) {
                     window.add(task);
                     Thread.startVirtualThread(task);
                 }
-                if (requests > 1 && !window.element().isDone()) {
+                if (requests > 1
+                        && started - window.size() >= startedAtGrowth
+                        && !window.element().isDone()) {
                     allowed = Math.min(bytes, 2 * Math.max(allowed, held));
+                    startedAtGrowth = started;
                 }
                 try {
                     sink.accept(item, requests > 1 ? await(window.remove()) : fetch.apply(item));

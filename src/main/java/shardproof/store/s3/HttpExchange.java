@@ -176,7 +176,8 @@ final class HttpExchange {
         long now = System.nanoTime();
         if (message instanceof HttpResponse response && response.status().code() >= 200) {
             Map<String, String> headers = new HashMap<>();
-            response.headers().forEach(field -> headers.putIfAbsent(Ascii.toLowerCase(field.getKey()), field.getValue()));
+            response.headers()
+                    .forEach(field -> headers.putIfAbsent(Ascii.toLowerCase(field.getKey()), field.getValue()));
             head = new Response(response.status().code(), headers, new byte[0], Duration.ofNanos(now - beganNanos));
             keepAlive = HttpUtil.isKeepAlive(response);
             if (sink != null && head.isSuccess()) {
@@ -221,7 +222,8 @@ final class HttpExchange {
         } else if (Throwables.getCausalChain(cause).stream().anyMatch(CertificateException.class::isInstance)) {
             end(TlsTrust.notAccepted(server, cause));
         } else {
-            end(new RetryableException(server + ": " + Throwables.getRootCause(cause).getMessage()));
+            end(new RetryableException(
+                    server + ": " + Throwables.getRootCause(cause).getMessage()));
         }
     }
 
