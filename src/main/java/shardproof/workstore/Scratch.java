@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import shardproof.common.Sha256;
 import shardproof.store.PathRange;
 import shardproof.store.Store;
@@ -93,11 +94,18 @@ public final class Scratch {
 
     /** Reads an object's index, or throws {@link LostObjectException}. */
     public Index open(Ref ref) throws IOException {
-        byte[] index = read(ref, 0, ref.indexBytes());
-        if (!Sha256.hex(index).equals(ref.sha256()) || ByteBuffer.wrap(index).getInt() != VERSION) {
+        return new Index(ref, read(ref, 0, ref.indexBytes()), null);
+    }
+
+    /** The same, but one request fetches the blocks too. They stay in memory as long as the index does. */
+    public Index load(Ref ref) throws IOException {
+        try {
+            byte[] object = store.read(folder + ref.sha256());
+            onRead.accept(object.length);
+            return new Index(ref, Arrays.copyOf(object, ref.indexBytes()), object);
+        } catch (NoSuchFileException e) {
             throw lost(ref);
         }
-        return new Index(ref, index);
     }
 
     /** Reads the indexes of many objects. */
@@ -164,8 +172,14 @@ public final class Scratch {
         private final byte[] entries;
         private final int[] ids;
         private final long[] offsets;
+        private final byte @Nullable [] loaded;
 
-        private Index(Ref ref, byte[] entries) {
+        private Index(Ref ref, byte[] entries, byte @Nullable [] loaded) throws LostObjectException {
+            if (!Sha256.hex(entries).equals(ref.sha256())
+                    || ByteBuffer.wrap(entries).getInt() != VERSION) {
+                throw lost(ref);
+            }
+            this.loaded = loaded;
             this.ref = ref;
             this.entries = entries;
             ids = new int[entries.length / ENTRY_BYTES];
@@ -192,11 +206,15 @@ public final class Scratch {
         public List<Block> read(int first, int last) throws IOException {
             int from = countUpTo(first - 1);
             int to = countUpTo(last);
-            byte[] bytes = Scratch.this.read(ref, offsets[from], Math.toIntExact(bytes(first, last)));
+            if (loaded != null && loaded.length < offsets[to]) {
+                throw lost(ref);
+            }
+            long base = loaded != null ? 0 : offsets[from];
+            byte[] bytes = loaded != null ? loaded : Scratch.this.read(ref, base, Math.toIntExact(bytes(first, last)));
             MessageDigest digest = Sha256.digest();
             List<Block> blocks = new ArrayList<>(to - from);
             for (int block = from; block < to; block++) {
-                int start = (int) (offsets[block] - offsets[from]);
+                int start = (int) (offsets[block] - base);
                 int length = (int) (offsets[block + 1] - offsets[block]);
                 int expected = entry(block) + 2 * Integer.BYTES;
                 digest.update(bytes, start, length);
