@@ -16,8 +16,20 @@ public final class Join {
     /** A key in the table, with its share of spare room, takes at most this many times its record. */
     private static final int TABLE_OVERHEAD = 6;
 
+    /** Fetching a run of so few bytes whole costs less than the further requests for its parts. */
+    private static final int SMALL_RUN_BYTES = 32 << 10;
+
     /** A run of records, and its side. */
-    public record Input(Ref run, Side side) {}
+    public record Input(Ref run, Side side, boolean small) {
+        public static Input of(RunWriter.Run run, Side side) {
+            long bytes = run.bytes().values().stream().mapToLong(Integer::longValue).sum();
+            return new Input(run.ref(), side, bytes <= SMALL_RUN_BYTES);
+        }
+
+        public Scratch.Index open(Scratch scratch) throws IOException {
+            return small ? scratch.load(run) : scratch.open(run);
+        }
+    }
 
     /** A file, by the number of the input and the number that the input's records give it. */
     public record Place(int input, int file) {}
@@ -57,11 +69,13 @@ public final class Join {
     }
 
     private final int cap;
+    private final List<Scratch.Index> runs;
     private final List<Offence> offences = new ArrayList<>();
     private final Map<Offender.Kind, Long> totals = new EnumMap<>(Offender.Kind.class);
     private Sums sums = Sums.NONE;
 
-    private Join(int cap) {
+    private Join(int cap, List<Scratch.Index> runs) {
+        this.runs = runs;
         this.cap = cap;
     }
 
@@ -76,8 +90,9 @@ public final class Join {
             int columns,
             long budgetBytes)
             throws IOException {
-        List<Scratch.Index> runs = scratch.open(inputs.stream().map(Input::run).toList());
-        Join join = new Join(cap);
+        List<Scratch.Index> runs = new ArrayList<>();
+        scratch.readAhead().forEach(inputs, input -> input.run().indexBytes(), input -> input.open(scratch), (_, run) -> runs.add(run));
+        Join join = new Join(cap, runs);
         for (Slice part : slice.split(shardBytes, budgetBytes / TABLE_OVERHEAD)) {
             KeyTable table = new KeyTable(columns);
             part.read(
@@ -93,11 +108,13 @@ public final class Join {
 
     public static boolean tooScattered(
             Scratch scratch, List<Input> inputs, long shardBytes, Slice slice, long budgetBytes) {
-        return slice.tooScattered(
-                scratch, Lists.transform(inputs, Input::run), shardBytes * TABLE_OVERHEAD, budgetBytes);
+        // A small run is held whole, where another has only its index in memory.
+        long smallBytes = inputs.stream().filter(Input::small).count() * SMALL_RUN_BYTES;
+        return smallBytes > budgetBytes / 2
+                || slice.tooScattered(scratch, Lists.transform(inputs, Input::run), shardBytes * TABLE_OVERHEAD, budgetBytes);
     }
 
-    /** Copies one slice of each input, with two requests for each, and returns the copies in the same order. */
+    /** Copies one slice of each input, with two requests for each at most, and returns the copies in the same order. */
     public static List<Input> gather(
             Scratch scratch, List<Input> inputs, int shard, long shardBytes, Slice slice, Scratch into)
             throws IOException {
@@ -107,9 +124,14 @@ public final class Join {
                 .forEach(
                         inputs,
                         input -> input.run().indexBytes() + expectedBytes,
-                        input -> slice.read(scratch.open(input.run()), shard),
-                        (input, blocks) -> copies.add(new Input(into.put(blocks), input.side())));
+                        input -> slice.read(input.open(scratch), shard),
+                        (input, blocks) -> copies.add(new Input(into.put(blocks), input.side(), false)));
         return copies;
+    }
+
+    /** The run of the input with this number. */
+    public Scratch.Index run(int input) {
+        return runs.get(input);
     }
 
     public List<Offence> offences() {

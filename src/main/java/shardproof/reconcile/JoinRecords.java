@@ -45,6 +45,9 @@ public final class JoinRecords {
     /** The keys that the current file has shown lately. One key in millions of rows then takes two records. */
     private final Map<Identity, Recent> recent = new LinkedHashMap<>();
 
+    private String path = "";
+
+    /** The current file's number, once it has a record. */
     private int file = -1;
 
     private record Identity(int cell, long fingerprint, int flags) {}
@@ -67,9 +70,10 @@ public final class JoinRecords {
         archive = wanted.side() == Side.ARCHIVE;
     }
 
-    public void beginFile(String path) {
+    public void beginFile(String newPath) {
         flush();
-        file = writer.name(path);
+        path = newPath;
+        file = -1;
     }
 
     /** Takes a batch that {@link Wanted} has filtered. */
@@ -137,6 +141,7 @@ public final class JoinRecords {
     }
 
     private void write(Identity identity, int moreFlags, Digest rows, byte[] key, int[] columns) {
+        file = file >= 0 ? file : writer.name(path);
         int columnBytes = columns.length * Integer.BYTES;
         ByteBuffer out = writer.append(
                         identity.cell / BUCKETS, identity.fingerprint, FIXED_BYTES + key.length + columnBytes)

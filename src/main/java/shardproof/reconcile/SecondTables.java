@@ -49,7 +49,7 @@ public final class SecondTables {
                 .forEach(
                         inputs,
                         _ -> 0,
-                        input -> scratch.open(input.run()).read(leads.shard()),
+                        input -> input.open(scratch).read(leads.shard()),
                         (input, stored) -> sum.add(stored, input.side() == Side.SOURCE ? 1 : -1));
         DifferenceTable.Difference difference = sum.decode();
         Set<Long> keys = new LinkedHashSet<>();

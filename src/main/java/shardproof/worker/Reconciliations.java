@@ -29,6 +29,7 @@ import shardproof.task.Result;
 import shardproof.task.Task;
 import shardproof.workstore.Block;
 import shardproof.workstore.EvidenceStore;
+import shardproof.workstore.ReadAhead;
 import shardproof.workstore.Ref;
 import shardproof.workstore.Scratch;
 
@@ -108,8 +109,21 @@ record Reconciliations(TaskContext context, Scratch scratch, EvidenceStore evide
     }
 
     Result.Joined join(Task.Join task) throws IOException {
-        Join join = runJoin(task);
-        Map<Join.Place, String> paths = paths(task.inputs(), join.offences());
+        List<Join.Input> inputs = task.inputs();
+        if (!Join.tooScattered(scratch, inputs, task.shardBytes(), task.slice(), context.budgetBytes)) {
+            Join join = runJoin(task, scratch, inputs);
+            return result(task, join, paths(join.offences(), join::run));
+        }
+        try (SpillDirectory own = context.newOwnDisk()) {
+            Join join = runJoin(
+                    task,
+                    own.scratch,
+                    Join.gather(scratch, inputs, task.shard(), task.shardBytes(), task.slice(), own.scratch));
+            return result(task, join, paths(join.offences(), input -> inputs.get(input).open(scratch)));
+        }
+    }
+
+    private Result.Joined result(Task.Join task, Join join, Map<Join.Place, String> paths) {
         Job job = context.job;
         List<Column> keyColumns = job.key().stream()
                 .map(name -> job.columns().get(Column.names(job.columns()).indexOf(name)))
@@ -131,18 +145,6 @@ record Reconciliations(TaskContext context, Scratch scratch, EvidenceStore evide
         return new Result.Joined(OffenderList.of(offenders), join.totals(), join.sums());
     }
 
-    private Join runJoin(Task.Join task) throws IOException {
-        if (!Join.tooScattered(scratch, task.inputs(), task.shardBytes(), task.slice(), context.budgetBytes)) {
-            return runJoin(task, scratch, task.inputs());
-        }
-        try (SpillDirectory own = context.newOwnDisk()) {
-            return runJoin(
-                    task,
-                    own.scratch,
-                    Join.gather(scratch, task.inputs(), task.shard(), task.shardBytes(), task.slice(), own.scratch));
-        }
-    }
-
     private Join runJoin(Task.Join task, Scratch where, List<Join.Input> inputs) throws IOException {
         int columns = context.job.columns().size();
         return Join.run(
@@ -156,7 +158,7 @@ record Reconciliations(TaskContext context, Scratch scratch, EvidenceStore evide
     }
 
     /** Looks up the offences' files, holding few runs' paths at a time. */
-    private Map<Join.Place, String> paths(List<Join.Input> inputs, List<Join.Offence> offences) throws IOException {
+    private Map<Join.Place, String> paths(List<Join.Offence> offences, ReadAhead.Fetch<Integer, Scratch.Index> runs) throws IOException {
         Map<Integer, List<Join.Place>> byInput = offences.stream()
                 .flatMap(offence -> offence.places().stream())
                 .collect(Collectors.groupingBy(Join.Place::input));
@@ -166,7 +168,7 @@ record Reconciliations(TaskContext context, Scratch scratch, EvidenceStore evide
                         List.copyOf(byInput.entrySet()),
                         _ -> 0,
                         places -> RunWriter.paths(
-                                scratch.open(inputs.get(places.getKey()).run())),
+                                runs.apply(places.getKey())),
                         (places, names) ->
                                 places.getValue().forEach(place -> paths.put(place, names.get(place.file()))));
         return paths;

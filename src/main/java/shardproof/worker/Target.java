@@ -101,11 +101,12 @@ record Target(String page, ScannedFile scanned, @Nullable Multiset<Integer> want
         Consumer<KeyIndex.Place> found = place -> rowsBySerial
                 .computeIfAbsent(place.serial(), _ -> HashMultiset.create())
                 .add(place.rowGroup());
-        for (Ref run : wanted.hasKeys() ? scan.index() : List.<Ref>of()) {
+        for (Ref ref : wanted.hasKeys() ? scan.index() : List.<Ref>of()) {
+            Scratch.Index run = wanted.needsWholeIndex() ? scratch.load(ref) : scratch.open(ref);
             if (wanted.side() == Side.ARCHIVE) {
-                ArchiveIndex.find(scratch.open(run), wanted, found);
+                ArchiveIndex.find(run, wanted, found);
             } else {
-                SourceIndex.find(scratch, scratch.open(run), wanted, found);
+                SourceIndex.find(scratch, run, wanted, found);
             }
         }
         List<Target> targets = new ArrayList<>();

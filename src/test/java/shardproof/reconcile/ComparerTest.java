@@ -227,7 +227,7 @@ class ComparerTest {
                     .stream()
                             .filter(row -> wanted.wants(row.cell(), row.fingerprint()))
                             .forEach(row -> records.add(new Rows(List.of(row))));
-            records.finish().forEach(run -> inputs.add(new Join.Input(run.ref(), side)));
+            records.finish().forEach(run -> inputs.add(Join.Input.of(run, side)));
         }
         return Join.run(scratch, inputs, SHARD, 1, Slice.ALL, CAP, 2, AMPLE);
     }

@@ -190,7 +190,7 @@ class JoinTest {
                         Lists.partition(rows, 8).forEach(batch -> writer.add(new Rows(batch)));
                     });
             for (RunWriter.Run run : writer.finish()) {
-                inputs.add(new Join.Input(run.ref(), side));
+                inputs.add(Join.Input.of(run, side));
                 bytes += run.bytes().get(SHARD);
             }
         }

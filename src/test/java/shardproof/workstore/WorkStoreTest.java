@@ -24,10 +24,11 @@ class WorkStoreTest {
     private final Scratch scratch = new Scratch(store, "/store/", "job");
     private final EvidenceStore evidence = new EvidenceStore(store, "/store/");
 
-    @Test
-    void anyRangeOfBlocksCanBeReadAlone() throws IOException {
-        Scratch.Index index =
-                scratch.open(scratch.put(List.of(block(-1, "a"), block(3, ""), block(4, "bc"), block(9, "def"))));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anyRangeOfBlocksCanBeReadAlone(boolean loaded) throws IOException {
+        Ref ref = scratch.put(List.of(block(-1, "a"), block(3, ""), block(4, "bc"), block(9, "def")));
+        Scratch.Index index = loaded ? scratch.load(ref) : scratch.open(ref);
 
         assertThat(texts(index.read(-1, 9))).containsExactly("-1:a", "3:", "4:bc", "9:def");
         assertThat(texts(index.read(0, 8))).containsExactly("3:", "4:bc");
@@ -39,8 +40,9 @@ class WorkStoreTest {
                 .hasMessageContaining("ascend");
     }
 
-    @Test
-    void everyChangedByteAndEveryTruncationIsALoss() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void everyChangedByteAndEveryTruncationIsALoss(boolean loaded) throws IOException {
         Ref ref = scratch.put(List.of(block(0, "first"), block(1, "second")));
         String path = "/store/scratch/job/" + ref.sha256();
         byte[] whole = store.objects.get(path);
@@ -51,7 +53,7 @@ class WorkStoreTest {
             for (byte[] damaged : List.of(changed, Arrays.copyOf(whole, at))) {
                 store.objects.put(path, damaged);
                 assertThatExceptionOfType(LostObjectException.class)
-                        .isThrownBy(() -> scratch.open(ref).read(0, 1))
+                        .isThrownBy(() -> (loaded ? scratch.load(ref) : scratch.open(ref)).read(0, 1))
                         .returns(List.of(ref.sha256()), LostObjectException::names);
             }
         }

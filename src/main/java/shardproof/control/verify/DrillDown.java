@@ -154,7 +154,7 @@ record DrillDown(Session session, TaskFailures failures, ScanStage.Scans archive
                     ListMultimap<Integer, Written> byShard =
                             MultimapBuilder.treeKeys().arrayListValues().build();
                     extracted.stream().flatMap(each -> each.runs().stream()).forEach(run -> {
-                        Join.Input input = new Join.Input(run.ref(), side);
+                        Join.Input input = Join.Input.of(run, side);
                         run.bytes().forEach((shard, bytes) -> byShard.put(shard, new Written(input, bytes)));
                     });
                     return byShard;
