@@ -22,7 +22,8 @@ public final class Join {
     /** A run of records, and its side. */
     public record Input(Ref run, Side side, boolean small) {
         public static Input of(RunWriter.Run run, Side side) {
-            long bytes = run.bytes().values().stream().mapToLong(Integer::longValue).sum();
+            long bytes =
+                    run.bytes().values().stream().mapToLong(Integer::longValue).sum();
             return new Input(run.ref(), side, bytes <= SMALL_RUN_BYTES);
         }
 
@@ -91,7 +92,12 @@ public final class Join {
             long budgetBytes)
             throws IOException {
         List<Scratch.Index> runs = new ArrayList<>();
-        scratch.readAhead().forEach(inputs, input -> input.run().indexBytes(), input -> input.open(scratch), (_, run) -> runs.add(run));
+        scratch.readAhead()
+                .forEach(
+                        inputs,
+                        input -> input.run().indexBytes(),
+                        input -> input.open(scratch),
+                        (_, run) -> runs.add(run));
         Join join = new Join(cap, runs);
         for (Slice part : slice.split(shardBytes, budgetBytes / TABLE_OVERHEAD)) {
             KeyTable table = new KeyTable(columns);
@@ -111,7 +117,8 @@ public final class Join {
         // A small run is held whole, where another has only its index in memory.
         long smallBytes = inputs.stream().filter(Input::small).count() * SMALL_RUN_BYTES;
         return smallBytes > budgetBytes / 2
-                || slice.tooScattered(scratch, Lists.transform(inputs, Input::run), shardBytes * TABLE_OVERHEAD, budgetBytes);
+                || slice.tooScattered(
+                        scratch, Lists.transform(inputs, Input::run), shardBytes * TABLE_OVERHEAD, budgetBytes);
     }
 
     /** Copies one slice of each input, with two requests for each at most, and returns the copies in the same order. */

@@ -119,7 +119,10 @@ record Reconciliations(TaskContext context, Scratch scratch, EvidenceStore evide
                     task,
                     own.scratch,
                     Join.gather(scratch, inputs, task.shard(), task.shardBytes(), task.slice(), own.scratch));
-            return result(task, join, paths(join.offences(), input -> inputs.get(input).open(scratch)));
+            return result(
+                    task,
+                    join,
+                    paths(join.offences(), input -> inputs.get(input).open(scratch)));
         }
     }
 
@@ -158,7 +161,8 @@ record Reconciliations(TaskContext context, Scratch scratch, EvidenceStore evide
     }
 
     /** Looks up the offences' files, holding few runs' paths at a time. */
-    private Map<Join.Place, String> paths(List<Join.Offence> offences, ReadAhead.Fetch<Integer, Scratch.Index> runs) throws IOException {
+    private Map<Join.Place, String> paths(List<Join.Offence> offences, ReadAhead.Fetch<Integer, Scratch.Index> runs)
+            throws IOException {
         Map<Integer, List<Join.Place>> byInput = offences.stream()
                 .flatMap(offence -> offence.places().stream())
                 .collect(Collectors.groupingBy(Join.Place::input));
@@ -167,8 +171,7 @@ record Reconciliations(TaskContext context, Scratch scratch, EvidenceStore evide
                 .forEach(
                         List.copyOf(byInput.entrySet()),
                         _ -> 0,
-                        places -> RunWriter.paths(
-                                runs.apply(places.getKey())),
+                        places -> RunWriter.paths(runs.apply(places.getKey())),
                         (places, names) ->
                                 places.getValue().forEach(place -> paths.put(place, names.get(place.file()))));
         return paths;

@@ -363,10 +363,11 @@ class ChangeTest extends OnSite {
             site.writeBoth(workspace, List.of(Row.of(workspace, 1), large.apply(workspace)));
         }
         site.write(archive(1), List.of(large.apply(1)));
-        site.write(archive(2), List.of(large.apply(2)));
+        site.write(archive(2), List.of(Row.of(2, 1).withBody("bad"), large.apply(2)));
         assertThat(verdicts(site.verify())).containsExactly(VERIFIED, MISMATCH, MISMATCH);
         assertThat(site.counter("scanTasks")).isEqualTo(12);
         site.takeReads();
+        long filesRead = site.counter("filesRead");
 
         site.write(archive(1), List.of(Row.of(1, 1), large.apply(1)));
         site.write(archive(2), List.of(Row.of(2, 1).withBody("wrong"), large.apply(2)));
@@ -376,7 +377,8 @@ class ChangeTest extends OnSite {
         assertThat(offenders(status, 2)).containsExactly("altered 2/1");
         assertThat(site.counter("scanTasks")).isEqualTo(14);
         // The source's records of that bucket are kept from the first drill-down.
-        assertThat(site.takeReads()).containsExactlyInAnyOrder(archive(1), archive(2), archive(2));
+        assertThat(site.takeReads()).containsOnly(archive(1), archive(2));
+        assertThat(site.counter("filesRead") - filesRead).isEqualTo(3);
     }
 
     @Test

@@ -89,10 +89,12 @@ record Costs(Answers answers, double compression) {
                                 ? Answers.ARCHIVE_INDEX_ROW_BYTES
                                 : Answers.SOURCE_INDEX_ROW_BYTES);
                 // With a thousand keys a shard a run is loaded whole, unless few shards of the archive are searched.
-                long requestsPerRun = task.side() == Side.SOURCE || answers.damaged().size() > 4 ? 1 : 2;
+                long requestsPerRun =
+                        task.side() == Side.SOURCE || answers.damaged().size() > 4 ? 1 : 2;
                 long requests = 3
                         + task.scans().stream()
-                                .mapToLong(scan -> 3 + requestsPerRun * scan.index().size())
+                                .mapToLong(scan ->
+                                        3 + requestsPerRun * scan.index().size())
                                 .sum();
                 double rowsAgain = answers.filesReadAgain(task)
                         * (double) new Estate.Side(estate, task.side() == Side.ARCHIVE).fileRows();
@@ -124,7 +126,11 @@ record Costs(Answers answers, double compression) {
             case Task.Collect task -> onObjects(2L * task.leads().size(), 0);
             case Task.Reread _, Task.WritePages _, Task.Decode _ -> onObjects(1, 0);
             case Task.Join task ->
-                onScratch(task.inputs().stream().mapToLong(input -> input.small() ? 1 : 3).sum(), 10 * Answers.share(task.shardBytes(), task.slice()));
+                onScratch(
+                        task.inputs().stream()
+                                .mapToLong(input -> input.small() ? 1 : 3)
+                                .sum(),
+                        10 * Answers.share(task.shardBytes(), task.slice()));
             case Task.Seal task -> onObjects(1, 5L * task.node().pages().size() * NODE_LINE_BYTES);
             case Task.Inspect task -> {
                 // Only the archive's node has enough pages for the most parts.

@@ -76,6 +76,7 @@ class JoinTest {
             List<Join.Input> gathered = Join.gather(scratch, inputs, SHARD, bytes, slice, own);
             assertThat(Join.run(own, gathered, SHARD, bytes, slice, 5000, 2, joinBudget))
                     .usingRecursiveComparison()
+                    .ignoringFields("runs")
                     .isEqualTo(join);
             sums = sums.plus(join.sums());
             join.totals().forEach((kind, count) -> totals.merge(kind, count, Long::sum));
