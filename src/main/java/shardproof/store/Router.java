@@ -103,11 +103,16 @@ final class Router implements Store {
 
     @Override
     public void read(StoredFile file, MemorySegment into) throws IOException {
+        var _ = readWithSha256(file, into);
+    }
+
+    @Override
+    public Optional<String> readWithSha256(StoredFile file, MemorySegment into) throws IOException {
         if (into.byteSize() != file.size()) {
             throw new IllegalArgumentException(
                     file.path() + ": " + file.size() + " bytes cannot fill " + into.byteSize());
         }
-        storeOf(file.path()).read(file, into);
+        return storeOf(file.path()).readWithSha256(file, into);
     }
 
     @Override

@@ -64,6 +64,12 @@ public interface Store extends AutoCloseable {
      */
     void read(StoredFile file, MemorySegment into) throws IOException;
 
+    /** The same, and returns the bytes' SHA-256 in hexadecimal if it was computed anyway, as the store's checksum. */
+    default Optional<String> readWithSha256(StoredFile file, MemorySegment into) throws IOException {
+        read(file, into);
+        return Optional.empty();
+    }
+
     /**
      * Fills {@code into} from {@code offset} of the very version that was listed. A store's checksum covers only a
      * whole file, so these bytes are not held to it.

@@ -56,11 +56,12 @@ final class HttpExchange {
     private final CountDownLatch done = new CountDownLatch(1);
     private final ByteArrayOutputStream kept = new ByteArrayOutputStream(0);
     private long silentUntilNanos;
+    private @Nullable Handler handler;
     private @Nullable Future<?> timer;
     private boolean sent;
     private boolean keepAlive;
     private @Nullable Response head;
-    private @Nullable IOException failure;
+    private @Nullable Throwable failure;
 
     /** Hands a connection's events to its current exchange. */
     static final class Handler extends SimpleChannelInboundHandler<HttpObject> {
@@ -68,14 +69,15 @@ final class HttpExchange {
 
         @Override
         protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
-            if (exchange == null || exchange.hasEnded()) {
+            HttpExchange current = exchange;
+            if (current == null) {
                 var _ = context.close();
                 return;
             }
             try {
-                exchange.receive(message);
+                current.receive(message);
             } catch (IOException e) {
-                exchange.end(e);
+                current.end(e);
             }
         }
 
@@ -104,7 +106,6 @@ final class HttpExchange {
         silentUntilNanos = beganNanos + call.deadlines().answer().toNanos();
     }
 
-    /** Afterwards the connection is closed, unless it is fit for another request. */
     Response run() throws IOException {
         var _ = opened.addListener(_ -> begin());
         try {
@@ -116,15 +117,22 @@ final class HttpExchange {
         } finally {
             Reference.reachabilityFence(call);
         }
-        if (failure != null || head == null) {
-            throw failure != null ? failure : new RetryableException("S3 sent no answer");
+        if (failure instanceof Error error) {
+            throw error;
+        } else if (failure != null || head == null) {
+            throw failure instanceof IOException cause ? cause : new RetryableException("S3 sent no answer");
         }
         return new Response(head.status(), head.headers(), kept.toByteArray(), head.waited());
     }
 
+    /** Otherwise the connection is closed, since using it again would first take the rest of this exchange. */
+    boolean leftReusable() {
+        return failure == null && sent && keepAlive;
+    }
+
     private void begin() {
         try {
-            Handler handler = channel.pipeline().get(Handler.class);
+            handler = channel.pipeline().get(Handler.class);
             if (handler == null || !channel.isActive() || hasEnded()) {
                 throw opened.cause() != null ? opened.cause() : new IOException("the connection closed");
             }
@@ -213,7 +221,10 @@ final class HttpExchange {
 
     private void fail(Throwable cause) {
         String server = call.origin().getAuthority();
-        if (head != null && !head.isSuccess() && call.body() != null) {
+        if (Throwables.getRootCause(cause) instanceof VirtualMachineError error) {
+            // A lack of memory is neither the store's fault nor the file's.
+            end(error);
+        } else if (head != null && !head.isSuccess() && call.body() != null) {
             // The store may refuse an upload before it has ended, and then close the connection.
             keepAlive = false;
             end(null);
@@ -231,8 +242,7 @@ final class HttpExchange {
         return done.getCount() == 0;
     }
 
-    /** A failure closes the connection, since using it again would first take the rest of the answer. */
-    private void end(@Nullable IOException cause) {
+    private void end(@Nullable Throwable cause) {
         if (hasEnded()) {
             return;
         }
@@ -240,9 +250,11 @@ final class HttpExchange {
         if (timer != null) {
             timer.cancel(false);
         }
-        if (cause != null || !sent || !keepAlive) {
-            // From the pipeline's head, so that the socket is closed now and not once TLS has said goodbye.
-            channel.unsafe().close(channel.voidPromise());
+        if (handler != null) {
+            handler.exchange = null;
+        }
+        if (!leftReusable()) {
+            var _ = channel.close();
         }
         done.countDown();
     }

@@ -69,8 +69,11 @@ final class NettyTransport implements HttpTransport {
         Route route = new Route(new InetSocketAddress(call.address(), port), origin.getHost(), secure);
         ChannelFuture pooled = takeIdle(route);
         ChannelFuture opened = pooled != null ? pooled : connect(route);
-        Response response = new HttpExchange(call, sink, opened).run();
-        keep(route, opened);
+        HttpExchange exchange = new HttpExchange(call, sink, opened);
+        Response response = exchange.run();
+        if (exchange.leftReusable()) {
+            keep(route, opened);
+        }
         return response;
     }
 

@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -58,6 +59,13 @@ record ObjectChecksum(ChecksumAlgorithm algorithm, String value, int parts) {
     static Map<String, String> forUpload(MemorySegment content) {
         ChecksumAlgorithm algorithm = DefaultChecksumAlgorithm.CRC32C;
         return Map.of(headerOf(algorithm), Base64.getEncoder().encodeToString(compute(algorithm, content)));
+    }
+
+    /** The whole object's SHA-256 in hexadecimal, if this is that sum. */
+    Optional<String> sha256() {
+        return algorithm.equals(DefaultChecksumAlgorithm.SHA256) && parts == 0
+                ? Optional.of(HexFormat.of().formatHex(Base64.getDecoder().decode(value)))
+                : Optional.empty();
     }
 
     SdkChecksum start() {

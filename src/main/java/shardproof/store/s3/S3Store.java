@@ -104,7 +104,12 @@ public final class S3Store implements Store {
 
     @Override
     public void read(StoredFile file, MemorySegment into) throws IOException {
-        new WholeRead(client, file, into).run();
+        var _ = readWithSha256(file, into);
+    }
+
+    @Override
+    public Optional<String> readWithSha256(StoredFile file, MemorySegment into) throws IOException {
+        return new WholeRead(client, file, into).run().flatMap(ObjectChecksum::sha256);
     }
 
     @Override

@@ -20,6 +20,7 @@ final class WholeRead {
     private final StoredFile file;
     private final ListedObject object;
     private final MemorySegment into;
+    private Optional<ObjectChecksum> checksum = Optional.empty();
 
     WholeRead(S3Client client, StoredFile file, MemorySegment into) throws IOException {
         this.file = file;
@@ -27,13 +28,15 @@ final class WholeRead {
         this.into = into;
     }
 
-    void run() throws IOException {
-        for (int reads = 1; !(file.size() <= PART_BYTES ? readAtOnce() : readInParts()); reads++) {
-            if (reads == MOST_READS) {
-                throw new IOException(
-                        file.path() + ": its bytes do not match the store's checksum of it (read " + reads + " times)");
+    /** Returns the checksum that the bytes match, if the store keeps one. */
+    Optional<ObjectChecksum> run() throws IOException {
+        for (int reads = 0; reads < MOST_READS; reads++) {
+            if (file.size() <= PART_BYTES ? readAtOnce() : readInParts()) {
+                return checksum;
             }
         }
+        throw new IOException(
+                file.path() + ": its bytes do not match the store's checksum of it (read " + MOST_READS + " times)");
     }
 
     /** Fills a segment from any offset, with several requests at a time if it is large. */
@@ -56,13 +59,13 @@ final class WholeRead {
     private boolean readAtOnce() throws IOException {
         S3Download download = new S3Download(object, 0, into);
         download.run();
-        Optional<ObjectChecksum> checksum = download.checksum();
+        checksum = download.checksum();
         return checksum.isEmpty() || download.matches(checksum.get(), this::partSize);
     }
 
     private boolean readInParts() throws IOException {
         readSpan(object, 0, into);
-        Optional<ObjectChecksum> checksum = ObjectChecksum.of(object.head(Map.of(), ObjectChecksum.WANTED));
+        checksum = ObjectChecksum.of(object.head(Map.of(), ObjectChecksum.WANTED));
         return checksum.isEmpty() || checksum.get().matches(into, this::partSize);
     }
 

@@ -42,6 +42,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.common.Sha256;
 import shardproof.store.ExpiredCredentialsException;
 import shardproof.store.FileChangedException;
 import shardproof.store.PathRange;
@@ -132,6 +133,24 @@ class AmazonTest {
             assertThat(read(put(flipping(object, 2)))).isEqualTo(content);
             assertThatThrownBy(() -> read(put(flipping(object, Integer.MAX_VALUE))))
                     .hasMessageContaining("checksum");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {9, WholeRead.PART_BYTES + 1})
+    void onlyAWholeObjectsSha256IsHandedOn(int size) throws IOException {
+        byte[] content = new byte[size];
+        new Random(1).nextBytes(content);
+        ServedObject plain = ServedObject.of(content);
+        MemorySegment into = MemorySegment.ofArray(new byte[size]);
+
+        StoredFile summed = put(flipping(plain.withChecksum(DefaultChecksumAlgorithm.SHA256, List.of()), 1));
+        assertThat(store.readWithSha256(summed, into)).contains(Sha256.hex(content));
+        for (ServedObject other : List.of(
+                plain,
+                plain.withChecksum(DefaultChecksumAlgorithm.SHA256, List.of((long) size)),
+                plain.withChecksum(DefaultChecksumAlgorithm.SHA1, List.of()))) {
+            assertThat(store.readWithSha256(put(other), into)).isEmpty();
         }
     }
 
