@@ -1,5 +1,6 @@
 package shardproof.cluster;
 
+import shardproof.workstore.EvidenceStore;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import java.io.Closeable;
@@ -94,7 +95,7 @@ public final class ControlNode implements Closeable {
         Store store = Stores.open();
         parts.register(store::close);
         var authenticator = new Authenticator(credential);
-        String markFolder = config.work() + "evidence/witness/";
+        String markFolder = new EvidenceStore(store, config.work()).markFolder();
         WorkStoreCheck.requireWritable(store, markFolder + name + ".started");
         NodeBackend backend = parts.register(new NodeBackend(name, config, store, authenticator.revoked()));
         parts.register(ApiServer.start(resolve(bound.api()), credential, authenticator, backend));

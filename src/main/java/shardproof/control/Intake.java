@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import shardproof.control.service.EvidenceRemoval;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.List;
@@ -73,7 +74,8 @@ record Intake(Environment environment, Ledger ledger, Log log, EvidenceStore evi
 
     CompletableFuture<Void> remove(String job) {
         JobState before = ledger.state(job);
-        return append(new Command.Remove(job)).thenCompose(removed -> deleteScratch(before));
+        var manifests = new EvidenceRemoval(environment, ledger, log, before);
+        return append(new Command.Remove(job)).thenCompose(removed -> deleteScratch(before)).thenCompose(deleted -> manifests.run());
     }
 
     /** Checks a job against this deployment, and stores its map. */

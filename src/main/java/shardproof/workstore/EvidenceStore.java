@@ -1,5 +1,10 @@
 package shardproof.workstore;
 
+import shardproof.store.PathRange;
+import java.util.regex.Pattern;
+import java.util.Set;
+import java.util.Optional;
+import java.util.HashSet;
 import com.google.common.base.Preconditions;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -8,8 +13,9 @@ import java.util.List;
 import shardproof.common.Sha256;
 import shardproof.store.Store;
 
-/** The durable area of the work store: manifest nodes and shard maps, each named by its SHA-256 and never collected. */
+/** The durable area of the work store: manifest nodes and shard maps, each named by its SHA-256. */
 public final class EvidenceStore {
+    private static final Pattern CLUSTER = Pattern.compile("/log-([0-9a-f-]{36})[^/]*/[^/]+$");
 
     private final Store store;
     private final ObjectWriter writer;
@@ -44,6 +50,37 @@ public final class EvidenceStore {
         } catch (NoSuchFileException e) {
             throw new LostObjectException(List.of(name));
         }
+    }
+
+    /** Empty if the content is absent or damaged. */
+    public Optional<byte[]> find(String name) throws IOException {
+        try {
+            return Optional.of(get(name));
+        } catch (LostObjectException e) {
+            return Optional.empty();
+        }
+    }
+
+    /** Returns the name. */
+    public String delete(String name) throws IOException {
+        Preconditions.checkArgument(Sha256.isHex(name), "not a SHA-256");
+        store.delete(folder + name);
+        return name;
+    }
+
+    /** Where control nodes keep their high-water marks. */
+    public String markFolder() {
+        return folder + "witness/";
+    }
+
+    /** Whether more than one cluster has left marks here, so that no one ledger knows what is needed. */
+    public boolean servesSeveralClusters() throws IOException {
+        Set<String> clusters = new HashSet<>();
+        store.listing().visit(markFolder(), PathRange.ALL, file -> {
+            CLUSTER.matcher(file.path()).results().forEach(match -> clusters.add(match.group(1)));
+            return true;
+        });
+        return clusters.size() > 1;
     }
 
     public ReadAhead readAhead() {

@@ -248,7 +248,9 @@ final class Simulation {
     private void onAccess(SimulationStore.Access access, String path) throws IOException {
         if (path.startsWith(WORK)) {
             work.on(access, path);
-            if (access == SimulationStore.Access.DELETE) {
+            if (access == SimulationStore.Access.DELETE && path.startsWith(SimulationWorkStore.EVIDENCE)) {
+                promises.evidenceDeleted(SimulationWorkStore.name(path));
+            } else if (access == SimulationStore.Access.DELETE) {
                 promises.swept(SimulationWorkStore.name(path));
             }
             return;

@@ -130,6 +130,24 @@ final class SimulationPromises {
         }
     }
 
+    /** No seed lasts so long that a shard's history drops a verdict. */
+    void evidenceDeleted(String name) {
+        events.note("evidence deleted", name);
+        for (Committed then : history) {
+            for (ShardState shard : then.shards()) {
+                Decision decision = shard.decision();
+                if (decision != null && decision.basis() != null) {
+                    Covered covered = covered(decision.shard(), decision.basis());
+                    events.require(
+                            !covered.sourceNodes().contains(name) && !covered.archiveNodes().contains(name),
+                            "no part of any verdict's manifest is deleted",
+                            "%s",
+                            name);
+                }
+            }
+        }
+    }
+
     void assigned(Assignment assignment) {
         events.require(!results.containsKey(assignment.id()), ONCE, "%s is committed", assignment);
         assignedAt.put(assignment.id(), events.moment());
@@ -384,7 +402,9 @@ final class SimulationPromises {
         checkCurrent(BOUND, covered, covered.sealed());
 
         boolean released = isReleased(covered);
-        Long counted = job.sources().get(shard).rows();
+        // An audit judges the released export under the count that it had then, and its code keeps it from the gate.
+        boolean audited = released && decision.code() == Code.RELEASED_TERMS_DIFFER;
+        Long counted = (audited ? basis.source().export() : job.sources().get(shard)).rows();
         SimulationAnswer right = SimulationAnswer.of(shard, files.shards, covered.source(), covered.archive(), counted);
         events.require(
                 decision.verdict() == right.verdict()

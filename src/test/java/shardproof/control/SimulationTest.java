@@ -50,6 +50,7 @@ class SimulationTest {
                             "printed some",
                             "misread",
                             "voided",
+                            "evidence deleted",
                             "released",
                             "check passed",
                             "check refused",

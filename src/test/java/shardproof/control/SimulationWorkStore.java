@@ -43,8 +43,9 @@ final class SimulationWorkStore {
         if (access == SimulationStore.Access.WRITTEN && path.startsWith(SCRATCH)) {
             scratchNames.add(name(path));
         }
-        if (access == SimulationStore.Access.DELETE) {
-            events.require(path.startsWith(SCRATCH), "only scratch is deleted", "%s", path);
+        // Evidence that the service deletes excuses nothing.
+        if (access == SimulationStore.Access.DELETE && !path.startsWith(EVIDENCE)) {
+            events.require(path.startsWith(SCRATCH), "only scratch and evidence are deleted", "%s", path);
             everLost.add(name(path));
         }
     }

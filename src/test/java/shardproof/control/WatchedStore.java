@@ -41,7 +41,8 @@ final class WatchedStore implements Store {
         BEFORE_READ,
         AFTER_READ,
         BEFORE_EVIDENCE_READ,
-        AFTER_WRITE
+        AFTER_WRITE,
+        BEFORE_DELETE
     }
 
     interface Step {
@@ -143,6 +144,7 @@ final class WatchedStore implements Store {
 
     @Override
     public void delete(String path) throws IOException {
+        reach(Moment.BEFORE_DELETE, path);
         store.delete(path);
     }
 

@@ -1,5 +1,6 @@
 package shardproof.control.listing;
 
+import shardproof.control.service.EvidenceRemoval;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
@@ -20,7 +21,7 @@ import shardproof.task.Chunk;
 import shardproof.task.Result;
 import shardproof.task.Task;
 
-/** Keeps the ledger's chunks in step with the listing, and drops the results and scratch that no repair could use. */
+/** Keeps the ledger's chunks in step with the listing, and drops the results, scratch and evidence that no repair could use. */
 public final class Housekeeping {
     /** With more live objects than this, the sweep is shared out by the names' first digit. */
     private static final int OBJECTS_PER_SWEEP = 20_000;
@@ -30,6 +31,7 @@ public final class Housekeeping {
 
     private final Session session;
     private final String job;
+    private final EvidenceRemoval evidence;
 
     /** The owners whose results this run has asked for, or whose files are gone. */
     private final Set<Integer> reworked = new HashSet<>();
@@ -37,6 +39,7 @@ public final class Housekeeping {
     public Housekeeping(Session session) {
         this.session = session;
         this.job = session.job.name();
+        evidence = new EvidenceRemoval(session.environment, session.ledger, session.log, session.state());
         session.tasks.beginRun();
         session.scans.beginRun();
     }
@@ -87,7 +90,7 @@ public final class Housekeeping {
         if (reworked.isEmpty()) {
             return Futures.done();
         }
-        return session.settle().thenCompose(settled -> forgetUnused()).thenCompose(forgotten -> sweep());
+        return session.settle().thenCompose(settled -> forgetUnused()).thenCompose(forgotten -> sweep()).thenCompose(swept -> evidence.run());
     }
 
     private CompletableFuture<Void> forgetUnused() {

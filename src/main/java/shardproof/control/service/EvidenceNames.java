@@ -1,0 +1,80 @@
+package shardproof.control.service;
+
+import com.google.common.collect.Sets;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import shardproof.api.Event;
+import shardproof.job.FileRole;
+import shardproof.ledger.JobState;
+import shardproof.ledger.KeptResult;
+import shardproof.ledger.Ledger;
+import shardproof.manifest.Manifest;
+import shardproof.rules.Decision;
+import shardproof.rules.ShardState;
+import shardproof.task.Result;
+
+/**
+ * The parts of manifests that the ledger names itself. The nodes name more.
+ *
+ * @param roots newer ones first
+ */
+record EvidenceNames(Set<String> roots, Set<String> archiveNodes, Set<String> pages) {
+    static EvidenceNames of(Ledger ledger, Collection<JobState> jobs) {
+        var names = new EvidenceNames(new LinkedHashSet<>(), new LinkedHashSet<>(), new HashSet<>());
+        for (JobState state : jobs) {
+            String job = state.job().name();
+            state.shards().forEach(names::add);
+            ledger.results(job).values().forEach(kept -> names.add(kept, state.job().live()));
+            for (Event event : ledger.history(job).reversed()) {
+                if (event.manifest() != null) {
+                    names.roots.add(event.manifest().substring(Manifest.PREFIX.length()));
+                }
+            }
+        }
+        return names;
+    }
+
+    EvidenceNames without(EvidenceNames other) {
+        return new EvidenceNames(
+                Sets.difference(roots, other.roots).immutableCopy(),
+                Sets.difference(archiveNodes, other.archiveNodes).immutableCopy(),
+                Sets.difference(pages, other.pages).immutableCopy());
+    }
+
+    boolean isEmpty() {
+        return roots.isEmpty() && archiveNodes.isEmpty() && pages.isEmpty();
+    }
+
+    private void add(ShardState shard) {
+        if (shard.decision() != null && shard.decision().basis() != null) {
+            add(shard.decision().basis());
+        }
+        shard.releases().forEach(release -> add(release.basis()));
+        if (shard.holding() != null) {
+            roots.add(shard.holding().manifest());
+            archiveNodes.add(shard.holding().archiveNode());
+        }
+        if (shard.verified() != null) {
+            roots.add(shard.verified().manifest());
+        }
+    }
+
+    private void add(Decision.Basis basis) {
+        roots.add(basis.manifest());
+        archiveNodes.add(basis.archiveNode());
+        basis.source().pages().forEach(page -> pages.add(page.sha256()));
+    }
+
+    private void add(KeptResult kept, boolean liveArchive) {
+        switch (kept.result()) {
+            // The page of a live archive's scan is scratch.
+            case Result.ScanOutcome outcome when !(liveArchive && kept.owner() == FileRole.ARCHIVE) ->
+                pages.add(outcome.scan().page());
+            case Result.Paged paged -> paged.objects().forEach(pages::add);
+            case Result.Sealed sealed -> archiveNodes.add(sealed.sha256());
+            default -> {}
+        }
+    }
+}

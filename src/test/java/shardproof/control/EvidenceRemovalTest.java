@@ -1,0 +1,127 @@
+package shardproof.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static shardproof.reconcile.Verdict.VERIFIED;
+import static shardproof.reconcile.Verdict.VOID;
+import static shardproof.control.Site.verdicts;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.api.Event;
+import shardproof.api.Request;
+import shardproof.common.Sha256;
+import shardproof.ledger.Command;
+import shardproof.manifest.Manifest;
+
+@Tag("slow")
+class EvidenceRemovalTest extends OnSite {
+    private static final String EVIDENCE = "state/work/evidence";
+
+    /** A shard's history holds 50 verdicts and their voids. */
+    private static final int GENERATIONS = 53;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void exactlyTheManifestsOfTheHistoryStayAndAReleaseKeepsItsOwn(boolean live) throws IOException {
+        if (live) {
+            site.write("job.yaml", Site.JOB.replace("archive:\n", "archive:\n  live: true\n"));
+        }
+        String first = site.verify().shards().get(1).manifest();
+        site.deletable(0);
+        site.delete("source/shard=0");
+        for (int generation = 0; generation < GENERATIONS; generation++) {
+            site.writeBoth(1, Row.range(1, 1, 20 + generation));
+            assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+        }
+
+        assertThat(stored()).doesNotContain(first.substring(Manifest.PREFIX.length())).isEqualTo(inHistory());
+    }
+
+    @Test
+    void aVoidVerdictsManifestOutlastsOtherShardsRuns() throws IOException {
+        site.verify();
+        site.writeBoth(1, Row.range(1, 1, 20));
+        assertThat(verdicts(site.verify(0))).containsExactly(VERIFIED, VOID, VOID);
+        assertThat(site.archiveFiles(1)).hasSize(Site.WORKSPACES);
+        assertThat(stored()).containsAll(inHistory());
+    }
+
+    @Test
+    void aForgottenJobLeavesOnlyWhatAnotherNamesOrTheLedgerNeverKnew() throws IOException {
+        site.verify();
+        site.writeBoth(1, Row.range(1, 1, 20));
+        site.verify();
+        site.verifyAs(Site.JOB.replace("name: notes", "name: other"));
+        site.call(new Request.ImportNode(new byte[] {1}));
+
+        site.call(new Request.Forget("notes"));
+        assertThat(stored()).containsAll(inHistory()).hasSize(inHistory().size() + 1);
+        site.call(new Request.Forget("other"));
+        assertThat(stored()).containsExactly(Sha256.hex(new byte[] {1}));
+    }
+
+    @Test
+    void pagesThatARunWritesAgainDuringTheirRemovalArePutBack() throws IOException {
+        site.verify();
+        // The first batch is the archive's node, and the second has the roots and the pages.
+        site.store.once(WatchedStore.Moment.BEFORE_DELETE, "/evidence/", 2, () -> site.verifyAndRelease());
+
+        site.call(new Request.Forget("notes"));
+
+        assertThat(site.status().shards()).allMatch(shard -> shard.released() != null);
+        assertThat(stored()).containsAll(inHistory());
+    }
+
+    @Test
+    void nothingGoesAfterARecoveryWhichMayHaveLostARelease() throws IOException {
+        site.verify();
+        Set<String> before = stored();
+        site.append(new Command.Recover("test", new Command.Stamp("test", "2026-01-01T00:00:00Z")));
+        site.call(new Request.Forget("notes"));
+        assertThat(stored()).isEqualTo(before);
+    }
+
+    @Test
+    void nothingGoesFromAWorkStoreThatClustersShare() throws IOException {
+        site.verify();
+        Set<String> before = stored();
+        for (int cluster = 0; cluster < 2; cluster++) {
+            site.write(EVIDENCE + "/witness/log-" + UUID.randomUUID() + "/control-0.json", "");
+        }
+        site.call(new Request.Forget("notes"));
+        assertThat(stored()).isEqualTo(before);
+    }
+
+    private Set<String> stored() throws IOException {
+        try (Stream<Path> files = Files.list(site.path(EVIDENCE))) {
+            return new TreeSet<>(files.map(file -> file.getFileName().toString()).filter(Sha256::isHex).toList());
+        }
+    }
+
+    /** Every node of every manifest that the job's history names. Each must be readable. */
+    private Set<String> inHistory() throws IOException {
+        Set<String> nodes = new TreeSet<>();
+        List<Event> events = site.call(new Request.History(site.job().name(), null)).events();
+        for (String root : events.stream().map(Event::manifest).filter(Objects::nonNull).toList()) {
+            var manifest = new Manifest(root, name -> {
+                nodes.add(name);
+                return site.call(new Request.ManifestNode(name)).bytes();
+            });
+            manifest.forEachSourceFile(_ -> {});
+            manifest.forEachArchiveFile(_ -> {});
+        }
+        return nodes;
+    }
+}
