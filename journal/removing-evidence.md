@@ -1,0 +1,40 @@
+# Removing evidence
+
+## The problem
+
+Nothing in `evidence/` was ever deleted. Each verdict on a changed archive adds an archive node, of 29 MB at the target's size, and a forgotten job left all its pages, 30 GB. But a manifest may be
+the only record of deleted files, and pages are named by content, so jobs, generations and even clusters share them.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Delete whatever the ledger does not reach, as for scratch | Rejected. A new or restored ledger on an old work store would delete the manifests of the releases that it has lost. |
+| Count references in the ledger | Rejected. A new format, with an entry for each page. |
+| Delete a void verdict's manifest at the next verdict | Rejected. `history` and old certificates name it. |
+| **Delete what a job named before a run or `forget`, and no job leads to afterwards** | Built. |
+
+So a manifest stays while a verdict, void or not, a release, a kept result or one of a shard's last 100 events names it. That is about 50 verdicts a shard. `EvidenceRemovalTest` makes 53, with and without `live`, and
+then finds exactly the nodes that the history leads to.
+
+## The race
+
+A page that is being deleted can be written again, most plainly by `verify` just after `forget`. Checking first does not help, since the deleter may be paused between its check and its delete while another leader
+releases the shard. Moving pages to a bin only postpones that. So the leader reads each batch of 32, deletes it, *then* confirms that it still leads and that no job has changed, and otherwise puts the batch back.
+The test releases every shard inside that window, and fails without the putting back. **A page is still lost if the process also dies, or the store fails, just then.** That is reported as a lost manifest, and is never a false pass.
+
+## When nothing is removed
+
+Each of these leaves the candidates for good, since they are kept only in memory: another job has a run, a job changes meanwhile, the leader changes, a named manifest is lost, the ledger has ever been restored or recovered, or
+the work store has marks of two clusters. Shard maps, copies of fingerprints, pages of deletable files, and nodes of a round that was abandoned are never removed. Two `--state` folders cannot share a work store.
+
+`restore` writes a bundle's nodes before the ledger names them. A removal by another operator in those seconds is not noticed; restoring again mends it.
+
+The search for live pages stops once no candidate is left, and reads newer roots first. Once a history is full it reads every root after each run, 7,500 at the target. That was not measured.
+
+## The simulation
+
+Its rule "only scratch is deleted" became "no part of any verdict's manifest is deleted", and such a deletion excuses no repeated task. The new steps shifted the schedules, and 2 of 4,000 seeds then showed older faults:
+
+- Under `live`, a MISMATCH that cites other shards' files was committed although the listing just before had seen them change.
+- The checker held an audit of a released, deleted source to the job's *new* count of rows. The product rightly uses the released count, under `released-terms-differ`.
