@@ -1,6 +1,5 @@
 package shardproof.cluster;
 
-import shardproof.workstore.EvidenceStore;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import java.io.Closeable;
@@ -29,6 +28,7 @@ import shardproof.log.raft.ReplicaConfig;
 import shardproof.log.raft.replica.ReplicatedLog;
 import shardproof.store.Store;
 import shardproof.store.Stores;
+import shardproof.workstore.EvidenceStore;
 
 /** A replica of the ledger, an HTTPS port, and a {@link ControlService} for each spell in which this node leads. */
 public final class ControlNode implements Closeable {

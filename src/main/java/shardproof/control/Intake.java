@@ -1,6 +1,5 @@
 package shardproof.control;
 
-import shardproof.control.service.EvidenceRemoval;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.List;
@@ -14,6 +13,7 @@ import shardproof.certificate.BadEvidenceException;
 import shardproof.common.BadInputException;
 import shardproof.common.Sha256;
 import shardproof.control.release.MapEdits;
+import shardproof.control.service.EvidenceRemoval;
 import shardproof.control.service.JobExport;
 import shardproof.control.service.ScratchRemoval;
 import shardproof.control.session.Alarms;
@@ -75,7 +75,9 @@ record Intake(Environment environment, Ledger ledger, Log log, EvidenceStore evi
     CompletableFuture<Void> remove(String job) {
         JobState before = ledger.state(job);
         var manifests = new EvidenceRemoval(environment, ledger, log, before);
-        return append(new Command.Remove(job)).thenCompose(removed -> deleteScratch(before)).thenCompose(deleted -> manifests.run());
+        return append(new Command.Remove(job))
+                .thenCompose(removed -> deleteScratch(before))
+                .thenCompose(deleted -> manifests.run());
     }
 
     /** Checks a job against this deployment, and stores its map. */

@@ -1,16 +1,16 @@
 package shardproof.workstore;
 
-import shardproof.store.PathRange;
-import java.util.regex.Pattern;
-import java.util.Set;
-import java.util.Optional;
-import java.util.HashSet;
 import com.google.common.base.Preconditions;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.NoSuchFileException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
 import shardproof.common.Sha256;
+import shardproof.store.PathRange;
 import shardproof.store.Store;
 
 /** The durable area of the work store: manifest nodes and shard maps, each named by its SHA-256. */

@@ -1,14 +1,13 @@
 package shardproof.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static shardproof.control.Site.verdicts;
 import static shardproof.reconcile.Verdict.VERIFIED;
 import static shardproof.reconcile.Verdict.VOID;
-import static shardproof.control.Site.verdicts;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -46,7 +45,9 @@ class EvidenceRemovalTest extends OnSite {
             assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
         }
 
-        assertThat(stored()).doesNotContain(first.substring(Manifest.PREFIX.length())).isEqualTo(inHistory());
+        assertThat(stored())
+                .doesNotContain(first.substring(Manifest.PREFIX.length()))
+                .isEqualTo(inHistory());
     }
 
     @Test
@@ -106,15 +107,19 @@ class EvidenceRemovalTest extends OnSite {
 
     private Set<String> stored() throws IOException {
         try (Stream<Path> files = Files.list(site.path(EVIDENCE))) {
-            return new TreeSet<>(files.map(file -> file.getFileName().toString()).filter(Sha256::isHex).toList());
+            return new TreeSet<>(files.map(file -> file.getFileName().toString())
+                    .filter(Sha256::isHex)
+                    .toList());
         }
     }
 
     /** Every node of every manifest that the job's history names. Each must be readable. */
     private Set<String> inHistory() throws IOException {
         Set<String> nodes = new TreeSet<>();
-        List<Event> events = site.call(new Request.History(site.job().name(), null)).events();
-        for (String root : events.stream().map(Event::manifest).filter(Objects::nonNull).toList()) {
+        List<Event> events =
+                site.call(new Request.History(site.job().name(), null)).events();
+        for (String root :
+                events.stream().map(Event::manifest).filter(Objects::nonNull).toList()) {
             var manifest = new Manifest(root, name -> {
                 nodes.add(name);
                 return site.call(new Request.ManifestNode(name)).bytes();

@@ -1,6 +1,5 @@
 package shardproof.control;
 
-import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import shardproof.task.Task;
 
 class ResumedRunTest extends OnSite {
@@ -41,7 +41,9 @@ class ResumedRunTest extends OnSite {
     }
 
     private Map<String, Long> keptKinds() {
-        List<String> counters = Stream.of(Task.Kept.class.getPermittedSubclasses()).map(Task::counterOf).toList();
+        List<String> counters = Stream.of(Task.Kept.class.getPermittedSubclasses())
+                .map(Task::counterOf)
+                .toList();
         return new HashMap<>(Maps.filterKeys(site.status().counters(), counters::contains));
     }
 

@@ -139,7 +139,8 @@ final class SimulationPromises {
                 if (decision != null && decision.basis() != null) {
                     Covered covered = covered(decision.shard(), decision.basis());
                     events.require(
-                            !covered.sourceNodes().contains(name) && !covered.archiveNodes().contains(name),
+                            !covered.sourceNodes().contains(name)
+                                    && !covered.archiveNodes().contains(name),
                             "no part of any verdict's manifest is deleted",
                             "%s",
                             name);

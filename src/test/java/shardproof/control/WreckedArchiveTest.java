@@ -18,22 +18,22 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import shardproof.common.Jvm;
-import shardproof.ledger.Command;
-import shardproof.job.Job;
-import shardproof.ledger.Ledger;
-import shardproof.rules.Decision;
-import shardproof.workstore.EvidenceStore;
-import shardproof.store.Stores;
 import shardproof.api.Request;
-import shardproof.reconcile.Offender;
-import shardproof.reconcile.OffenderList;
-import shardproof.row.Column;
-import shardproof.row.ColumnType;
-import shardproof.task.JobContext;
+import shardproof.common.Jvm;
+import shardproof.job.Job;
+import shardproof.ledger.Command;
+import shardproof.ledger.Ledger;
 import shardproof.ledger.Run;
 import shardproof.reconcile.Digest;
+import shardproof.reconcile.Offender;
+import shardproof.reconcile.OffenderList;
 import shardproof.reconcile.Verdict;
+import shardproof.row.Column;
+import shardproof.row.ColumnType;
+import shardproof.rules.Decision;
+import shardproof.store.Stores;
+import shardproof.task.JobContext;
+import shardproof.workstore.EvidenceStore;
 
 @Tag("slow")
 @Timeout(300)
@@ -76,7 +76,8 @@ class WreckedArchiveTest {
 
             var views = new Views(ledger, new EvidenceStore(Stores.open(Map.of()), "/work/"), Views.Live.NOTHING);
             for (String name : JOBS) {
-                System.out.println(name + ": " + keys(views, name, null) + " " + keys(views, name, List.of(SHARDS - 1)));
+                System.out.println(
+                        name + ": " + keys(views, name, null) + " " + keys(views, name, List.of(SHARDS - 1)));
             }
         }
 
@@ -109,7 +110,8 @@ class WreckedArchiveTest {
                     Collections.nCopies(SHARDS, SOURCE),
                     "/archive/",
                     Job.MAX_OFFENDER_CAP);
-            var context = new JobContext(name.repeat(32), job, Base64.getEncoder().encodeToString(new byte[32]));
+            var context =
+                    new JobContext(name.repeat(32), job, Base64.getEncoder().encodeToString(new byte[32]));
             apply(ledger, new Command.Submit(context, new Run(job.shards(), false, false, STAMP)));
             var source = new Decision.Source(SOURCE, List.of(), Digest.EMPTY, Digest.EMPTY, "encoding", 0);
             var basis = new Decision.Basis("root", "node", 1, 1, source, null);

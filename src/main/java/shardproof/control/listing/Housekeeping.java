@@ -1,6 +1,5 @@
 package shardproof.control.listing;
 
-import shardproof.control.service.EvidenceRemoval;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
@@ -12,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import shardproof.control.service.EvidenceRemoval;
 import shardproof.control.session.Futures;
 import shardproof.control.session.Session;
 import shardproof.job.FileRole;
@@ -90,7 +90,10 @@ public final class Housekeeping {
         if (reworked.isEmpty()) {
             return Futures.done();
         }
-        return session.settle().thenCompose(settled -> forgetUnused()).thenCompose(forgotten -> sweep()).thenCompose(swept -> evidence.run());
+        return session.settle()
+                .thenCompose(settled -> forgetUnused())
+                .thenCompose(forgotten -> sweep())
+                .thenCompose(swept -> evidence.run());
     }
 
     private CompletableFuture<Void> forgetUnused() {

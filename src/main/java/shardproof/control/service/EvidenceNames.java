@@ -26,7 +26,9 @@ record EvidenceNames(Set<String> roots, Set<String> archiveNodes, Set<String> pa
         for (JobState state : jobs) {
             String job = state.job().name();
             state.shards().forEach(names::add);
-            ledger.results(job).values().forEach(kept -> names.add(kept, state.job().live()));
+            ledger.results(job)
+                    .values()
+                    .forEach(kept -> names.add(kept, state.job().live()));
             for (Event event : ledger.history(job).reversed()) {
                 if (event.manifest() != null) {
                     names.roots.add(event.manifest().substring(Manifest.PREFIX.length()));
@@ -70,7 +72,8 @@ record EvidenceNames(Set<String> roots, Set<String> archiveNodes, Set<String> pa
     private void add(KeptResult kept, boolean liveArchive) {
         switch (kept.result()) {
             // The page of a live archive's scan is scratch.
-            case Result.ScanOutcome outcome when !(liveArchive && kept.owner() == FileRole.ARCHIVE) ->
+            case Result.ScanOutcome outcome
+            when !(liveArchive && kept.owner() == FileRole.ARCHIVE) ->
                 pages.add(outcome.scan().page());
             case Result.Paged paged -> paged.objects().forEach(pages::add);
             case Result.Sealed sealed -> archiveNodes.add(sealed.sha256());

@@ -5,7 +5,6 @@ import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -26,7 +25,6 @@ import shardproof.log.Log;
 import shardproof.manifest.Node;
 import shardproof.store.Stores;
 import shardproof.workstore.EvidenceStore;
-import shardproof.workstore.LostObjectException;
 
 /**
  * Deletes the parts of manifests that one job named when this was made, and that nothing in the ledger leads to any more.
@@ -70,19 +68,26 @@ public final class EvidenceRemoval {
                 .thenCompose(batches -> Futures.inTurn(batches, batch -> delete(batch, jobs)))
                 .exceptionally(failure -> {
                     LoggerFactory.getLogger(EvidenceRemoval.class)
-                            .info("Some unused evidence stays: {}", Futures.cause(failure).getMessage());
+                            .info(
+                                    "Some unused evidence stays: {}",
+                                    Futures.cause(failure).getMessage());
                     return null;
                 }));
     }
 
     /** A run names its pages only some time after it has written them. */
     private boolean mayWrite(JobState job) {
-        boolean same = job.context().id().equals(own.context().id()) && job.revision().equals(own.revision());
-        return !(same ? own.runs().keySet() : Set.<Long>of()).containsAll(job.runs().keySet());
+        boolean same =
+                job.context().id().equals(own.context().id()) && job.revision().equals(own.revision());
+        return !(same ? own.runs().keySet() : Set.<Long>of())
+                .containsAll(job.runs().keySet());
     }
 
     private List<JobState> jobs() {
-        return ledger.jobNames().stream().map(ledger::find).filter(Objects::nonNull).toList();
+        return ledger.jobNames().stream()
+                .map(ledger::find)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     /** In batches. An archive's node can have many megabytes, and so is a batch of its own. */
@@ -116,7 +121,9 @@ public final class EvidenceRemoval {
         Consumer<byte[]> visitNode = content -> {
             Node node = Node.parse(content);
             node.pages().forEach(page -> visitor.accept(page.sha256()));
-            Optional.ofNullable(node.facts().get(Node.ARCHIVE)).filter(archiveNodes::add).ifPresent(visitor);
+            Optional.ofNullable(node.facts().get(Node.ARCHIVE))
+                    .filter(archiveNodes::add)
+                    .ifPresent(visitor);
         };
         for (List<String> roots : Iterables.partition(names.roots(), BATCH)) {
             if (!done.getAsBoolean()) {
@@ -132,15 +139,17 @@ public final class EvidenceRemoval {
     }
 
     private CompletableFuture<Void> delete(List<String> batch, List<JobState> jobs) {
-        return offLoop(() -> inParallel(batch, evidence::find)).thenCompose(contents -> requireUnchanged(jobs)
-                .thenCompose(_ -> offLoop(() -> inParallel(batch, evidence::delete))
-                        .thenCompose(_ -> requireUnchanged(jobs))
-                        .exceptionallyCompose(failure -> putBack(contents)
-                                .thenCompose(_ -> CompletableFuture.<Void>failedFuture(failure)))));
+        return offLoop(() -> inParallel(batch, evidence::find))
+                .thenCompose(contents -> requireUnchanged(jobs)
+                        .thenCompose(_ -> offLoop(() -> inParallel(batch, evidence::delete))
+                                .thenCompose(_ -> requireUnchanged(jobs))
+                                .exceptionallyCompose(failure -> putBack(contents)
+                                        .thenCompose(_ -> CompletableFuture.<Void>failedFuture(failure)))));
     }
 
     private CompletableFuture<List<String>> putBack(List<Optional<byte[]>> contents) {
-        return offLoop(() -> inParallel(contents.stream().flatMap(Optional::stream).toList(), evidence::put));
+        return offLoop(
+                () -> inParallel(contents.stream().flatMap(Optional::stream).toList(), evidence::put));
     }
 
     /** Does not use the loop, which ends with the leader's term. */

@@ -1,5 +1,6 @@
 package shardproof.log.raft.ratis;
 
+import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -43,8 +44,15 @@ public final class RatisSettings {
     }
 
     static RaftProperties properties(ReplicaConfig config, Path root, long minSnapshotGapBytes) {
-        var properties = new RaftProperties();
-        RaftServerConfigKeys.setStorageDir(properties, List.of(root.toFile()));
+        // Ratis keeps its folders as text, which it splits at commas and searches for variables.
+        var properties = new RaftProperties() {
+            @Override
+            public List<File> getFiles(String key, List<File> otherwise) {
+                return key.equals(RaftServerConfigKeys.STORAGE_DIR_KEY)
+                        ? List.of(root.toFile())
+                        : super.getFiles(key, otherwise);
+            }
+        };
         GrpcConfigKeys.Server.setHost(properties, config.bind().getHostString());
         GrpcConfigKeys.Server.setPort(properties, config.bind().getPort());
 

@@ -85,6 +85,17 @@ class ReplicatedLogTest {
 
     @Test
     @Execution(CONCURRENT)
+    void aFolderMayHaveAnyName() throws IOException {
+        try (var cluster = new TestCluster(root.resolve("a, ${user.name} "), 1).start()) {
+            Node node = cluster.write("verdict");
+            assertThat(node.files("log_")).isNotEmpty();
+            cluster.stop();
+            assertThat(cluster.start().agreed()).containsExactly("verdict");
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void aDeadNodeIsReplacedAtANewAddress() throws IOException {
         try (var cluster = new TestCluster(root, 3).start()) {
             cluster.agreed();
