@@ -1,8 +1,5 @@
 package shardproof.log.raft.admission;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
-import com.google.common.base.Stopwatch;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSortedMap;
@@ -95,37 +92,8 @@ public final class Peers implements AutoCloseable {
     }
 
     /** The states of those that answer in time. */
-    public List<PeerState> askAll(PeerStateRequest.CatchUp catchUp) {
+    public List<PeerState> askAll(PeerStateRequest.@Nullable CatchUp catchUp) {
         return ask(config.others(), catchUp);
-    }
-
-    /**
-     * The same for a node that is open. It also tells how long a majority took to answer, without the peers that had to be
-     * dialled first.
-     */
-    public List<PeerState> poll(Consumer<Duration> roundTrip) {
-        var asked = Stopwatch.createStarted();
-        var answered = new AtomicInteger(1);
-        var answers = config.others().stream()
-                .map(name -> {
-                    boolean connected = isConnected(name);
-                    return ask(name, null).thenApply(answer -> {
-                        if (connected && answer.isPresent() && answered.incrementAndGet() == config.majority()) {
-                            roundTrip.accept(asked.elapsed());
-                        }
-                        return answer;
-                    });
-                })
-                .toList();
-        return join(answers);
-    }
-
-    private synchronized boolean isConnected(String name) {
-        return channels.containsKey(name);
-    }
-
-    private static List<PeerState> join(List<CompletableFuture<Optional<PeerState>>> answers) {
-        return answers.stream().flatMap(answer -> answer.join().stream()).toList();
     }
 
     /** A second round, which does not wait for the peers that were silent in the first. */
@@ -134,7 +102,8 @@ public final class Peers implements AutoCloseable {
     }
 
     private List<PeerState> ask(List<String> names, PeerStateRequest.@Nullable CatchUp catchUp) {
-        return join(names.stream().map(name -> ask(name, catchUp)).toList());
+        var answers = names.stream().map(name -> ask(name, catchUp)).toList();
+        return answers.stream().flatMap(answer -> answer.join().stream()).toList();
     }
 
     public synchronized CompletableFuture<Optional<PeerState>> ask(

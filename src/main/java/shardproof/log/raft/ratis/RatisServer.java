@@ -66,7 +66,6 @@ public final class RatisServer implements AutoCloseable {
     private final RaftGroupId group;
     private final RaftServer server;
     private final RaftServer.Division division;
-    private final ElectionTimeouts timeouts;
     private final ShutdownConnectionFilter shutdownFilter = new ShutdownConnectionFilter();
     private final LeaderStallDetector stallDetector = new LeaderStallDetector(Ticker.systemTicker());
     private final ClientId client = ClientId.randomId();
@@ -111,17 +110,11 @@ public final class RatisServer implements AutoCloseable {
                 .setStateMachine(machine)
                 .build();
         this.division = server.getDivision(group);
-        this.timeouts = ElectionTimeouts.install(division);
     }
 
     /** Loads the disk and listens. */
     public void start() throws IOException {
         server.start();
-    }
-
-    /** Tells how long a majority has just taken to answer, so that elections allow for it. */
-    public void observeRoundTrip(Duration roundTrip) {
-        timeouts.observe(roundTrip);
     }
 
     public DivisionInfo info() {

@@ -209,7 +209,7 @@ final class ReplicaSupervisor {
         if (!current.isOpen() && current.floor().isPresent()) {
             current.admit(current.floor().get());
         }
-        List<PeerState> states = current.isOpen() ? peers.poll(ratis::observeRoundTrip) : peers.askAll(catchUp(current));
+        List<PeerState> states = peers.askAll(current.isOpen() ? null : catchUp(current));
         connections.renew(ratis, states);
         PeerState own = current.state();
         Optional<Epoch> newer = Admission.superseding(config.majority(), own, states);
