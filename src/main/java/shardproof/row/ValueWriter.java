@@ -12,14 +12,6 @@ public abstract sealed class ValueWriter permits Encoder, ColumnVector {
     static final int NANOS_PER_SECOND = 1_000_000_000;
     static final long NANOS_PER_DAY = 86_400L * NANOS_PER_SECOND;
 
-    /**
-     * Modulo 2^64. A number times this, rotated by a bit, is its tenth if it has one, and otherwise above any tenth
-     * (Granlund and Montgomery, Division by Invariant Integers using Multiplication, section 9).
-     */
-    private static final long INVERSE_OF_5 = 0xcccc_cccc_cccc_cccdL;
-
-    private static final long INVERSE_OF_25 = 0x8f5c_28f5_c28f_5c29L;
-
     public abstract void putNull();
 
     /**
@@ -55,24 +47,11 @@ public abstract sealed class ValueWriter permits Encoder, ColumnVector {
     }
 
     public final void putDecimal(long unscaled, int scale) {
-        long sign = unscaled >> 63;
-        // Amounts are often zero or round, and a branch on either would be mispredicted. So zero goes through as 1.
-        long zero = (unscaled - 1 & ~unscaled) >> 63;
-        long digits = Math.abs(unscaled) - zero;
-        while (digits % 10_000 == 0) {
-            digits /= 10_000;
-            scale -= 4;
+        while (unscaled != 0 && unscaled % 10 == 0) {
+            unscaled /= 10;
+            scale--;
         }
-        long hundredth = Long.rotateRight(digits * INVERSE_OF_25, 2);
-        long divides = ~(hundredth | (Long.MAX_VALUE / 50 - hundredth)) >> 63;
-        digits ^= (digits ^ hundredth) & divides;
-        scale += 2 * (int) divides;
-        long tenth = Long.rotateRight(digits * INVERSE_OF_5, 1);
-        divides = ~(tenth | (Long.MAX_VALUE / 5 - tenth)) >> 63;
-        digits ^= (digits ^ tenth) & divides;
-        scale += (int) divides;
-        unscaled = ((digits ^ sign) - sign) & ~zero;
-        long head = ((long) scale << Integer.SIZE) & ~zero;
+        long head = unscaled == 0 ? 0 : (long) scale << Integer.SIZE;
         putWords(
                 ColumnType.DECIMAL,
                 Integer.BYTES + Long.BYTES,

@@ -109,7 +109,7 @@ final class Conversion {
         } else if (meaning == Meaning.DECIMAL
                 && type == ColumnType.DECIMAL
                 && (!array || narrowDecimals(values, count))) {
-            convertDecimals(values.numbers, count, scale(), out);
+            out.putDecimals(values.numbers, count, scale());
         } else if (keepsArrays) {
             out.putSlices(values.data, values.offsets, values.lengths, count);
         } else if (meaning == Meaning.TIMESTAMP && type == ColumnType.TIMESTAMP) {
@@ -216,12 +216,6 @@ final class Conversion {
             fit = BigEndian.fitsLong(values.data, values.offsets[i], length);
         }
         return fit;
-    }
-
-    private static void convertDecimals(long[] unscaled, int count, int scale, ColumnVector out) {
-        for (int i = 0; i < count; i++) {
-            out.putDecimal(unscaled[i], scale);
-        }
     }
 
     private @Nullable Bounds unchangedNumbers() {
