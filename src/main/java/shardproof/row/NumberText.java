@@ -115,7 +115,7 @@ final class NumberText {
     }
 
     /** Takes eight digits, one in each byte. */
-    private static long valueOf(long digits) {
+    static long valueOf(long digits) {
         long pairs = (digits + (digits >>> 8) * 10) & 0x00ff_00ff_00ff_00ffL;
         long fours = (pairs + (pairs >>> 16) * 100) & 0x0000_ffff_0000_ffffL;
         return (fours + (fours >>> 32) * 10_000) & 0xffff_ffffL;

@@ -4,15 +4,17 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.math.LongMath;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Random;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.UUID;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** Holds the paths that take a word at a time equal to the plain ones. */
@@ -42,18 +44,42 @@ class ShortcutsTest {
     }
 
     @Test
-    void aDecimalLosesTheZerosThatBigDecimalStrips() {
+    void aBatchOfTextsIsReadAsEachAlone() {
         Random random = new Random(3);
-        for (int i = 0; i < 50_000; i++) {
-            long unscaled = i == 0 ? Long.MIN_VALUE : random.nextLong() >> random.nextInt(Long.SIZE);
-            unscaled -= i % 2 == 0 ? 0 : unscaled % LongMath.pow(10, random.nextInt(19));
-            BigDecimal shortest = BigDecimal.valueOf(unscaled, i % 7).stripTrailingZeros();
-            Encoder out = new Encoder();
-            out.putDecimal(unscaled, i % 7);
-            assertThat(Encoding.intAt(out.array(), Encoding.HEADER_BYTES)).isEqualTo(shortest.scale());
-            assertThat(Encoding.longAt(out.array(), Encoding.HEADER_BYTES + Integer.BYTES))
-                    .isEqualTo(shortest.unscaledValue().longValueExact());
+        String others = "....--+/:@`Gge\0\u001e\u0080\u00b0\u00ba\u00e1\u00ff";
+        int refused = 0;
+        for (int round = 0; round < 30_000; round++) {
+            ColumnType type = round % 3 == 0 ? ColumnType.UUID : ColumnType.DECIMAL;
+            int count = round % 500 < 2 ? 1000 : random.nextInt(1, 4);
+            int[] offsets = new int[count];
+            int[] lengths = new int[count];
+            StringBuilder all = new StringBuilder("1.-".repeat(random.nextInt(8)));
+            for (int i = 0; i < count; i++) {
+                String sound = type == ColumnType.UUID
+                        ? new UUID(random.nextLong(), random.nextLong()).toString()
+                        : BigDecimal.valueOf(random.nextLong() >> random.nextInt(Long.SIZE), random.nextInt(16))
+                                .toPlainString();
+                StringBuilder text = new StringBuilder(random.nextBoolean() ? sound : sound.toUpperCase(Locale.ROOT));
+                if (i == count - 1 && random.nextBoolean()) {
+                    text.setCharAt(random.nextInt(text.length()), others.charAt(random.nextInt(others.length())));
+                    text.setLength(random.nextInt(4) == 0 ? random.nextInt(text.length()) : text.length());
+                }
+                offsets[i] = all.length();
+                lengths[i] = text.length();
+                all.append(text);
+            }
+            byte[] text = all.repeat('-', ColumnVector.SLACK_BYTES).toString().getBytes(ISO_8859_1);
+            String alone = values(type, count, out -> {
+                for (int i = 0; i < count; i++) {
+                    out.putText(type, Arrays.copyOfRange(text, offsets[i], offsets[i] + lengths[i]), 0, lengths[i]);
+                }
+            });
+            assertThat(values(type, count, out -> BatchText.parse(text, offsets, lengths, count, out)))
+                    .as("%s", all)
+                    .isEqualTo(alone);
+            refused += alone.startsWith("the value") ? 1 : 0;
         }
+        assertThat(refused).isBetween(5000, 15_000);
     }
 
     @Test
@@ -76,6 +102,22 @@ class ShortcutsTest {
             shuffled.add(keys.first());
             assertThatThrownBy(() -> payload(ColumnType.MAP, shuffled)).hasMessageContaining("repeats a key");
         }
+    }
+
+    /** The fault if there is one, and the values before it. */
+    private static String values(ColumnType type, int capacity, Consumer<ColumnVector> parser) {
+        ColumnVector vector = new ColumnVector(type, capacity);
+        String fault = "";
+        try {
+            parser.accept(vector);
+        } catch (InvalidValueException e) {
+            fault = e.getMessage();
+        }
+        Encoder out = new Encoder();
+        for (int row = 0; row < vector.size(); row++) {
+            vector.encode(row, out);
+        }
+        return fault + Arrays.toString(out.toByteArray());
     }
 
     /** Each key is its own value. */

@@ -5,6 +5,7 @@ import java.math.BigInteger;
 import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
 import shardproof.format.parquet.StoredColumn.Meaning;
+import shardproof.row.BatchText;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
 import shardproof.row.ColumnVector;
@@ -95,9 +96,6 @@ final class Conversion {
 
     /** Appends the values to {@code out}. Arrays are not copied, if they stay as they are. */
     void convert(StoredValues values, int count, ColumnVector out) {
-        if (parses()) {
-            prefetch(values, count);
-        }
         if (free || (unchanged != null && unchanged.contains(values, count))) {
             out.putInts(values.numbers, count);
         } else if (meaning == Meaning.BOOL && type == ColumnType.BOOL) {
@@ -114,12 +112,10 @@ final class Conversion {
             out.putSlices(values.data, values.offsets, values.lengths, count);
         } else if (meaning == Meaning.TIMESTAMP && type == ColumnType.TIMESTAMP) {
             times.putTimestamps(values, count, out);
-        } else if (meaning == Meaning.TEXT && type == ColumnType.UUID) {
-            out.putUuidTexts(values.data, values.offsets, values.lengths, count);
         } else if (meaning == Meaning.TEXT && type == ColumnType.TIMESTAMP) {
             out.putTimestampTexts(values.data, values.offsets, values.lengths, count);
-        } else if (meaning == Meaning.TEXT && type == ColumnType.DECIMAL && !lenient) {
-            out.putDecimalTexts(values.data, values.offsets, values.lengths, count);
+        } else if (meaning == Meaning.TEXT && (type == ColumnType.UUID || (type == ColumnType.DECIMAL && !lenient))) {
+            BatchText.parse(values.data, values.offsets, values.lengths, count, out);
         } else if (array) {
             convertArrays(values, count, out);
         } else {
@@ -191,13 +187,6 @@ final class Conversion {
     private static void convertFloats(long[] bits, int count, ColumnVector out) {
         for (int i = 0; i < count; i++) {
             out.putFloat(Float.intBitsToFloat((int) bits[i]));
-        }
-    }
-
-    /** Loads each text's start, so that the cache misses in a dictionary overlap. A parser would wait for each in turn. */
-    private static void prefetch(StoredValues values, int count) {
-        for (int i = 0; i < count; i++) {
-            values.numbers[i] = values.data[values.offsets[i]];
         }
     }
 
