@@ -218,7 +218,9 @@ public sealed interface Task<R extends Result> {
         /** Equal content shows a copy. An equal version shows the very same local file. */
         public enum By {
             CONTENT,
-            LOCAL_VERSION
+            LOCAL_VERSION,
+            /** The same path and version with another checksum, which shows that one of the two reads was bad. */
+            OTHER_CONTENT
         }
     }
 
