@@ -23,6 +23,10 @@ public final class ColumnVector extends ValueWriter {
     private static final long NAN_BITS = Double.doubleToLongBits(Double.NaN);
     private static final int KEPT_BYTES = 32 << 10;
 
+    private static final long[] MASKS = IntStream.rangeClosed(0, Long.BYTES)
+            .mapToLong(length -> length == 0 ? 0 : -1L << (Long.SIZE - Byte.SIZE * length))
+            .toArray();
+
     /** For each length up to {@link #HEAD_BYTES}, the bytes of the two words that count. */
     private static final long[] HEAD_MASKS = IntStream.range(0, 2 * HEAD_BYTES + 2)
             .mapToLong(at -> mask(at / 2 - at % 2 * Long.BYTES))
@@ -54,6 +58,11 @@ public final class ColumnVector extends ValueWriter {
     /** The big-endian word at {@code offset}, of which only {@code length} bytes count, if that is less than eight. */
     public static long word(byte[] data, int offset, int length) {
         return Encoding.longAt(data, offset) & mask(length);
+    }
+
+    /** The first {@code length} bytes of a big-endian word: none if that is negative, and all from eight on. */
+    public static long mask(int length) {
+        return MASKS[Math.max(0, Math.min(length, Long.BYTES))];
     }
 
     public ColumnType type() {
@@ -312,11 +321,6 @@ public final class ColumnVector extends ValueWriter {
         } else {
             out.putBytes(type, data, offsets[row], length);
         }
-    }
-
-    private static long mask(int length) {
-        int halfBits = Math.max(0, Math.min(length, Long.BYTES)) * (Byte.SIZE / 2);
-        return ~(-1L >>> halfBits >>> halfBits);
     }
 
     /** Appends the payload that lies at the end of the copies. */

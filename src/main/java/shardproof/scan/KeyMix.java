@@ -1,96 +1,137 @@
 package shardproof.scan;
 
+import static shardproof.format.RowReader.BATCH_ROWS;
+
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import shardproof.format.ColumnValues;
+import shardproof.row.ColumnType;
 import shardproof.row.ColumnVector;
 
 /**
- * Spreads keys evenly over 64 bits. No verdict rests on it: a collision only costs time. With secret factors, nobody who
- * writes rows can aim at one.
+ * Gives each key its bucket and its fingerprint, by two mixes that spread keys evenly over 64 bits. No verdict rests on
+ * them: a collision only costs time. The fingerprint's factors are secret, so nobody who writes rows can aim at one.
+ *
+ * <p>A bucket's top eight bits follow the first key column, which usually names the directory, and the low four follow
+ * the order of a UUID in the second. So a file of one directory, or a sorted one, touches few buckets.
  */
 final class KeyMix {
+    static final String BUCKETS_NAME = "first-column-8-uuid-4/2";
+
+    // The buckets' factors are the first hex digits of pi's fraction.
+    private static final long BUCKET_LEFT = 0x243f_6a88_85a3_08d3L;
+    private static final long BUCKET_RIGHT = 0x1319_8a2e_0370_7344L;
+
     private static final long GOLDEN_RATIO = 0x9e37_79b9_7f4a_7c15L;
 
     private final long left;
     private final long right;
+    private final long[] firstMixes = new long[BATCH_ROWS];
+    private final long[] wholeMixes = new long[BATCH_ROWS];
 
-    /** The dictionary of which {@link #entryMixes} has each entry's mix as a first column. */
+    // The mixes of each entry of the first column's dictionary.
     private @Nullable Object dictionary;
-
     private long[] entryMixes = new long[0];
+    private long[] entryFingerprints = new long[0];
 
+    /** Takes the fingerprint's factors. */
     KeyMix(long left, long right) {
         this.left = left;
         this.right = right;
     }
 
-    /** Writes each row's mix of a key's first column, in which no row is absent. */
-    void start(ColumnValues column, long[] states) {
+    /** Adds each key's bucket to its cell, and writes its fingerprint. Takes its first column, and the {@code others}. */
+    void mix(ColumnValues first, ColumnVector[] others, int[] cells, long[] fingerprints) {
+        int rows = first.size();
+        start(first, fingerprints);
+        System.arraycopy(firstMixes, 0, wholeMixes, 0, rows);
+        for (ColumnVector column : others) {
+            add(column, wholeMixes, fingerprints);
+        }
+        if (others.length > 0 && others[0].type() == ColumnType.UUID) {
+            addBuckets(others[0].firstWords(), 60, rows, cells);
+        } else {
+            // Not the top bits, which for a key of one column are already used.
+            addBuckets(wholeMixes, 52, rows, cells);
+        }
+    }
+
+    /** Writes the fingerprint of each value by itself. */
+    void fingerprint(ColumnVector values, long[] fingerprints) {
+        start(values, firstMixes, fingerprints);
+    }
+
+    private void start(ColumnValues column, long[] fingerprints) {
         if (column.dictionary() == null) {
-            start(column.entries(), states);
+            start(column.entries(), firstMixes, fingerprints);
             return;
         }
         if (!column.dictionary().equals(dictionary)) {
             dictionary = column.dictionary();
             if (entryMixes.length < column.entries().size()) {
                 entryMixes = new long[column.entries().size()];
+                entryFingerprints = new long[entryMixes.length];
             }
-            start(column.entries(), entryMixes);
+            start(column.entries(), entryMixes, entryFingerprints);
         }
         if (column.isConstant()) {
-            Arrays.fill(states, 0, column.size(), entryMixes[column.indexes()[0]]);
+            Arrays.fill(firstMixes, 0, column.size(), entryMixes[column.indexes()[0]]);
+            Arrays.fill(fingerprints, 0, column.size(), entryFingerprints[column.indexes()[0]]);
         } else {
-            ColumnVector.gather(entryMixes, column.indexes(), column.size(), states);
+            ColumnVector.gather(entryMixes, column.indexes(), column.size(), firstMixes);
+            ColumnVector.gather(entryFingerprints, column.indexes(), column.size(), fingerprints);
         }
     }
 
-    void start(ColumnVector values, long[] states) {
-        Arrays.fill(states, 0, values.size(), 0);
-        add(values, states);
+    private void start(ColumnVector values, long[] mixes, long[] fingerprints) {
+        Arrays.fill(mixes, 0, values.size(), 0);
+        Arrays.fill(fingerprints, 0, values.size(), 0);
+        add(values, mixes, fingerprints);
     }
 
-    /** Mixes a further column into each row's number. */
-    void add(ColumnVector values, long[] states) {
-        if (values.longest() <= ColumnVector.HEAD_BYTES && values.shortest() == values.longest()) {
-            addWords(values.longest() * left, values.firstWords(), values.secondWords(), values.size(), states);
-        } else {
-            addAny(values, states);
-        }
-    }
-
-    private void addWords(long length, long[] firstWords, long[] secondWords, int rows, long[] states) {
+    private void addBuckets(long[] lowBits, int shift, int rows, int[] cells) {
         for (int row = 0; row < rows; row++) {
-            states[row] = fold(step(states[row] + length, firstWords[row], secondWords[row]), GOLDEN_RATIO);
+            cells[row] += (int) (firstMixes[row] >>> 56 << 4 | (lowBits[row] >>> shift & 0xf));
         }
     }
 
-    private void addAny(ColumnVector values, long[] states) {
-        int[] lengths = values.lengths();
+    private void add(ColumnVector values, long[] mixes, long[] fingerprints) {
+        int length = values.longest();
+        if (length <= ColumnVector.HEAD_BYTES && values.shortest() == length) {
+            addWords(values, length * BUCKET_LEFT, BUCKET_RIGHT, mixes);
+            addWords(values, length * left, right, fingerprints);
+        } else {
+            addAny(values, mixes, fingerprints);
+        }
+    }
+
+    private static void addWords(ColumnVector values, long length, long factor, long[] states) {
         long[] firstWords = values.firstWords();
         long[] secondWords = values.secondWords();
         for (int row = 0, rows = values.size(); row < rows; row++) {
-            int length = lengths[row];
-            long state = step(states[row] + length * left, firstWords[row], secondWords[row]);
-            if (length > ColumnVector.HEAD_BYTES) {
-                state = addTail(state, values.data(), values.offsets()[row], length);
+            states[row] = fold(fold((states[row] + length) ^ firstWords[row], secondWords[row] ^ factor), GOLDEN_RATIO);
+        }
+    }
+
+    /** Both mixes share one loop over a value, whose end is often mispredicted. */
+    private void addAny(ColumnVector values, long[] mixes, long[] fingerprints) {
+        byte[] data = values.data();
+        for (int row = 0, rows = values.size(); row < rows; row++) {
+            int length = values.lengths()[row];
+            long first = values.firstWords()[row];
+            long second = values.secondWords()[row];
+            long mix = fold((mixes[row] + length * BUCKET_LEFT) ^ first, second ^ BUCKET_RIGHT);
+            long fingerprint = fold((fingerprints[row] + length * left) ^ first, second ^ right);
+            for (int rest = length - ColumnVector.HEAD_BYTES; rest > 0; rest -= 2 * Long.BYTES) {
+                int at = values.offsets()[row] + length - rest;
+                first = ColumnVector.word(data, at, rest);
+                second = ColumnVector.word(data, at + Long.BYTES, rest - Long.BYTES);
+                mix = fold(mix ^ first, second ^ BUCKET_RIGHT);
+                fingerprint = fold(fingerprint ^ first, second ^ right);
             }
-            states[row] = fold(state, GOLDEN_RATIO);
+            mixes[row] = fold(mix, GOLDEN_RATIO);
+            fingerprints[row] = fold(fingerprint, GOLDEN_RATIO);
         }
-    }
-
-    private long addTail(long state, byte[] data, int offset, int length) {
-        for (int done = ColumnVector.HEAD_BYTES; done < length; done += 2 * Long.BYTES) {
-            state = step(
-                    state,
-                    ColumnVector.word(data, offset + done, length - done),
-                    ColumnVector.word(data, offset + done + Long.BYTES, length - done - Long.BYTES));
-        }
-        return state;
-    }
-
-    private long step(long state, long first, long second) {
-        return fold(state ^ first, second ^ right);
     }
 
     private static long fold(long x, long y) {

@@ -28,17 +28,17 @@ final class PlacedRows implements RowBatch {
     boolean hasContent;
 
     private final int columns;
-    private final KeyMix fingerprinter;
+    private final KeyMix keyMix;
     private final Encoder encoder = new Encoder();
     private RowReader.@Nullable Batch batch;
 
     /** Each row's number in the reader's batch. */
     private int[] numbers = ColumnValues.IN_ORDER;
 
-    PlacedRows(int keyColumns, int columns, KeyMix fingerprinter) {
+    PlacedRows(int keyColumns, int columns, KeyMix keyMix) {
         key = new ColumnValues[keyColumns];
         this.columns = columns;
-        this.fingerprinter = fingerprinter;
+        this.keyMix = keyMix;
     }
 
     /** Stands for all rows of the batch, of which none is misplaced yet. */
@@ -113,7 +113,7 @@ final class PlacedRows implements RowBatch {
         long[] mixed = new long[read.size()];
         for (int column = 0; column < columns; column++) {
             try {
-                fingerprinter.start(read.column(column), mixed);
+                keyMix.fingerprint(read.column(column), mixed);
             } catch (FileFault e) {
                 throw new AssertionError("every column was decoded for the hash", e);
             }

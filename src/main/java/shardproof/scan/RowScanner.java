@@ -38,7 +38,7 @@ import shardproof.row.Values;
 public final class RowScanner implements AutoCloseable {
     /** All that decides a row's hash and bucket besides the job and its key. Results under other names never mix. */
     public static final Map<String, String> ALGORITHMS =
-            Map.of("encoding", "tagged/" + Encoding.VERSION, "rowHash", RowHash.NAME, "buckets", Buckets.NAME);
+            Map.of("encoding", "tagged/" + Encoding.VERSION, "rowHash", RowHash.NAME, "buckets", KeyMix.BUCKETS_NAME);
 
     /** The length of a job's secret. */
     public static final int HASH_KEY_BYTES = 32;
@@ -52,13 +52,12 @@ public final class RowScanner implements AutoCloseable {
     private final int shardColumn;
     private final Placement placement;
     private final boolean formerMeanings;
-    private final @Nullable RangeBounds range;
+    private final @Nullable RangeFilter range;
     private final Job job;
     private final RowReader reader;
     private final RowHash hash;
     private final IntFunction<NhKernel> kernels;
-    private final KeyMix fingerprinter;
-    private final Buckets buckets = new Buckets();
+    private final KeyMix keyMix;
     private final Encoder encoder = new Encoder();
     private final int[] keptRows = new int[BATCH_ROWS];
 
@@ -126,7 +125,8 @@ public final class RowScanner implements AutoCloseable {
         this.job = job;
         placement = new Placement(rule);
         this.kernels = kernels;
-        range = job.rangeBounds();
+        RangeBounds bounds = job.rangeBounds();
+ range = bounds == null ? null : new RangeFilter(bounds, job.columns().get(bounds.column()).type());
         columns = job.columns();
         names = Column.names(columns);
         keyColumns = job.key().stream().mapToInt(names::indexOf).toArray();
@@ -135,9 +135,9 @@ public final class RowScanner implements AutoCloseable {
         Secrets secrets = new Secrets(hashKey);
         hash = new RowHash(secrets, names, slots);
         LongBuffer factors = secrets.words("fingerprint", 2);
-        fingerprinter = new KeyMix(factors.get() | 1, factors.get());
+        keyMix = new KeyMix(factors.get() | 1, factors.get());
         laterKeys = new ColumnVector[keyColumns.length - 1];
-        rows = new PlacedRows(keyColumns.length, columns.size(), fingerprinter);
+        rows = new PlacedRows(keyColumns.length, columns.size(), keyMix);
     }
 
     /**
@@ -244,27 +244,15 @@ public final class RowScanner implements AutoCloseable {
             anyLeftOut = false;
         }
         if (range != null) {
-            markOutside(batch.column(range.column()), range);
+            int outside = range.markOutside(batch.column(range.column()), leftOut);
+            anyLeftOut = outside > 0;
+            outsideRows += outside;
         }
         assignShards(batch.values(shardColumn), role);
-        fingerprinter.start(rows.key[0], rows.fingerprints);
         for (int i = 0; i < laterKeys.length; i++) {
             laterKeys[i] = batch.column(keyColumns[i + 1]);
-            fingerprinter.add(laterKeys[i], rows.fingerprints);
         }
-        buckets.add(rows.key[0], laterKeys, rows.cells);
-    }
-
-    private void markOutside(ColumnVector values, RangeBounds bounds) {
-        for (int row = 0; row < rows.size; row++) {
-            encoder.clear();
-            values.encode(row, encoder);
-            if (!bounds.contains(encoder.array(), 0)) {
-                leftOut[row] = true;
-                anyLeftOut = true;
-                outsideRows++;
-            }
-        }
+        keyMix.mix(rows.key[0], laterKeys, rows.cells, rows.fingerprints);
     }
 
     private void assignShards(ColumnValues values, FileRole.Data role) {

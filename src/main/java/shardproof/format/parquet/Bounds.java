@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.format.FileFault;
 import shardproof.format.parquet.StoredColumn.Meaning;
 import shardproof.row.ColumnVector;
+import shardproof.row.Encoding;
 
 /** The least and the greatest value that statistics claim, in the order that the format gives the column's type. */
 sealed interface Bounds {
@@ -184,23 +185,22 @@ sealed interface Bounds {
 
     /** Arrays in the order of their unsigned bytes. A bound may be truncated, and is then still a bound. */
     record Bytes(@Nullable Cursor min, @Nullable Cursor max) implements Bounds {
-        /** Most values differ from both bounds within the eight bytes after the start that the bounds share. */
+        /**
+         * A value between the bounds starts as they both do. Most differ from both within the eight bytes that follow.
+         */
         @Override
         public boolean contains(StoredValues values, int count) {
             int shared = shared();
+            if (min != null && shared > 0 && !allStartWith(values, count, min, shared)) {
+                return false;
+            }
             long low = min == null ? Long.MIN_VALUE : word(min.bytes, min.position, min.remaining(), shared);
             long high = max == null ? Long.MAX_VALUE : word(max.bytes, max.position, max.remaining(), shared);
             int lastOffset = -1;
             int lastLength = -1;
-            for (int i = 0; i < count; i++) {
+            for (int i = firstNotBetween(values, 0, count, shared, low, high); i < count; i = firstNotBetween(values, i + 1, count, shared, low, high)) {
                 int offset = values.offsets[i];
                 int length = values.lengths[i];
-                if (length >= shared && startsAlike(values.data, offset, shared)) {
-                    long word = word(values.data, offset, length, shared);
-                    if (word > low && word < high) {
-                        continue;
-                    }
-                }
                 // Sorted rows repeat the dictionary entry that is a bound.
                 if (offset == lastOffset && length == lastLength) {
                     continue;
@@ -232,13 +232,41 @@ sealed interface Bounds {
             return mismatch < 0 ? min.remaining() : mismatch;
         }
 
-        private boolean startsAlike(byte[] data, int offset, int shared) {
-            long differences = 0;
-            for (int at = 0; min != null && at < shared; at += Long.BYTES) {
-                differences |= ColumnVector.word(data, offset + at, shared - at)
-                        ^ ColumnVector.word(min.bytes, min.position + at, shared - at);
+        private static boolean allStartWith(StoredValues values, int count, Cursor start, int length) {
+            int signs = 0;
+            for (int i = 0; i < count; i++) {
+                signs |= values.lengths[i] - length;
             }
-            return differences == 0;
+            for (int at = 0; at < length && signs >= 0; at += Long.BYTES) {
+                long expected = Encoding.longAt(start.bytes, start.position + at);
+                if ((differences(values, count, at, expected) & ColumnVector.mask(length - at)) != 0) {
+                    return false;
+                }
+            }
+            return signs >= 0;
+        }
+
+        private static long differences(StoredValues values, int count, int at, long expected) {
+            byte[] data = values.data;
+            int[] offsets = values.offsets;
+            long differences = 0;
+            for (int i = 0; i < count; i++) {
+                differences |= Encoding.longAt(data, offsets[i] + at) ^ expected;
+            }
+            return differences;
+        }
+
+        private static int firstNotBetween(StoredValues values, int from, int to, int shared, long low, long high) {
+            byte[] data = values.data;
+            int[] offsets = values.offsets;
+            int[] lengths = values.lengths;
+            for (int i = from; i < to; i++) {
+                long word = word(data, offsets[i], lengths[i], shared);
+                if (word <= low || word >= high) {
+                    return i;
+                }
+            }
+            return to;
         }
 
         /** Padded with zeros, and with its top bit flipped for a signed comparison. */

@@ -1,0 +1,46 @@
+package shardproof.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import shardproof.job.RangeBounds;
+import shardproof.row.ColumnType;
+import shardproof.row.ColumnVector;
+import shardproof.row.Encoding;
+import shardproof.row.Values;
+
+class RangeFilterTest {
+    /** Each list rises. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            INT | -99999999999999999999, -9223372036854775808, -1, 0, 7, 9223372036854775807, 9223372036854775808
+            DATE | -infinity, 1969-12-31, 1970-01-01, 2024-01-01, 2024-01-02, infinity
+            TIMESTAMP | -infinity, 1969-12-31 23:59:59.5, 2024-01-01 00:00:00, 2024-01-01 00:00:00.1, \
+                2024-01-01 00:00:00.2, 2024-01-01 00:00:01, infinity
+            """)
+    void everyValueIsHeldToEveryPairOfBounds(ColumnType type, String rising) {
+        List<byte[]> values = new ArrayList<>();
+        for (String text : rising.split(", +", -1)) {
+            values.add(Values.parse(type, text));
+        }
+        int count = values.size();
+        ColumnVector vector = new ColumnVector(type, count + 1);
+        values.forEach(value -> vector.putBytes(type, value, Encoding.HEADER_BYTES, Encoding.payloadLength(value, 0)));
+        vector.putNull();
+        for (int from = -1; from < count; from++) {
+            for (int before = from + 1; before <= count; before++) {
+                RangeBounds bounds =
+                        new RangeBounds(0, from < 0 ? null : values.get(from), before == count ? null : values.get(before));
+                boolean[] outside = new boolean[count + 1];
+                assertThat(new RangeFilter(bounds, type).markOutside(vector, outside))
+                        .isEqualTo(count + 1 - before + Math.max(from, 0));
+                for (int row = 0; row <= count; row++) {
+                    assertThat(outside[row]).isEqualTo(row < from || row >= before);
+                }
+            }
+        }
+    }
+}
