@@ -23,9 +23,11 @@ final class RangeFilter {
         int length = type == ColumnType.TIMESTAMP ? Encoding.TIMESTAMP_BYTES : Long.BYTES;
         boolean usual = hasLength(bounds.from(), length) && hasLength(bounds.before(), length);
         usualLength = usual ? length : Integer.MIN_VALUE;
-        fromWord = usual && bounds.from() != null ? Encoding.longAt(bounds.from(), Encoding.HEADER_BYTES) : Long.MIN_VALUE;
-        beforeWord =
-                usual && bounds.before() != null ? Encoding.longAt(bounds.before(), Encoding.HEADER_BYTES) : Long.MAX_VALUE;
+        fromWord =
+                usual && bounds.from() != null ? Encoding.longAt(bounds.from(), Encoding.HEADER_BYTES) : Long.MIN_VALUE;
+        beforeWord = usual && bounds.before() != null
+                ? Encoding.longAt(bounds.before(), Encoding.HEADER_BYTES)
+                : Long.MAX_VALUE;
     }
 
     int column() {

@@ -126,7 +126,9 @@ public final class RowScanner implements AutoCloseable {
         placement = new Placement(rule);
         this.kernels = kernels;
         RangeBounds bounds = job.rangeBounds();
- range = bounds == null ? null : new RangeFilter(bounds, job.columns().get(bounds.column()).type());
+        range = bounds == null
+                ? null
+                : new RangeFilter(bounds, job.columns().get(bounds.column()).type());
         columns = job.columns();
         names = Column.names(columns);
         keyColumns = job.key().stream().mapToInt(names::indexOf).toArray();

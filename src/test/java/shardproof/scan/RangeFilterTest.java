@@ -32,8 +32,8 @@ class RangeFilterTest {
         vector.putNull();
         for (int from = -1; from < count; from++) {
             for (int before = from + 1; before <= count; before++) {
-                RangeBounds bounds =
-                        new RangeBounds(0, from < 0 ? null : values.get(from), before == count ? null : values.get(before));
+                RangeBounds bounds = new RangeBounds(
+                        0, from < 0 ? null : values.get(from), before == count ? null : values.get(before));
                 boolean[] outside = new boolean[count + 1];
                 assertThat(new RangeFilter(bounds, type).markOutside(vector, outside))
                         .isEqualTo(count + 1 - before + Math.max(from, 0));

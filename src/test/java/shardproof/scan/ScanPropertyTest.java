@@ -15,7 +15,9 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.parquet.format.Encoding;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -94,6 +96,29 @@ class ScanPropertyTest {
                                     .map(row -> row.cell() % 3 == 1 ? row : row.withoutContent())
                                     .toList());
                 }
+            }
+        }
+    }
+
+    /** What is kept for one dictionary must never serve the next, in this file or another. */
+    @Test
+    void eachRowGroupsDictionariesAreItsOwn(@TempDir Path folder) throws Exception {
+        Job job = job("int", "owner, name", folder);
+        ShardRule rule = ShardRule.of(job, null);
+        try (RowScanner scanner = new RowScanner(
+                        job, rule, SECRET, Column.names(job.columns()), false, _ -> kernels.get(random.nextInt(2)));
+                RowScanner alone = new RowScanner(job, rule, SECRET)) {
+            for (int round = 0; round < 10; round++) {
+                String[][] table = Stream.generate(() -> table(job, 20))
+                        .limit(4)
+                        .flatMap(Arrays::stream)
+                        .toArray(String[][]::new);
+                List<Row> expected = new ArrayList<>();
+                for (String[] values : table) {
+                    expected.addAll(scan(alone, file(job, new String[][] {values}), null));
+                }
+                assertThat(scan(scanner, file(job, table).rowGroups(20, 20, 20, 20), null))
+                        .isEqualTo(expected);
             }
         }
     }

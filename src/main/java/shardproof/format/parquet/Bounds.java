@@ -198,7 +198,9 @@ sealed interface Bounds {
             long high = max == null ? Long.MAX_VALUE : word(max.bytes, max.position, max.remaining(), shared);
             int lastOffset = -1;
             int lastLength = -1;
-            for (int i = firstNotBetween(values, 0, count, shared, low, high); i < count; i = firstNotBetween(values, i + 1, count, shared, low, high)) {
+            for (int i = firstNotBetween(values, 0, count, shared, low, high);
+                    i < count;
+                    i = firstNotBetween(values, i + 1, count, shared, low, high)) {
                 int offset = values.offsets[i];
                 int length = values.lengths[i];
                 // Sorted rows repeat the dictionary entry that is a bound.
