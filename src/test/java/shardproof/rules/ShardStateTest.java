@@ -32,6 +32,12 @@ class ShardStateTest {
     private static final Decision PASS = Samples.decision(VERIFIED, basis(ROWS), "statement", Decision.READER);
 
     @Test
+    void aDecisionWithoutOffencesListsNoExtraKey() {
+        assertThat(PASS.listsExtraKeys()).isFalse();
+        assertThat(REFUSAL.listsExtraKeys()).isFalse();
+    }
+
+    @Test
     void aRaiseVoidsAVerdictForItsFirstCauseAndClearsARefusal() {
         ShardState voided = decided(VERIFIED).raise("first").raise("second");
         ShardState refused = pending().withDecision(REFUSAL);
