@@ -12,10 +12,14 @@ files. Both commands existed, so the ledger's format is unchanged. Having it rea
 request would have cost petabytes. Faults that depend on the job file, such as `columns-differ`, are not passed on, for the same reason.
 
 The first list of faults to pass on lacked "not a Parquet file". Letting the random operator rot files that several jobs share showed
-that in 17 of 3,000 seeds. Other content that only the review finds, when the earlier scan is gone, needed a path of its own.
+that in 17 of 3,000 seeds.
 
-Not covered: the same file under another path, such as a bind mount; and a job's first read of a file that has rotted into other valid
-rows, which is a MISMATCH there and no finding.
+A file can also rot into other valid rows, which is no fault to a job that has no earlier checksum of it. Passing on what the review of
+its own verdicts found (see the commit "Pass every kind of rot on to other jobs") still missed a job's first read, in 1 of 20,000 seeds. So each round now
+holds its checksums against those of the other jobs over that folder, once it has read the archive, and the review's part is gone. If it
+is the reporting job that misread the file, the other reads that chunk again after each of its rounds.
+
+Not covered: the same file under another path, such as a bind mount.
 
 ## A copy of the archive
 

@@ -21,7 +21,7 @@ import shardproof.manifest.Page;
 import shardproof.task.Result;
 import shardproof.task.Task;
 
-/** Recognizes the files of earlier manifests under other paths. It holds eight bytes for each of them. */
+/** Recognizes the files of other manifests, and holds only a word or two for each of them. */
 record SameFiles(TaskContext context, Manifests manifests) {
     Result.Recognized recognize(Task.Recognize task) throws IOException {
         long[] earlier = earlierFiles(task);
@@ -38,8 +38,7 @@ record SameFiles(TaskContext context, Manifests manifests) {
                                 int index = Arrays.binarySearch(earlier, identity(entry, task.by()));
                                 if (index >= 0) {
                                     found.set(index);
-                                    if (names.size() < Changes.MAX_NAMES
-                                            && (task.by() == Task.Recognize.By.CONTENT || hasOneName(entry))) {
+if (names.size() < Changes.MAX_NAMES && counts(entry, task.by(), earlier)) {
                                         names.add(entry.path());
                                     }
                                 }
@@ -62,14 +61,37 @@ record SameFiles(TaskContext context, Manifests manifests) {
                         page -> manifests.page(page.sha256()),
                         (_, entries) -> entries.stream()
                                 .filter(entry -> entry.rows() > 0)
-                                .forEach(entry -> identities.add(identity(entry, task.by()))));
+                                .forEach(entry -> {
+                                    identities.add(identity(entry, task.by()));
+                                    if (task.by() == Task.Recognize.By.OTHER_CONTENT) {
+                                        identities.add(reading(entry));
+                                    }
+                                }));
         return identities.build().sorted().distinct().toArray();
     }
 
     private static long identity(FileEntry entry, Task.Recognize.By by) {
-        String text =
-                by == Task.Recognize.By.CONTENT ? entry.sha256() : entry.file().version();
-        return Hashing.murmur3_128().hashString(String.valueOf(text), UTF_8).asLong();
+        return hash(switch (by) {
+            case CONTENT -> String.valueOf(entry.sha256());
+            case LOCAL_VERSION -> entry.file().version();
+            case OTHER_CONTENT -> entry.file().toString();
+        });
+    }
+
+    private static long reading(FileEntry entry) {
+        return hash(entry.file() + " " + entry.sha256());
+    }
+
+    private static long hash(String text) {
+        return Hashing.murmur3_128().hashString(text, UTF_8).asLong();
+    }
+
+    private static boolean counts(FileEntry entry, Task.Recognize.By by, long[] earlier) throws IOException {
+        return switch (by) {
+            case CONTENT -> true;
+            case LOCAL_VERSION -> hasOneName(entry);
+            case OTHER_CONTENT -> entry.sha256() != null && Arrays.binarySearch(earlier, reading(entry)) < 0;
+        };
     }
 
     /** A hard link has its file's version, but is a copy that outlasts the other name's deletion. */

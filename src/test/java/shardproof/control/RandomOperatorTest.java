@@ -85,6 +85,7 @@ class RandomOperatorTest {
             a job releases the archive of another's verdict | MIRROR_SOURCE 0 0, SECOND_JOB 0 0, SWAP_SIDES 0 0, VERIFY 0 0, OTHER_JOB 0 0, RELEASE 0 0, OTHER_JOB 0 0, VERIFY 0 0
             a source row is misread out of the range | RANGE 0 86, WRONG_BYTES 3 0, FOLLOW_ADVICE 0 10, VERIFY 0 0
             another job calls a released row altered | RELEASE 0 116, DELETE_PRINTED 3 60, LATE_ROW 3 29, UPDATE_ROW 4 48, LATE_ROW 5 17, EXPORT 4 85, SWAP_SIDES 0 51, SECOND_JOB 4 88, UPDATE_ROW 4 1, EXPORT 2 10, FOLLOW_ADVICE 4 97
+            a job's first read meets rot that another has not | SECOND_JOB 4 51, RELEASE 0 40, PAUSE 5 73, COMPACT 0 118, RELEASE 4 28, PAUSE 0 56, ROT 1 97, OTHER_JOB 3 101, RELEASE_TWO_JOBS 5 23
             """)
     void whatTheHuntFoundStaysFixed(String name, String steps) {
         assertThat(failure(RandomOperatorStep.parse(steps), new HashMap<>()))

@@ -97,6 +97,20 @@ class SharedFindingsTest extends OnSite {
         assertThat(site.release(1, null).code()).isEqualTo(Code.ARCHIVE_IN_DOUBT);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void orReadsTheFileForTheFirstTime(boolean live) throws IOException {
+        String first = live ? Site.JOB.replace("source:", "  live: true\nsource:") : Site.JOB;
+        site.verifyAs(first);
+        site.rot(archive(1), Row.file(Row.altered(1)).bytes());
+
+        assertThat(verdicts(site.verifyAs(SECOND))).containsExactly(VERIFIED, MISMATCH, VERIFIED);
+
+        site.write("job.yaml", first);
+        assertThat(site.release(1, null).refusal()).contains(archive(1));
+        assertThat(verdicts(site.verify()).get(1)).isEqualTo(MISMATCH);
+    }
+
     @Test
     void soDoesAFileThatTheOtherReadsAsItsSourceAndTheDoubtEndsOnceItReadsWell() throws IOException {
         site.verify();

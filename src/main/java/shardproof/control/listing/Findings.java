@@ -62,7 +62,7 @@ public final class Findings {
         commit();
     }
 
-    /** For a finding that voids this job's verdicts, which then need no doubt. */
+    /** For a finding that says nothing against this job's own reads. */
     public void reportToOtherJobs(List<Span> files, Refusal finding) {
         files.forEach(span -> forOtherJobs.put(span, finding));
         commit();

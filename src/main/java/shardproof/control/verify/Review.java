@@ -10,8 +10,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import shardproof.common.Code;
-import shardproof.common.Refusal;
 import shardproof.control.listing.Findings;
 import shardproof.control.listing.ListingSnapshot;
 import shardproof.control.listing.LiveArchive;
@@ -22,14 +20,11 @@ import shardproof.control.session.TaskFailures;
 import shardproof.ledger.Command;
 import shardproof.ledger.JobState;
 import shardproof.manifest.Changes;
-import shardproof.manifest.Node;
-import shardproof.manifest.Page;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.Decision;
 import shardproof.rules.ShardState;
 import shardproof.task.Result;
 import shardproof.task.Task;
-import shardproof.workstore.EvidenceStore;
 
 /**
  * Holds the verdicts that stand against what a round has read again. Other content under the same listing voids them.
@@ -83,7 +78,9 @@ final class Review {
                     ? raise(session.job.shards(), refused.found().reason())
                     : Futures.done();
         }
-        return (session.job.live() ? ownFiles(read.join()) : allFiles(read.join()))
+        return CompletableFuture.allOf(
+                        new OtherReads(session, read.join().scans()).compare(),
+                        session.job.live() ? ownFiles(read.join()) : allFiles(read.join()))
                 .thenCompose(voided -> Findings.resolve(session, state));
     }
 
@@ -96,32 +93,12 @@ final class Review {
                         nodes,
                         node -> node.equals(archive.node())
                                 ? same()
-                                : otherContent(Task.Diff.ofNodes(node, archive.node(), null, Task.Diff.Scope.LOSSES))
-                                        .thenCompose(cause -> cause.isEmpty()
-                                                ? same()
-                                                : warnOtherJobs(node, archive, cause.get())
-                                                        .thenApply(warned -> cause)))
+                                : otherContent(Task.Diff.ofNodes(node, archive.node(), null, Task.Diff.Scope.LOSSES)))
                 .thenCompose(causes -> causes.stream()
                         .flatMap(Optional::stream)
                         .findFirst()
                         .map(cause -> raise(session.job.shards(), cause))
                         .orElseGet(Futures::done));
-    }
-
-    /** A scan notices other content by itself only if the ledger still had the scan before it. */
-    private CompletableFuture<Void> warnOtherJobs(String node, ScanStage.Archive archive, String cause) {
-        EvidenceStore evidence = new EvidenceStore(session.environment.store(), session.environment.workFolder());
-        return TaskFailures.ignore(
-                        session.offLoop(
-                                () -> Set.copyOf(Node.parse(evidence.get(node)).pages())),
-                        Set.copyOf(archive.scans().pages()))
-                .thenAccept(before -> new Findings(session)
-                        .reportToOtherJobs(
-                                archive.scans().pages().stream()
-                                        .filter(page -> !before.contains(page))
-                                        .map(Page::span)
-                                        .toList(),
-                                new Refusal(Code.FILE_UNSTABLE, cause)));
     }
 
     private CompletableFuture<Void> ownFiles(ScanStage.Archive archive) {
