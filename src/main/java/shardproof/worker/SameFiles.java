@@ -38,7 +38,7 @@ record SameFiles(TaskContext context, Manifests manifests) {
                                 int index = Arrays.binarySearch(earlier, identity(entry, task.by()));
                                 if (index >= 0) {
                                     found.set(index);
-if (names.size() < Changes.MAX_NAMES && counts(entry, task.by(), earlier)) {
+                                    if (names.size() < Changes.MAX_NAMES && counts(entry, task.by(), earlier)) {
                                         names.add(entry.path());
                                     }
                                 }
@@ -71,11 +71,12 @@ if (names.size() < Changes.MAX_NAMES && counts(entry, task.by(), earlier)) {
     }
 
     private static long identity(FileEntry entry, Task.Recognize.By by) {
-        return hash(switch (by) {
-            case CONTENT -> String.valueOf(entry.sha256());
-            case LOCAL_VERSION -> entry.file().version();
-            case OTHER_CONTENT -> entry.file().toString();
-        });
+        return hash(
+                switch (by) {
+                    case CONTENT -> String.valueOf(entry.sha256());
+                    case LOCAL_VERSION -> entry.file().version();
+                    case OTHER_CONTENT -> entry.file().toString();
+                });
     }
 
     private static long reading(FileEntry entry) {

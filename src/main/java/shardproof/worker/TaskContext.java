@@ -44,7 +44,7 @@ public final class TaskContext {
     private static final long MOST_BUDGET_BYTES = 512 << 20;
     private static final long MOST_BUFFER_BYTES = 128 << 20;
 
-    public final ProgressCounters tally = new ProgressCounters();
+    public final ProgressCounters tally;
 
     final Job job;
     final Layout layout;
@@ -69,13 +69,14 @@ public final class TaskContext {
 
     private final Reply.Context context;
     private final Path folder;
-    private final Deque<RowScanner> scanners = new ConcurrentLinkedDeque<>();
+    private final Deque<RowScanner> scanners;
     private final Cache<String, Listing> listings = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
             .maximumSize(2)
             .expireAfterAccess(Duration.ofMinutes(1))
             .build();
     private final Store workStore;
+    private final TaskContext whole;
     private @Nullable ShardRule rule;
 
     /** The archive's leads that were read last. All the tasks of one second read share them. */
@@ -84,6 +85,9 @@ public final class TaskContext {
     public TaskContext(Reply.Context context, Store store, Path folder, int slots, long heapBytes) {
         this.context = context;
         this.folder = folder;
+        whole = this;
+        tally = new ProgressCounters();
+        scanners = new ConcurrentLinkedDeque<>();
         job = context.context().job();
         this.store = store.withProfiles(job.profiles());
         workStore = store;
@@ -98,6 +102,28 @@ public final class TaskContext {
         budgetBytes = Math.clamp(heapBytes / 2 / capacity, LEAST_BUDGET_BYTES, MOST_BUDGET_BYTES);
         buffers = new Buffers(folder, Math.min(MOST_BUFFER_BYTES, budgetBytes / 2));
         helpers = new Semaphore(slots - 1);
+    }
+
+    /** For tasks of which {@code shares} run in the place of one, each with its share of the budget. */
+    TaskContext(TaskContext whole, int shares) {
+        this.whole = whole;
+        context = whole.context;
+        folder = whole.folder;
+        tally = whole.tally;
+        scanners = whole.scanners;
+        job = whole.job;
+        store = whole.store;
+        workStore = whole.workStore;
+        writeProbe = whole.writeProbe;
+        layout = whole.layout;
+        evidence = whole.evidence;
+        listingDigest = whole.listingDigest;
+        fileFingerprints = whole.fileFingerprints;
+        findings = whole.findings;
+        helpers = whole.helpers;
+        capacity = shares * whole.capacity;
+        budgetBytes = Math.max(LEAST_BUDGET_BYTES, whole.budgetBytes / shares);
+        buffers = new Buffers(folder, Math.min(MOST_BUFFER_BYTES, budgetBytes / 2));
     }
 
     public String revision() {
@@ -170,6 +196,9 @@ public final class TaskContext {
     }
 
     synchronized ShardRule rule() throws IOException {
+        if (!equals(whole)) {
+            return whole.rule();
+        }
         if (rule == null) {
             String map = job.mapSha256();
             rule = ShardRule.of(job, map == null ? null : evidence.get(map));

@@ -372,7 +372,8 @@ final class RandomOperator {
                 .toList();
         ifAny(archive, pick, file -> {
             // A first read is held against other jobs' only once the whole archive has been read.
-            boolean firstRead = lastVerified.size() > 1 && (last.changes() != files.changes() || service.isPaused(job.name()));
+            boolean firstRead =
+                    lastVerified.size() > 1 && (last.changes() != files.changes() || service.isPaused(job.name()));
             files.rot(file, unreadable);
             if (pick % 5 < 2 || firstRead) {
                 audit(job);

@@ -60,7 +60,8 @@ record OtherReads(Session session, ScanStage.Scans archive) {
                 .filter(kept -> kept.owner() == FileRole.ARCHIVE)
                 .<Page>mapMulti((kept, pages) -> {
                     if (kept.result() instanceof Result.ScanOutcome outcome) {
-                        pages.accept(new Page(outcome.scan().page(), outcome.scan().chunk().span()));
+                        pages.accept(new Page(
+                                outcome.scan().page(), outcome.scan().chunk().span()));
                     }
                 })
                 .filter(page -> !own.contains(page))
