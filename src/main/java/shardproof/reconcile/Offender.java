@@ -1,7 +1,6 @@
 package shardproof.reconcile;
 
 import com.fasterxml.jackson.annotation.JsonValue;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -24,12 +23,24 @@ public record Offender(
         @Nullable List<String> columns) {
     public static final int MAX_FILES = 8;
 
-    /** In which a shard's offenders are listed. */
-    public static final Comparator<Offender> ORDER = Comparator.comparing(Offender::kind)
-            .thenComparing(offender -> offender.key().toString());
-
     public Offender(Kind kind, Map<String, String> key, List<String> sourceFiles, List<String> archiveFiles) {
         this(kind, key, sourceFiles, archiveFiles, null, null);
+    }
+
+    /** The order in which a shard's offenders are listed: by kind, and then by the text of the key. */
+    public static List<Offender> sorted(List<Offender> offenders) {
+        record Sortable(Offender offender, String key) implements Comparable<Sortable> {
+            @Override
+            public int compareTo(Sortable other) {
+                int byKind = offender.kind.compareTo(other.offender.kind);
+                return byKind != 0 ? byKind : key.compareTo(other.key);
+            }
+        }
+        return offenders.stream()
+                .map(each -> new Sortable(each, each.key.toString()))
+                .sorted()
+                .map(Sortable::offender)
+                .toList();
     }
 
     /** A key has the first of these that applies. */

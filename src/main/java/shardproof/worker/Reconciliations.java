@@ -1,11 +1,15 @@
 package shardproof.worker;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import shardproof.job.Job;
 import shardproof.manifest.FileEntry;
@@ -143,9 +147,8 @@ record Reconciliations(TaskContext context, Scratch scratch, EvidenceStore evide
                                 : offence.columns().stream()
                                         .map(column -> job.columns().get(column).name())
                                         .toList()))
-                .sorted(Offender.ORDER)
                 .toList();
-        return new Result.Joined(OffenderList.of(offenders), join.totals(), join.sums());
+        return new Result.Joined(OffenderList.of(Offender.sorted(offenders)), join.totals(), join.sums());
     }
 
     private Join runJoin(Task.Join task, Scratch where, List<Join.Input> inputs) throws IOException {
@@ -179,12 +182,13 @@ record Reconciliations(TaskContext context, Scratch scratch, EvidenceStore evide
 
     private static List<String> files(
             Join.Offence offence, List<Join.Input> inputs, Side side, Map<Join.Place, String> paths) {
-        return offence.places().stream()
-                .filter(place -> inputs.get(place.input()).side() == side)
-                .map(paths::get)
-                .distinct()
-                .sorted()
-                .limit(Offender.MAX_FILES)
-                .toList();
+        // No stream: this runs for each offender, mostly before it is compiled.
+        Set<String> files = new TreeSet<>();
+        for (Join.Place place : offence.places()) {
+            if (inputs.get(place.input()).side() == side) {
+                files.add(requireNonNull(paths.get(place)));
+            }
+        }
+        return List.copyOf(files).subList(0, Math.min(files.size(), Offender.MAX_FILES));
     }
 }

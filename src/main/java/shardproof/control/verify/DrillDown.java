@@ -195,11 +195,10 @@ record DrillDown(Session session, TaskFailures failures, ScanStage.Scans archive
         int cap = session.job.offenderCap();
         OffenderList listed = parts.size() == 1
                 ? parts.getFirst().offenders()
-                : OffenderList.of(parts.stream()
+                : OffenderList.of(Offender.sorted(parts.stream()
                         .flatMap(part -> part.offenders().read().stream())
                         .limit(cap)
-                        .sorted(Offender.ORDER)
-                        .toList());
+                        .toList()));
         // A list that stays within the cap claims to be complete, so its rows must make up the whole difference.
         boolean claimsAll = found <= cap;
         boolean exact = sides.isExplainedBy(attempt, sums);
