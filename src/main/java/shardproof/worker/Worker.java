@@ -58,12 +58,15 @@ public final class Worker implements AutoCloseable {
 
     private final Set<String> dropped = ConcurrentHashMap.newKeySet();
     private final BlockingQueue<Report> reports = new LinkedBlockingQueue<>();
-    private final AtomicInteger executing = new AtomicInteger();
-    private final Semaphore slotFreed = new Semaphore(0);
-    private final Map<String, TaskContext> taskContexts = new ConcurrentHashMap<>();
+    private final AtomicInteger sharesTaken = new AtomicInteger();
+    private final Semaphore placeFreed = new Semaphore(0);
+    private final Map<String, Contexts> taskContexts = new ConcurrentHashMap<>();
     private volatile int capacity;
     private volatile boolean closing;
     private long sequence;
+
+    /** What a job's ordinary tasks share, and what its light ones do. */
+    private record Contexts(TaskContext whole, TaskContext light) {}
 
     private interface Step {
         void run() throws InterruptedException;
@@ -123,7 +126,7 @@ public final class Worker implements AutoCloseable {
         leaving.interrupt();
         var _ = Uninterruptibles.awaitTerminationUninterruptibly(threads, CLOSE_WAIT);
         synchronized (taskContexts) {
-            taskContexts.values().forEach(TaskContext::clear);
+            taskContexts.values().forEach(each -> each.whole.clear());
         }
     }
 
@@ -164,29 +167,32 @@ public final class Worker implements AutoCloseable {
     }
 
     private void poll() throws InterruptedException {
-        slotFreed.drainPermits();
-        if (executing.get() >= capacity) {
-            var _ = slotFreed.tryAcquire(HEARTBEAT.toMillis(), TimeUnit.MILLISECONDS);
+        placeFreed.drainPermits();
+        if (freePlaces() == 0) {
+            var _ = placeFreed.tryAcquire(HEARTBEAT.toMillis(), TimeUnit.MILLISECONDS);
         }
-        int wanted = Math.max(0, capacity - executing.get());
         Reply.Assigned reply = api.call(new Request.Poll(
                 id,
                 name,
                 JobContext.SOFTWARE,
                 ++sequence,
                 slots,
-                wanted,
+                freePlaces(),
                 List.copyOf(held),
-                Map.copyOf(Maps.transformValues(taskContexts, taskContext -> taskContext.tally.activity())),
+                Map.copyOf(Maps.transformValues(taskContexts, each -> each.whole.tally.activity())),
                 store.throttling().orElse(null)));
         dropped.clear();
         dropped.addAll(reply.dropped());
         for (Assignment assignment : reply.tasks()) {
             if (held.add(assignment.id())) {
-                executing.incrementAndGet();
+                sharesTaken.addAndGet(assignment.shares());
                 threads.execute(() -> execute(assignment));
             }
         }
+    }
+
+    private int freePlaces() {
+        return Math.max(0, capacity - Math.ceilDiv(sharesTaken.get(), Assignment.SHARES_A_PLACE));
     }
 
     private void execute(Assignment assignment) {
@@ -212,8 +218,10 @@ public final class Worker implements AutoCloseable {
         if (!closing) {
             reports.add(report);
         }
-        executing.decrementAndGet();
-        slotFreed.release();
+        sharesTaken.addAndGet(-assignment.shares());
+        if (freePlaces() > 0) {
+            placeFreed.release();
+        }
     }
 
     private void beforeFile(Assignment assignment, String path) {
@@ -231,23 +239,24 @@ public final class Worker implements AutoCloseable {
 
     private TaskContext taskContext(Assignment assignment) {
         synchronized (taskContexts) {
-            TaskContext taskContext = taskContexts.get(assignment.job());
-            if (taskContext == null || !taskContext.revision().equals(assignment.revision())) {
+            Contexts known = taskContexts.get(assignment.job());
+            if (known == null || !known.whole.revision().equals(assignment.revision())) {
                 Reply.Context context = api.call(new Request.Context(assignment.job()));
                 if (!context.revision().equals(assignment.revision())) {
                     throw new CancellationException("the job has changed");
                 }
-                if (taskContext != null || taskContexts.size() >= MAX_CONTEXTS) {
-                    taskContexts.values().forEach(TaskContext::clear);
+                if (known != null || taskContexts.size() >= MAX_CONTEXTS) {
+                    taskContexts.values().forEach(each -> each.whole.clear());
                     taskContexts.clear();
                 }
-                taskContext = new TaskContext(
+                TaskContext whole = new TaskContext(
                         context, store, folder, slots, Runtime.getRuntime().maxMemory());
-                taskContext.tellFindings(api);
-                taskContexts.put(assignment.job(), taskContext);
+                whole.tellFindings(api);
+                known = new Contexts(whole, new TaskContext(whole, Assignment.SHARES_A_PLACE));
+                taskContexts.put(assignment.job(), known);
             }
-            capacity = taskContext.capacity;
-            return taskContext;
+            capacity = known.whole.capacity;
+            return assignment.light() ? known.light : known.whole;
         }
     }
 

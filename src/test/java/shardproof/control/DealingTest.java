@@ -110,6 +110,18 @@ class DealingTest {
                 .containsExactly("small 0", "small 1", "large 3");
     }
 
+    @Test
+    void fourLightTasksTakeThePlaceOfOne() {
+        submit("scan", 0, 9);
+        for (int task = 0; task < 9; task++) {
+            var _ = scheduler.submit(
+                    new Assignment("" + task, "job", "revision", new Task.Inspect("node", 0, 1), false, true));
+        }
+
+        assertThat(poll("one", 1, List.of())).containsExactly("0", "1", "2", "3");
+        assertThat(poll("other", 2, List.of())).containsExactly("4", "5", "6", "7", "8", "scan");
+    }
+
     /** What an idle worker is given first, while each of the others keeps one task. */
     private List<String> copiesWithin(int seconds, Map<String, String> taskByWorker) {
         for (int tick = 0; tick < seconds * Environment.TICKS_PER_SECOND; tick++) {

@@ -26,6 +26,7 @@ final class KnownWorker {
     boolean reserved;
 
     private final List<Assignment> granted = new ArrayList<>();
+    private long grantedShares;
 
     KnownWorker(Request.Poll poll) {
         this.poll = poll;
@@ -40,7 +41,7 @@ final class KnownWorker {
     }
 
     boolean hasRoom() {
-        return !reserved && granted.size() < poll.wanted();
+        return !reserved && grantedShares < (long) Assignment.SHARES_A_PLACE * poll.wanted();
     }
 
     boolean hasGrants() {
@@ -51,7 +52,10 @@ final class KnownWorker {
     void grant(OpenTask task, long tick) {
         lease(task, tick);
         Assignment plain = task.assignment;
-        granted.add(new Assignment(plain.id(), plain.job(), plain.revision(), plain.task(), reserved));
+        // A task that runs alone gets all the memory that a task may have.
+        granted.add(new Assignment(
+                plain.id(), plain.job(), plain.revision(), plain.task(), reserved, plain.light() && !reserved));
+        grantedShares += granted.getLast().shares();
     }
 
     void lease(OpenTask task, long tick) {
@@ -71,6 +75,7 @@ final class KnownWorker {
         if (!reply.isDone()) {
             reply.complete(new Reply.Assigned(List.copyOf(granted), List.copyOf(revoked), fleet));
             granted.clear();
+            grantedShares = 0;
         }
     }
 }

@@ -24,6 +24,7 @@ public final class TaskCache {
     private final Session session;
     private final KeptResults results;
     private final String salt;
+    private final LightTasks light;
 
     /** Results of an earlier leader's long tasks that came in before this one asked for them. */
     private final Map<String, Result> early = new HashMap<>();
@@ -38,6 +39,7 @@ public final class TaskCache {
         this.session = session;
         this.results = results;
         this.salt = salt;
+        light = LightTasks.of(session.job, session.environment.workFolder());
     }
 
     long finishedTasks() {
@@ -89,7 +91,7 @@ public final class TaskCache {
         }
         String counter = Task.counterOf(task.getClass());
         return session.scheduler
-                .submit(new Assignment(id, session.job.name(), session.revision, task, false))
+                .submit(new Assignment(id, session.job.name(), session.revision, task, false, light.include(task)))
                 .thenApply(result -> {
                     results.count(result instanceof Result.Partial ? "partialScanTasks" : counter, 1);
                     finishedTasks++;

@@ -1,0 +1,40 @@
+package shardproof.control.session;
+
+import java.util.stream.Stream;
+import shardproof.job.Job;
+import shardproof.job.Layout;
+import shardproof.store.Stores;
+import shardproof.task.Task;
+
+/**
+ * Tells the tasks whose time is a few round trips to a remote store, and whose input fits a share of a task's memory.
+ * A job has some for each shard, and workers would otherwise stand idle through them.
+ */
+record LightTasks(boolean remote) {
+    private static final long MOST_ROWS = 1_000_000;
+    private static final long MOST_JOINED_BYTES = 4 << 20;
+    private static final long MOST_REREAD_BYTES = 128 << 20;
+    private static final int MOST_OBJECTS = 32;
+
+    /** A summary's tables grow with the cap. */
+    private static final int MOST_CAP = 1000;
+
+    static LightTasks of(Job job, String workFolder) {
+        return new LightTasks(Stream.concat(Stream.of(workFolder), new Layout(job).roots().stream())
+                .anyMatch(Stores::isRemote));
+    }
+
+    boolean include(Task<?> task) {
+        return remote
+                && switch (task) {
+                    case Task.CheckUnique check -> check.shardRows() <= MOST_ROWS;
+                    case Task.Compare compare ->
+                        compare.source().size() + compare.archive().size() <= MOST_OBJECTS && compare.cap() <= MOST_CAP;
+                    case Task.Extract extract -> extract.bytes() <= MOST_REREAD_BYTES;
+                    case Task.Join join -> join.shardBytes() <= MOST_JOINED_BYTES;
+                    case Task.Inspect inspect -> inspect.parts() <= MOST_OBJECTS;
+                    case Task.Seal _ -> true;
+                    default -> false;
+                };
+    }
+}
