@@ -18,16 +18,17 @@ import shardproof.store.Stores;
  *
  * @param requests the most fetches under way; with 1, no thread is started
  * @param bytes the most fetched and not yet consumed, unless one item is larger
+ * @param firstBytes that bound at first; it doubles with each round of fetches that the consumer has to wait for
  */
-public record ReadAhead(int requests, long bytes) {
+public record ReadAhead(int requests, long bytes, long firstBytes) {
     private static final ReadAhead NONE = new ReadAhead(1, 0);
     private static final ReadAhead REMOTE = new ReadAhead(64, 48 << 20);
 
-    /**
-     * The window starts at this size, and doubles with each round of fetches that the consumer has to wait for. A wider
-     * one would only cost connections and memory.
-     */
-    private static final long FIRST_BYTES = 1 << 20;
+    private static final long SLOW_START_BYTES = 1 << 20;
+
+    public ReadAhead(int requests, long bytes) {
+        this(requests, bytes, bytes);
+    }
 
     public interface Fetch<T, V> {
         V apply(T item) throws IOException;
@@ -43,7 +44,12 @@ public record ReadAhead(int requests, long bytes) {
     }
 
     public ReadAhead within(long limitBytes) {
-        return new ReadAhead(requests, Math.min(bytes, limitBytes));
+        return new ReadAhead(requests, Math.min(bytes, limitBytes), firstBytes);
+    }
+
+    /** For a consumer that computes, where a wider window than it needs would only cost connections and memory. */
+    public ReadAhead withSlowStart() {
+        return new ReadAhead(requests, bytes, SLOW_START_BYTES);
     }
 
     /** Goes on past lost objects and then reports them together, so that one repair covers them all. */
@@ -54,7 +60,7 @@ public record ReadAhead(int requests, long bytes) {
         int started = 0;
         int startedAtGrowth = 0;
         long held = 0;
-        long allowed = Math.min(bytes, FIRST_BYTES);
+        long allowed = Math.min(bytes, firstBytes);
         try {
             for (T item : items) {
                 while (requests > 1
