@@ -95,9 +95,13 @@ public sealed interface Task<R extends Result> {
     @JsonTypeName("count-collisions")
     record CountCollisions(int shard, List<Stored> scans, List<Ref> repeated) implements Kept<Result.Counted> {}
 
-    /** Adds up summaries. */
+    /** Adds up summaries, for the shards from {@code fromShard} to before {@code toShard}. */
     @JsonTypeName("merge")
-    record Merge(List<Ref> summaries) implements Kept<Result.Merged> {}
+    record Merge(List<Ref> summaries, int fromShard, int toShard) implements Kept<Result.Merged> {
+        public Merge(List<Ref> summaries) {
+            this(summaries, 0, Integer.MAX_VALUE);
+        }
+    }
 
     /** Compares the summaries of a shard's sides. {@code repeats} and {@code repeated} come from its uniqueness checks. */
     @JsonTypeName("compare")

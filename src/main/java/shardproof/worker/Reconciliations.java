@@ -57,16 +57,18 @@ record Reconciliations(TaskContext context, Scratch scratch, EvidenceStore evide
 
     Result.Merged merge(Task.Merge task) throws IOException {
         List<Scratch.Index> summaries = scratch.open(task.summaries());
-        int shards = context.job.shardCount();
-        long bytes = summaries.stream().mapToLong(each -> each.bytes(0, shards)).sum();
+        int from = task.fromShard();
+        int to = Math.min(task.toShard(), context.job.shardCount());
+        int shards = to - from;
+        long bytes = summaries.stream().mapToLong(each -> each.bytes(from, to - 1)).sum();
         // A sum is no larger than its parts, nor than full tables for all its shards.
         long passes = Math.ceilDiv(Math.min(3 * bytes, shards * SHARD_BYTES) + 1, context.budgetBytes / 2);
         int shardsPerPass = (int) Math.ceilDiv(shards, passes);
         List<Block> blocks = new ArrayList<>();
         Map<Integer, Digest> files = new TreeMap<>();
         long rows = 0;
-        for (int first = 0; first < shards; first += shardsPerPass) {
-            Summary sum = sum(summaries, first, first + shardsPerPass - 1);
+        for (int first = from; first < to; first += shardsPerPass) {
+            Summary sum = sum(summaries, first, Math.min(first + shardsPerPass, to) - 1);
             blocks.addAll(sum.blocks(Long.MAX_VALUE));
             files.putAll(sum.fileDigests());
             rows += sum.rows();

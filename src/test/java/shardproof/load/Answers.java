@@ -76,7 +76,7 @@ record Answers(Estate estate, Set<Integer> damaged) {
             case Task.Merge task ->
                 new Result.Merged(
                         ref(task.summaries().getFirst(), rows(task.summaries()), estate.shards()),
-                        rows(task.summaries()));
+                        task.fromShard() == 0 ? rows(task.summaries()) : 0);
             case Task.Compare task -> compared(task);
             case Task.Collect task ->
                 new Result.Collected(ref(task, 0, task.leads().size()));

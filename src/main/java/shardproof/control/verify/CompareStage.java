@@ -208,7 +208,7 @@ final class CompareStage {
                 source.scans().sum(Result.Scanned::rows),
                 source.fingerprints(),
                 archived.rows(),
-                archived.merged().stream().mapToLong(Result.Merged::rows).sum());
+                archived.merged().stream().mapToLong(sum -> sum.result().rows()).sum());
     }
 
     private @Nullable Refusal sourceFault(int shard, ScanStage.Scans scans) {

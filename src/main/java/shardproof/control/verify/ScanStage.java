@@ -53,6 +53,14 @@ public record ScanStage(
     /** A merged summary has nearly the same size for few files as for many, and every comparison opens each one. */
     private static final long LEAST_GROUP_BYTES = 256 << 20;
 
+    /** A frozen archive seldom changes, so it has this many times fewer groups than its bytes would give a live one. */
+    private static final int FROZEN_GROUP_FACTOR = 16;
+
+    /** Every verdict waits for the merges, so few groups are cut by shard into about so many tasks. */
+    private static final int MERGES = 16;
+
+    private static final long LEAST_MERGE_BYTES = 16 << 20;
+
     /** A live archive's summaries list its files, so each file weighs on a merge like this many bytes. */
     private static final long LIVE_FILE_BYTES = 4096;
 
@@ -120,7 +128,7 @@ public record ScanStage(
          * changes two groups at most.
          */
         List<Scans> groups(boolean live) {
-            long weight = bytes() + (live ? LIVE_FILE_BYTES * sum(Result.Scanned::dataFiles) : 0);
+            long weight = live ? bytes() + LIVE_FILE_BYTES * sum(Result.Scanned::dataFiles) : bytes() / FROZEN_GROUP_FACTOR;
             // Large chunks have large summaries, and every verdict waits for the slowest merge.
             long units = Math.max(all.size(), bytes() / (2 * LEAST_GROUP_BYTES));
             int most = Math.clamp(weight / LEAST_GROUP_BYTES, 1, (int) Math.sqrt((double) units) + 1);
@@ -149,12 +157,15 @@ public record ScanStage(
         static final Source NONE = new Source(Scans.NONE, 0, 0, List.of());
     }
 
+    /** The merged summary of a group of scans, for the shards from {@code fromShard} to before {@code toShard}. */
+    record Sum(int fromShard, int toShard, Result.Merged result) {}
+
     /** The archive, with its scans' totals. {@code node} is its part of every manifest, or empty if it is live. */
     public record Archive(
             Scans scans,
             Digest files,
             long rows,
-            List<Result.Merged> merged,
+            List<Sum> merged,
             List<Result.Deferred> deferredFaults,
             String node) {
         /** The faults that concern a shard, in files whose rows were all compared. */
@@ -169,12 +180,15 @@ public record ScanStage(
         /** For a live archive, the digest of the paths, versions and contents of the files that hold a shard's rows. */
         public Digest filesOf(int shard) {
             return merged.stream()
-                    .map(sum -> sum.files().getOrDefault(shard, Digest.EMPTY))
+                    .map(sum -> sum.result().files().getOrDefault(shard, Digest.EMPTY))
                     .reduce(Digest.EMPTY, Digest::plus);
         }
 
-        List<Ref> summaries() {
-            return merged.stream().map(Result.Merged::summary).toList();
+        List<Ref> summariesOf(int shard) {
+            return merged.stream()
+                    .filter(sum -> sum.fromShard() <= shard && shard < sum.toShard())
+                    .map(sum -> sum.result().summary())
+                    .toList();
         }
     }
 
@@ -224,9 +238,7 @@ public record ScanStage(
 
     public CompletableFuture<Archive> archive() {
         return scan(FileRole.ARCHIVE).thenCompose(scans -> {
-            CompletableFuture<List<Result.Merged>> merged = failures.all(scans.groups(session.job.live()).stream()
-                    .map(group -> session.run(FileRole.ARCHIVE, new Task.Merge(group.summaries()), group.summaries()))
-                    .toList());
+            CompletableFuture<List<Sum>> merged = merge(scans);
             List<Result.Deferred> deferred = scans.all().stream()
                     .flatMap(scan -> scan.deferredFaults().stream())
                     .toList();
@@ -240,11 +252,28 @@ public record ScanStage(
         });
     }
 
+    private CompletableFuture<List<Sum>> merge(Scans scans) {
+        List<Scans> groups = scans.groups(session.job.live());
+        int shards = session.job.shardCount();
+        List<CompletableFuture<Sum>> sums = new ArrayList<>();
+        for (Scans group : groups) {
+            // A power of two, so that a group's tasks seldom change with the other groups or its own size.
+            int parts = Integer.highestOneBit(Math.clamp(
+                    group.bytes() / LEAST_MERGE_BYTES, 1, Math.clamp(MERGES / groups.size(), 1, shards)));
+            for (int part = 0; part < parts; part++) {
+                Task.Merge task = new Task.Merge(group.summaries(), shards * part / parts, shards * (part + 1) / parts);
+                sums.add(session.run(FileRole.ARCHIVE, task, task)
+                        .thenApply(merged -> new Sum(task.fromShard(), task.toShard(), merged)));
+            }
+        }
+        return failures.all(sums);
+    }
+
     CompletableFuture<Comparison> compare(int shard, Source source, Archive archive) {
         Task.Compare task = new Task.Compare(
                 shard,
                 source.scans().summaries(),
-                archive.summaries(),
+                archive.summariesOf(shard),
                 source.repeats(),
                 source.repeated(),
                 session.job.offenderCap());
@@ -256,7 +285,7 @@ public record ScanStage(
         Digest files = archive.filesOf(shard);
         // The files alone do not determine their entries, which also count rows.
         List<?> identity = List.of(shard, files, listing.state().readingOf(FileRole.ARCHIVE));
-        return failures.watch(session.run(shard, new Task.WritePages(shard, archive.summaries()), identity)
+        return failures.watch(session.run(shard, new Task.WritePages(shard, archive.summariesOf(shard)), identity)
                 .thenApply(paged -> {
                     if (!paged.files().equals(files)) {
                         throw new TaskFailedException(Result.Refused.of(new Refusal(
