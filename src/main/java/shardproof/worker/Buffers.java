@@ -15,14 +15,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Private room for input, so that the bytes that are checksummed are the bytes that are parsed. It is reused memory up
- * to a limit, and past that a mapped temporary file.
+ * to a limit, and past that one of the {@link SpoolFiles}.
  */
 final class Buffers {
     private static final long LEAST_BYTES = 16 << 10;
     private static final long LARGE_BYTES = 8 << 20;
-    private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(256 << 10);
 
-    private final Path spoolFolder;
+    private final SpoolFiles spools;
     private final long memoryLimitBytes;
 
     /** Room that is given back by closing it. */
@@ -34,7 +33,7 @@ final class Buffers {
     }
 
     Buffers(Path spoolFolder, long memoryLimitBytes) {
-        this.spoolFolder = spoolFolder;
+        spools = new SpoolFiles(spoolFolder);
         this.memoryLimitBytes = memoryLimitBytes;
     }
 
@@ -56,7 +55,7 @@ final class Buffers {
             }
             giveBack(last);
             if (!fitsInMemory(size)) {
-                return spool(size);
+                return spools.take(size);
             }
             if (capacity < LARGE_BYTES || !oversized.tryAcquire()) {
                 return lend(DirectMemory.SHARED.take(capacity), size);
@@ -91,31 +90,7 @@ final class Buffers {
     /** Fails before a task has read anything, if the disk could not take its largest file. */
     void requireRoom(long size) throws IOException {
         if (!fitsInMemory(size)) {
-            Files.createDirectories(spoolFolder);
-            if (Files.getFileStore(spoolFolder).getUsableSpace() < size) {
-                throw new WorkerDiskException(spoolFolder, size, "the disk is too full");
-            }
-        }
-    }
-
-    @SuppressWarnings("MustBeClosedChecker") // Closing the buffer closes the arena.
-    private Buffer spool(long size) throws IOException {
-        Files.createDirectories(spoolFolder);
-        try (FileChannel channel = FileChannel.open(
-                Files.createTempFile(spoolFolder, "input", null),
-                StandardOpenOption.READ,
-                StandardOpenOption.WRITE,
-                StandardOpenOption.DELETE_ON_CLOSE)) {
-            // A mapping cannot report a full disk, so its blocks are claimed by writing them first.
-            for (long at = 0; at < size; ) {
-                at += channel.write(ZEROS.slice(0, (int) Math.min(ZEROS.capacity(), size - at)), at);
-            }
-            Arena arena = Arena.ofShared();
-            return new Buffer(channel.map(FileChannel.MapMode.READ_WRITE, 0, size, arena), arena::close);
-        } catch (ClosedByInterruptException e) {
-            throw e;
-        } catch (IOException e) {
-            throw new WorkerDiskException(spoolFolder, size, String.valueOf(e.getMessage()));
+            spools.requireRoom(size);
         }
     }
 }

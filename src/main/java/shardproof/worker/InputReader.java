@@ -95,7 +95,7 @@ final class InputReader {
             blocks = null;
             try {
                 if (isHeldWhole()) {
-                    context.store.read(file, buffer.bytes());
+                    sha256 = context.store.readWithSha256(file, buffer.bytes()).orElse(null);
                 } else {
                     sha256 = checksumInSteps();
                 }

@@ -65,6 +65,32 @@ class BuffersTest {
     }
 
     @Test
+    void aSpoolFileServesAgainButNeverTwoAtOnce(@TempDir Path folder) throws IOException {
+        SpoolFiles spools = new SpoolFiles(folder);
+        long address;
+        try (Buffers.Buffer first = spools.take(2 * MIB)) {
+            address = first.bytes().address();
+        }
+
+        try (Buffers.Buffer second = spools.take(MIB);
+                Buffers.Buffer third = spools.take(MIB)) {
+            assertThat(second.bytes()).returns(address, MemorySegment::address).returns((long) MIB, MemorySegment::byteSize);
+            assertThat(third.bytes().asOverlappingSlice(second.bytes())).isEmpty();
+        }
+    }
+
+    @Test
+    void idleSpoolFilesThatAreTooSmallAreDeleted(@TempDir Path folder) throws IOException {
+        SpoolFiles spools = new SpoolFiles(folder);
+        Buffers.Buffer small = spools.take(MIB);
+        small.close();
+
+        spools.take(2 * MIB).close();
+
+        assertThat(small.bytes().scope().isAlive()).isFalse();
+    }
+
+    @Test
     void aFullPoolKeepsNoMore() {
         DirectMemory pool = new DirectMemory(MIB);
         List<MemorySegment> taken = List.of(pool.take(MIB), pool.take(MIB));
