@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -40,6 +41,30 @@ public final class ArchiveIndex extends KeyIndex {
 
         int unaryBytes() {
             return Math.ceilDiv(rows + (1 << bucketBits()), Byte.SIZE);
+        }
+    }
+
+    /** Finds ascending buckets in the unary bits, where a zero ends each bucket. */
+    private static final class Buckets {
+        private final long[] words;
+        private int word;
+        private int zerosBefore;
+
+        Buckets(long[] words) {
+            this.words = words;
+        }
+
+        /** The first bit of any bucket but the first, or one past all rows. */
+        int start(int bucket) {
+            for (; word < words.length; word++) {
+                long zeros = ~words[word];
+                if (zerosBefore + Long.bitCount(zeros) >= bucket) {
+                    long last = Long.expand(1L << (bucket - zerosBefore - 1), zeros);
+                    return word * Long.SIZE + Long.numberOfTrailingZeros(last) + 1;
+                }
+                zerosBefore += Long.bitCount(zeros);
+            }
+            return word * Long.SIZE;
         }
     }
 
@@ -125,37 +150,29 @@ public final class ArchiveIndex extends KeyIndex {
         }
     }
 
-    /** Walks the buckets beside the ascending keys, and skips those in which no key falls a byte at a time. */
+    /** Leaps in turn to the next key's bucket and to the next row's keys, so the fewer of them set the cost. */
     private static int countMatches(ByteBuffer payload, Shape shape, long[] keys) {
         int unaryAt = payload.position();
+        BitSet unary = BitSet.valueOf(payload.slice(unaryAt, shape.unaryBytes()));
+        Buckets buckets = new Buckets(unary.toLongArray());
         int keyShift = DifferenceTable.KEY_BITS - shape.bucketBits() - shape.lowBits();
         int bucketShift = keyShift + shape.lowBits();
-        int rank = 0;
-        int next = 0;
         int matches = 0;
-        for (int index = 0; rank < shape.rows(); index++) {
-            int bits = payload.get(unaryAt + index) & 0xff;
-            int bitsAfter = (index + 1) * Byte.SIZE;
-            if (bitsAfter - rank - Integer.bitCount(bits) < keys[next] >>> bucketShift) {
-                rank += Integer.bitCount(bits);
-                continue;
+        for (int bit = 0, rank = 0, next = 0; next < keys.length; bit++, rank++) {
+            int wanted = (int) (keys[next] >>> bucketShift);
+            if (wanted > bit - rank) {
+                bit = buckets.start(wanted);
+                rank = bit - wanted;
             }
-            for (; bits != 0; bits &= bits - 1, rank++) {
-                long bucket = (long) index * Byte.SIZE + Integer.numberOfTrailingZeros(bits) - rank;
-                if (keys[next] >>> bucketShift < bucket) {
-                    next = firstFrom(keys, next, bucket << bucketShift);
-                    if (next == keys.length) {
-                        return matches;
-                    }
-                }
-                if (keys[next] >>> bucketShift == bucket) {
-                    long prefix = bucket << shape.lowBits() | low(payload, unaryAt, shape, rank);
-                    int match = firstFrom(keys, next, prefix << keyShift);
-                    if (match < keys.length && keys[match] >>> keyShift == prefix) {
-                        matches++;
-                    }
-                }
+            bit = unary.nextSetBit(bit);
+            if (bit < 0) {
+                break;
             }
+            long bucket = bit - rank;
+            long prefix = bucket << shape.lowBits() | low(payload, unaryAt, shape, rank);
+            next = firstFrom(keys, next, bucket << bucketShift);
+            int match = firstFrom(keys, next, prefix << keyShift);
+            matches += match < keys.length && keys[match] >>> keyShift == prefix ? 1 : 0;
         }
         return matches;
     }
@@ -169,8 +186,14 @@ public final class ArchiveIndex extends KeyIndex {
         return low;
     }
 
+    /** A galloping search: where keys are as many as rows, the next one is mostly a step or two away. */
     private static int firstFrom(long[] keys, int start, long least) {
-        int found = Arrays.binarySearch(keys, start, keys.length, least);
+        int from = start;
+        int step = 1;
+        for (; from + step < keys.length && keys[from + step - 1] < least; step *= 2) {
+            from += step;
+        }
+        int found = Arrays.binarySearch(keys, from, Math.min(from + step, keys.length), least);
         return found >= 0 ? found : -found - 1;
     }
 }
