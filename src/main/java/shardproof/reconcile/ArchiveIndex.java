@@ -168,7 +168,7 @@ public final class ArchiveIndex extends KeyIndex {
             if (bit < 0) {
                 break;
             }
-            long bucket = bit - rank;
+            long bucket = (long) bit - rank;
             long prefix = bucket << shape.lowBits() | low(payload, unaryAt, shape, rank);
             next = firstFrom(keys, next, bucket << bucketShift);
             int match = firstFrom(keys, next, prefix << keyShift);

@@ -47,7 +47,7 @@ public sealed interface Task<R extends Result> {
         /** Chunks are small enough for every core to have many, and large enough for their results to stay few. */
         private static final int CHUNKS_PER_JOB = 256;
 
-        private static final long LEAST_CHUNK_BYTES = 4 << 20;
+        private static final long LEAST_CHUNK_BYTES = 16 << 20;
         private static final long MOST_CHUNK_BYTES = 4L << 30;
 
         /** The size of new chunks, once this task has itself listed {@code listedBytes}. */

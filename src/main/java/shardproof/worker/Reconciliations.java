@@ -60,7 +60,8 @@ record Reconciliations(TaskContext context, Scratch scratch, EvidenceStore evide
         int from = task.fromShard();
         int to = Math.min(task.toShard(), context.job.shardCount());
         int shards = to - from;
-        long bytes = summaries.stream().mapToLong(each -> each.bytes(from, to - 1)).sum();
+        long bytes =
+                summaries.stream().mapToLong(each -> each.bytes(from, to - 1)).sum();
         // A sum is no larger than its parts, nor than full tables for all its shards.
         long passes = Math.ceilDiv(Math.min(3 * bytes, shards * SHARD_BYTES) + 1, context.budgetBytes / 2);
         int shardsPerPass = (int) Math.ceilDiv(shards, passes);

@@ -56,8 +56,14 @@ class KeyIndexTest {
         Multiset<Place> forAll = count(
                 archive, runs, rowGroups.values().stream().flatMap(List::stream).toList());
         rowGroups.forEach((place, rows) -> assertThat(forAll.count(place)).isEqualTo(rows.size()));
-        Multiset<Place> forSome = count(archive, runs, rowGroups.values().stream().flatMap(rows -> Lists.partition(rows, 97).stream().map(List::getFirst)).toList());
-        rowGroups.forEach((place, rows) -> assertThat(forSome.count(place)).isGreaterThanOrEqualTo(Math.ceilDiv(rows.size(), 97)));
+        Multiset<Place> forSome = count(
+                archive,
+                runs,
+                rowGroups.values().stream()
+                        .flatMap(rows -> Lists.partition(rows, 97).stream().map(List::getFirst))
+                        .toList());
+        rowGroups.forEach((place, rows) ->
+                assertThat(forSome.count(place)).isGreaterThanOrEqualTo(Math.ceilDiv(rows.size(), 97)));
     }
 
     @Test

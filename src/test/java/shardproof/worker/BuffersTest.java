@@ -74,7 +74,9 @@ class BuffersTest {
 
         try (Buffers.Buffer second = spools.take(MIB);
                 Buffers.Buffer third = spools.take(MIB)) {
-            assertThat(second.bytes()).returns(address, MemorySegment::address).returns((long) MIB, MemorySegment::byteSize);
+            assertThat(second.bytes())
+                    .returns(address, MemorySegment::address)
+                    .returns((long) MIB, MemorySegment::byteSize);
             assertThat(third.bytes().asOverlappingSlice(second.bytes())).isEmpty();
         }
     }

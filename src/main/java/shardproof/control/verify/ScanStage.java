@@ -128,7 +128,8 @@ public record ScanStage(
          * changes two groups at most.
          */
         List<Scans> groups(boolean live) {
-            long weight = live ? bytes() + LIVE_FILE_BYTES * sum(Result.Scanned::dataFiles) : bytes() / FROZEN_GROUP_FACTOR;
+            long weight =
+                    live ? bytes() + LIVE_FILE_BYTES * sum(Result.Scanned::dataFiles) : bytes() / FROZEN_GROUP_FACTOR;
             // Large chunks have large summaries, and every verdict waits for the slowest merge.
             long units = Math.max(all.size(), bytes() / (2 * LEAST_GROUP_BYTES));
             int most = Math.clamp(weight / LEAST_GROUP_BYTES, 1, (int) Math.sqrt((double) units) + 1);
@@ -162,12 +163,7 @@ public record ScanStage(
 
     /** The archive, with its scans' totals. {@code node} is its part of every manifest, or empty if it is live. */
     public record Archive(
-            Scans scans,
-            Digest files,
-            long rows,
-            List<Sum> merged,
-            List<Result.Deferred> deferredFaults,
-            String node) {
+            Scans scans, Digest files, long rows, List<Sum> merged, List<Result.Deferred> deferredFaults, String node) {
         /** The faults that concern a shard, in files whose rows were all compared. */
         List<Refusal> readBack(int shard) {
             return deferredFaults.stream()
@@ -258,8 +254,8 @@ public record ScanStage(
         List<CompletableFuture<Sum>> sums = new ArrayList<>();
         for (Scans group : groups) {
             // A power of two, so that a group's tasks seldom change with the other groups or its own size.
-            int parts = Integer.highestOneBit(Math.clamp(
-                    group.bytes() / LEAST_MERGE_BYTES, 1, Math.clamp(MERGES / groups.size(), 1, shards)));
+            int parts = Integer.highestOneBit(
+                    Math.clamp(group.bytes() / LEAST_MERGE_BYTES, 1, Math.clamp(MERGES / groups.size(), 1, shards)));
             for (int part = 0; part < parts; part++) {
                 Task.Merge task = new Task.Merge(group.summaries(), shards * part / parts, shards * (part + 1) / parts);
                 sums.add(session.run(FileRole.ARCHIVE, task, task)
