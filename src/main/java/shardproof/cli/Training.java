@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import shardproof.common.VectorChoice;
-import shardproof.generate.AllTypes;
+import shardproof.generate.TrainingTable;
 
 /**
  * Runs that the build makes once, so that the JVM can keep their classes and method profiles. With these it optimises
@@ -18,27 +18,28 @@ public final class Training {
      * loads all that a cache holds.
      */
     static void writeData(Path folder) throws IOException {
+        for (TrainingTable table : TrainingTable.ALL) {
+            table.write(folder.resolve(table.name()));
+        }
         generate(
-                folder.resolve("damaged"),
-                "--rows=300000 --workspaces=6000 --shards=20 --whale-share=0.3 --time-order --file-rows=10000"
+                folder.resolve("revisions"),
+                "--rows=60000 --workspaces=600 --shards=40 --whale-share=0.6 --time-order --damage=20"
                         + " --kinds=missing,altered,duplicate-in-source,batch-written-twice,column-cut-short");
-        generate(
-                folder.resolve("sound"),
-                "--rows=300000 --workspaces=200 --shards=7 --narrow --source-codec=snappy --damage=none");
-        AllTypes.write(folder.resolve("types"));
+        generate(folder.resolve("sound"), "--rows=100 --workspaces=4 --shards=2 --damage=none");
     }
 
     /** Takes the folder that {@link #writeData} has filled. */
     public static void main(String[] arguments) {
         System.setProperty(VectorChoice.PLAIN_ONLY, "true");
-        Path damaged = Path.of(arguments[0], "damaged");
+        Path revisions = Path.of(arguments[0], "revisions");
         Path sound = Path.of(arguments[0], "sound");
-        Path types = Path.of(arguments[0], "types");
         String wave = sound.resolve("wave").toString();
-        // What is repeated here gets compiled early in every run, so each command runs only once or twice.
-        WarmUp.run("verify", job(types), state(types), "--json");
-        WarmUp.run("verify", job(damaged), state(damaged));
-        WarmUp.run("status", job(damaged), state(damaged));
+        for (TrainingTable table : TrainingTable.ALL) {
+            Path set = Path.of(arguments[0], table.name());
+            WarmUp.run("verify", job(set), state(set), "--json");
+        }
+        WarmUp.run("verify", job(revisions), state(revisions));
+        WarmUp.run("status", job(revisions), state(revisions));
         WarmUp.run("verify", job(sound), state(sound));
         WarmUp.run("certificate", job(sound), state(sound), "--shard=0", "--out", wave);
         WarmUp.run("check", wave, state(sound), "--shard=0");

@@ -56,7 +56,7 @@ final class ParquetEncoder implements AutoCloseable {
                         new ParquetFileWriter(output, type, ParquetFileWriter.Mode.CREATE, 0, 0, null, properties);
                 ColumnChunkPageWriteStore pages = new ColumnChunkPageWriteStore(
                         compressor, type, properties.getAllocator(), properties.getColumnIndexTruncateLength(), true);
-                ColumnWriteStore store = properties.newColumnWriteStore(type, pages)) {
+                ColumnWriteStore store = properties.newColumnWriteStore(type, pages, pages)) {
             ColumnWriter[] columns =
                     type.getColumns().stream().map(store::getColumnWriter).toArray(ColumnWriter[]::new);
             content.accept(columns, () -> {
