@@ -17,8 +17,8 @@ public final class VectorChoice<K> {
     /** The JVM's training sets this property, since the JVM makes no cache from a run that has added a module. */
     public static final String PLAIN_ONLY = "shardproof.plainKernels";
 
-    /** Loading and compiling a vector kernel takes most of a CPU second, which a smaller job would not earn back. */
-    private static final long BYTES_BEFORE_TRIAL = 128L << 20;
+    /** Loading and compiling a vector kernel takes half a CPU second, which a smaller job would not earn back. */
+    private static final long BYTES_BEFORE_TRIAL = 32L << 20;
 
     private static final Duration LONGEST_TRIAL = Duration.ofSeconds(10);
 
