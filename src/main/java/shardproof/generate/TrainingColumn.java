@@ -23,7 +23,8 @@ record TrainingColumn(List<TrainingType> fields, boolean list, int distinct, int
 
     String jobType() {
         String element = isStruct()
-                ? "struct<" + join(field -> "f" + field + ": " + fields.get(field).name(), ", ") + ">"
+                ? "struct<"
+                        + join(field -> "f" + field + ": " + fields.get(field).name(), ", ") + ">"
                 : fields.getFirst().name();
         return list ? "list<" + element + ">" : element;
     }

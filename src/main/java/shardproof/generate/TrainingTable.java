@@ -44,7 +44,8 @@ public record TrainingTable(
 
     public static final List<TrainingTable> ALL = List.of(
             new TrainingTable("flat", flatColumns(), 80_000, 4, 400, true),
-            new TrainingTable("narrow", columns(NAME, TIMESTAMP, of(INT, 4000, 0), of(NAME, 5, 0)), 400_000, 8, 3000, false),
+            new TrainingTable(
+                    "narrow", columns(NAME, TIMESTAMP, of(INT, 4000, 0), of(NAME, 5, 0)), 400_000, 8, 3000, false),
             new TrainingTable("long", columns(UUID, UUID, of(TEXT, MANY, 0), of(BYTES, MANY, 10)), 24_000, 4, 8, true),
             new TrainingTable(
                     "nested",
