@@ -17,7 +17,7 @@ import org.apache.parquet.io.api.Binary;
 record TrainingColumn(List<TrainingType> fields, boolean list, int distinct, int nullPercent) {
     private static final int LONGEST_LIST = 5;
 
-    static TrainingColumn of(TrainingType type, int distinct, int nullPercent) {
+    static TrainingColumn flat(TrainingType type, int distinct, int nullPercent) {
         return new TrainingColumn(List.of(type), false, distinct, nullPercent);
     }
 

@@ -1,6 +1,6 @@
 package shardproof.generate;
 
-import static shardproof.generate.TrainingColumn.of;
+import static shardproof.generate.TrainingColumn.flat;
 import static shardproof.generate.TrainingType.BOOL;
 import static shardproof.generate.TrainingType.BYTES;
 import static shardproof.generate.TrainingType.DATE;
@@ -45,14 +45,15 @@ public record TrainingTable(
     public static final List<TrainingTable> ALL = List.of(
             new TrainingTable("flat", flatColumns(), 80_000, 4, 400, true),
             new TrainingTable(
-                    "narrow", columns(NAME, TIMESTAMP, of(INT, 4000, 0), of(NAME, 5, 0)), 400_000, 8, 3000, false),
-            new TrainingTable("long", columns(UUID, UUID, of(TEXT, MANY, 0), of(BYTES, MANY, 10)), 24_000, 4, 8, true),
+                    "narrow", columns(NAME, TIMESTAMP, flat(INT, 4000, 0), flat(NAME, 5, 0)), 400_000, 8, 3000, false),
+            new TrainingTable(
+                    "long", columns(UUID, UUID, flat(TEXT, MANY, 0), flat(BYTES, MANY, 10)), 24_000, 4, 8, true),
             new TrainingTable(
                     "nested",
                     columns(
                             INT,
                             NAME,
-                            of(TIMESTAMP, MANY, 0),
+                            flat(TIMESTAMP, MANY, 0),
                             new TrainingColumn(List.of(NAME), true, FEW, 0),
                             new TrainingColumn(List.of(INT), true, MANY, 10),
                             new TrainingColumn(List.of(PHRASE, INT), false, 3000, 10),
@@ -160,12 +161,13 @@ public record TrainingTable(
                 INT,
                 INT,
                 Stream.of(INT, FLOAT, DECIMAL, TIMESTAMP, UUID, PHRASE, BOOL, DATE)
-                        .flatMap(type -> Stream.of(of(type, MANY, 0), of(type, FEW, 0), of(type, 20_000, 40)))
+                        .flatMap(type -> Stream.of(
+                                flat(type, MANY, 0), flat(type, FEW, 0), flat(type, 3000, 20), flat(type, MANY, 75)))
                         .toArray(TrainingColumn[]::new));
     }
 
     private static List<TrainingColumn> columns(TrainingType tenant, TrainingType id, TrainingColumn... others) {
-        return Stream.concat(Stream.of(of(tenant, MANY, 0), of(id, MANY, 0)), Stream.of(others))
+        return Stream.concat(Stream.of(flat(tenant, MANY, 0), flat(id, MANY, 0)), Stream.of(others))
                 .toList();
     }
 }
