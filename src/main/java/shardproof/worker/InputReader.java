@@ -154,8 +154,9 @@ final class InputReader {
                 .max(Comparator.comparingLong(StoredFile::size))
                 .orElseThrow()));
         // A file's buffer may be twice its size.
-        ReadAhead ahead =
-                ReadAhead.forPath(files.apply(items.getFirst()).path()).within(context.budgetBytes / 2);
+        ReadAhead ahead = ReadAhead.forPath(files.apply(items.getFirst()).path())
+                .within(context.budgetBytes / 2)
+                .withSlowStart();
         try (Buffers.Lender buffers = context.buffers.new Lender()) {
             ahead.forEach(
                     items,
