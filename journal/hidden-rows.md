@@ -44,11 +44,16 @@ Only the fixture from the real build showed it. A rule that replay runs must nev
 It now makes these wrong reads at any time, and has a new invariant: a row that an untruncated list calls absent is absent. With the
 confirmation and the search for copies switched off, 20 of 2,000 seeds failed, and six of the first eight were of this kind.
 
+Of seeds 0 to 24,999, 15 ended as the first case below describes, and one more was its form with wrong advice. The rest pass.
+
 ## What remains
 
 - **A wrong bit that hides the very row that offends,** such as a real duplicate moved out of the range. Only reading everything twice
   could tell. The random operator ends such a run and counts it, unless a list has called that row absent. A source file that seems
   to have a row outside the range is not printed for deletion.
+  One form of this still gives wrong advice (seed 23,998): a row lies in another value's folder, and is misread as that very value or out of the range.
+  It is `missing` in its own shard, and adding it leaves a hidden duplicate. After a misread value, the other shard has an extra key, and
+  its drill-down corrects the scan. Covering it would read every file of every unverified shard for one missing key, so the model was narrowed instead.
 - **A truncated list** may name a key whose row was misread as another key of the same shard, and leave that one out. The advice is
   then wrong, but the source still has the row, and the shard cannot pass until the file is read again. The cure would read all key
   columns of every truncated shard.

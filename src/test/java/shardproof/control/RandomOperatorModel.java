@@ -97,7 +97,7 @@ final class RandomOperatorModel {
     }
 
     /**
-     * One wrong read has hidden the very row that offends, and no report has had a part in that. Only reading everything
+     * One wrong read has hidden the very row that offends, before any repair. Only reading everything
      * twice could tell, so the run ends there.
      */
     static final class Coincidence extends RuntimeException {
@@ -318,6 +318,17 @@ final class RandomOperatorModel {
             List<Row> present = rowsOf(side).stream()
                     .filter(hasKey(offender).and(job::inRange))
                     .toList();
+            for (File file : offender.kind() == Offender.Kind.EXTRA ? List.<File>of() : side) {
+                // The hidden row already offends, by lying in a folder whose name rules it out.
+                if (files.wasDisplaced(file)
+                        && present.contains(file.rows().getFirst())
+                        && job.bindsWorkspace()
+                        && !file.path()
+                                .startsWith(
+                                        job.archiveFolder(file.rows().getFirst().workspace()))) {
+                    throw new Coincidence(file);
+                }
+            }
             require(
                     present.isEmpty() || Boolean.TRUE.equals(shard.truncated()),
                     ABSENT,
