@@ -218,23 +218,9 @@ public final class ColumnVector extends ValueWriter {
     }
 
     /** As {@link #putText} for each. Exports hold such text in every row, which earns it a loop of its own. */
-    public void putUuidTexts(byte[] text, int[] textOffsets, int[] textLengths, int count) {
-        for (int i = 0; i < count; i++) {
-            UuidText.parse(text, textOffsets[i], textOffsets[i] + textLengths[i], this);
-        }
-    }
-
-    /** See {@link #putUuidTexts}. */
     public void putTimestampTexts(byte[] text, int[] textOffsets, int[] textLengths, int count) {
         for (int i = 0; i < count; i++) {
             TimeText.parseTimestamp(text, textOffsets[i], textOffsets[i] + textLengths[i], this);
-        }
-    }
-
-    /** See {@link #putUuidTexts}. */
-    public void putDecimalTexts(byte[] text, int[] textOffsets, int[] textLengths, int count) {
-        for (int i = 0; i < count; i++) {
-            NumberText.parseDecimal(text, textOffsets[i], textOffsets[i] + textLengths[i], false, this);
         }
     }
 

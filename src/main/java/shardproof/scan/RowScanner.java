@@ -133,7 +133,7 @@ public final class RowScanner implements AutoCloseable {
         names = Column.names(columns);
         keyColumns = job.key().stream().mapToInt(names::indexOf).toArray();
         shardColumn = names.indexOf(job.shardColumn());
-        reader = new ParquetReader(columns);
+        reader = new ParquetReader(columns, shardColumn);
         Secrets secrets = new Secrets(hashKey);
         hash = new RowHash(secrets, names, slots);
         LongBuffer factors = secrets.words("fingerprint", 2);

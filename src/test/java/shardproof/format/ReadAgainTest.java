@@ -6,16 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.lang.foreign.MemorySegment;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import shardproof.format.parquet.ParquetReader;
 import shardproof.row.Column;
-import shardproof.row.Encoder;
 
 /** A second read gives exactly the chosen rows, and touches as little else as it promises. */
 class ReadAgainTest {
@@ -39,7 +35,7 @@ class ReadAgainTest {
                     .boxed()
                     .toList();
             int key = random.nextInt(all.isEmpty() ? 1 : all.getFirst().size());
-            assertThat(readAgain(FileContent.of(file), Tables.columns(file), key, chosen::contains))
+            assertThat(Tables.readAgain(FileContent.of(file), Tables.columns(file), key, chosen::contains))
                     .as("seed %d", seed)
                     .isEqualTo(chosen.stream().map(all::get).toList());
         }
@@ -54,9 +50,9 @@ class ReadAgainTest {
                 .editCompressed(page -> pages[0]++ == 2 ? new byte[page.length] : page)
                 .segment();
         List<Column> columns = Tables.columns(file);
-        assertThat(readAgain(FileContent.of(file), columns, 0, row -> row == 99 || row == 200))
+        assertThat(Tables.readAgain(FileContent.of(file), columns, 0, row -> row == 99 || row == 200))
                 .hasSize(2);
-        assertThatThrownBy(() -> readAgain(FileContent.of(file), columns, 0, row -> row == 100))
+        assertThatThrownBy(() -> Tables.readAgain(FileContent.of(file), columns, 0, row -> row == 100))
                 .isInstanceOf(FileFault.class);
     }
 
@@ -68,46 +64,9 @@ class ReadAgainTest {
                         header -> header.setCompressed_page_size(pages[0]++ == 0 ? -1 : header.compressed_page_size))
                 .segment();
         List<Column> columns = Tables.columns(file);
-        assertThat(readAgain(FileContent.of(file), columns, 1, _ -> false)).isEmpty();
-        assertThatThrownBy(() -> readAgain(FileContent.of(file), columns, 1, row -> row == 7))
+        assertThat(Tables.readAgain(FileContent.of(file), columns, 1, _ -> false))
+                .isEmpty();
+        assertThatThrownBy(() -> Tables.readAgain(FileContent.of(file), columns, 1, row -> row == 7))
                 .isInstanceOf(FileFault.class);
-    }
-
-    private static List<List<String>> readAgain(FileContent file, List<Column> columns, int key, IntPredicate chosen)
-            throws FileFault {
-        RowReader.RowChoice choice = new RowReader.RowChoice() {
-            private int next;
-
-            @Override
-            public boolean needs(int column) {
-                return column == key;
-            }
-
-            @Override
-            public int choose(RowReader.Batch batch, int[] wanted) throws FileFault {
-                int count = 0;
-                for (int row = 0; row < batch.column(key).size(); row++) {
-                    if (chosen.test(next++)) {
-                        wanted[count++] = row;
-                    }
-                }
-                return count;
-            }
-        };
-        List<List<String>> rows = new ArrayList<>();
-        try (RowReader reader = new ParquetReader(columns)) {
-            reader.readAgain(file, Tables.ARCHIVE, PathValues.NONE, RowReader.RowGroups.ALL, choice, batch -> {
-                for (int row = 0; row < batch.size(); row++) {
-                    List<byte[]> values = new ArrayList<>();
-                    for (int column = 0; column < columns.size(); column++) {
-                        Encoder encoder = new Encoder();
-                        batch.column(column).encode(row, encoder);
-                        values.add(encoder.toByteArray());
-                    }
-                    rows.add(Tables.hex(values));
-                }
-            });
-        }
-        return rows;
     }
 }

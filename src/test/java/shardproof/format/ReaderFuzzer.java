@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.parquet.format.CompressionCodec;
@@ -99,6 +100,24 @@ public final class ReaderFuzzer {
         }
     }
 
+    /** A file that was read whole must give the same rows again, whichever are chosen. */
+    private static void checkSecondRead(MemorySegment file, List<Column> columns, List<List<String>> rows) {
+        IntPredicate chosen = row -> row % 7 == 3 && row / 100 % 2 == 0;
+        List<List<String>> expected = IntStream.range(0, rows.size())
+                .filter(chosen)
+                .mapToObj(rows::get)
+                .toList();
+        try {
+            if (!columns.isEmpty()
+                    && !Tables.readAgain(FileContent.of(file), columns, 0, chosen)
+                            .equals(expected)) {
+                throw new AssertionError("a second read gives other rows");
+            }
+        } catch (FileFault e) {
+            throw new AssertionError("a second read fails", e);
+        }
+    }
+
     public static void fuzzerTestOneInput(byte[] bytes) {
         check(bytes);
     }
@@ -127,6 +146,7 @@ public final class ReaderFuzzer {
         } catch (FileFault e) {
             return Outcome.REFUSED;
         }
+        checkSecondRead(file, columns, rows);
         List<List<String>> expected;
         try {
             expected = LibraryReader.read(bytes, columns);

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import shardproof.format.parquet.ParquetReader;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
@@ -78,6 +79,45 @@ public final class Tables {
 
     public static Read readAsArchive(MemorySegment file) throws FileFault {
         return read(file, columns(file), ARCHIVE, PathValues.NONE);
+    }
+
+    /** The chosen rows, from a second read whose choice needs the column {@code key}. */
+    static List<List<String>> readAgain(FileContent file, List<Column> columns, int key, IntPredicate chosen)
+            throws FileFault {
+        RowReader.RowChoice choice = new RowReader.RowChoice() {
+            private int next;
+
+            @Override
+            public boolean needs(int column) {
+                return column == key;
+            }
+
+            @Override
+            public int choose(RowReader.Batch batch, int[] wanted) throws FileFault {
+                int count = 0;
+                for (int row = 0; row < batch.column(key).size(); row++) {
+                    if (chosen.test(next++)) {
+                        wanted[count++] = row;
+                    }
+                }
+                return count;
+            }
+        };
+        List<List<String>> rows = new ArrayList<>();
+        try (RowReader reader = new ParquetReader(columns)) {
+            reader.readAgain(file, ARCHIVE, PathValues.NONE, RowReader.RowGroups.ALL, choice, batch -> {
+                for (int row = 0; row < batch.size(); row++) {
+                    List<byte[]> values = new ArrayList<>();
+                    for (int column = 0; column < columns.size(); column++) {
+                        Encoder encoder = new Encoder();
+                        batch.column(column).encode(row, encoder);
+                        values.add(encoder.toByteArray());
+                    }
+                    rows.add(hex(values));
+                }
+            });
+        }
+        return rows;
     }
 
     /** Hands every batch of a file to a sink. */

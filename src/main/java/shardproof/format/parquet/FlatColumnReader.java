@@ -21,7 +21,7 @@ final class FlatColumnReader implements ColumnReader {
     /** Sharing a dictionary pays if it has this many rows for each entry. */
     private static final int LEAST_ROWS_PER_ENTRY = 4;
 
-    /** Parsing text, or hashing a long value, costs so much more than a lookup that few repeats pay for it. */
+    /** Parsing text, hashing a long value or placing one costs so much more than a lookup that few repeats pay for it. */
     private static final int MOST_COSTLY_ENTRIES = 32_768;
 
     private static final int COSTLY_ENTRY_BYTES = 64;
@@ -46,6 +46,7 @@ final class FlatColumnReader implements ColumnReader {
     private Object dictionaryIdentity = new Object();
     private Lookup lookup = Lookup.UNDECIDED;
     private Plan.@Nullable Flat plan;
+    private boolean placesRows;
     private long rowsInGroup;
 
     /** The next row's number in the file. */
@@ -60,7 +61,9 @@ final class FlatColumnReader implements ColumnReader {
         converted = new ColumnVector(type, 0);
     }
 
-    void open(Plan.Flat newPlan, Footer footer, Footer.RowGroup group, long firstRow) throws FileFault {
+    /** If the column {@code places} rows in shards, each of its values may cost a search of the shard map. */
+    void open(Plan.Flat newPlan, Footer footer, Footer.RowGroup group, long firstRow, boolean places) throws FileFault {
+        placesRows = places;
         plan = newPlan;
         row = firstRow;
         rowsInGroup = group.rows();
@@ -165,12 +168,12 @@ final class FlatColumnReader implements ColumnReader {
             return Lookup.STORED;
         }
         if (entries <= Math.min(MOST_CONVERTED_ENTRIES, rowsInGroup / LEAST_ROWS_PER_ENTRY)) {
-            return conversion.isFree() && entries > MOST_FREE_ENTRIES ? Lookup.STORED : Lookup.SHARED;
+            return conversion.isFree() && !placesRows && entries > MOST_FREE_ENTRIES ? Lookup.STORED : Lookup.SHARED;
         }
         if (entries > Math.min(MOST_COSTLY_ENTRIES, rowsInGroup * 3 / 4)) {
             return Lookup.STORED;
         }
-        if (dictionary.bytes() >= entries * COSTLY_ENTRY_BYTES) {
+        if (placesRows || dictionary.bytes() >= entries * COSTLY_ENTRY_BYTES) {
             return Lookup.SHARED;
         }
         return conversion.parses() ? Lookup.COPIED : Lookup.STORED;

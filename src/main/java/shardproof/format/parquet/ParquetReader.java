@@ -28,13 +28,22 @@ public final class ParquetReader implements RowReader {
     private record Planned(Planner planner, List<Plan> plans) {}
 
     public ParquetReader(List<Column> columns) {
-        this(columns, MemoryBudget.PROCESS);
+        this(columns, -1);
+    }
+
+    /** Takes the index of the column by which the rows will be placed, whose dictionaries are shared more readily. */
+    public ParquetReader(List<Column> columns, int shardColumn) {
+        this(columns, shardColumn, MemoryBudget.PROCESS);
     }
 
     ParquetReader(List<Column> columns, MemoryBudget budget) {
+        this(columns, -1, budget);
+    }
+
+    private ParquetReader(List<Column> columns, int shardColumn, MemoryBudget budget) {
         this.columns = List.copyOf(columns);
         context = new ReadContext(budget);
-        rowGroup = new RowGroupReader(this.columns, context);
+        rowGroup = new RowGroupReader(this.columns, shardColumn, context);
     }
 
     /** What a file's footer says of it. No page is read. */

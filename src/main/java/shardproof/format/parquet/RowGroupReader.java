@@ -20,6 +20,7 @@ import shardproof.row.ColumnVector;
 /** Cuts row groups into batches, each as long as every column can give at once. */
 final class RowGroupReader implements RowReader.Batch {
     private final List<Column> columns;
+    private final int shardColumn;
     private final ReadContext context;
     private final BatchColumn[] batchColumns;
 
@@ -47,7 +48,8 @@ final class RowGroupReader implements RowReader.Batch {
         }
     }
 
-    RowGroupReader(List<Column> columns, ReadContext context) {
+    RowGroupReader(List<Column> columns, int shardColumn, ReadContext context) {
+        this.shardColumn = shardColumn;
         this.columns = columns;
         this.context = context;
         batchColumns =
@@ -62,7 +64,7 @@ final class RowGroupReader implements RowReader.Batch {
             if (choice == null) {
                 readBatches(rowGroup, _ -> true, _ -> false, sink);
             } else {
-                others = others != null ? others : new RowGroupReader(columns, context);
+                others = others != null ? others : new RowGroupReader(columns, shardColumn, context);
                 readBatches(
                         rowGroup,
                         choice::needs,
@@ -214,7 +216,7 @@ final class RowGroupReader implements RowReader.Batch {
                     ? reader
                     : new FlatColumnReader(columns.get(column).type(), context);
             readers[column] = flatReaders[column] = reader;
-            reader.open(flat, footer, group, firstRow);
+            reader.open(flat, footer, group, firstRow, column == shardColumn);
         } else if (plan instanceof Plan.Nested nested) {
             NestedColumnReader reader = nestedReaders[column];
             reader = reader != null ? reader : new NestedColumnReader(context);
