@@ -23,9 +23,12 @@ class SnappyTest {
 
     private final Random random = new Random(Long.getLong("snappy.seed", 1));
     private final Snappy decoder;
+    private final int cases;
 
     SnappyTest(Snappy decoder) {
         this.decoder = decoder;
+        // Where the JVM only emulates the vectors, they are slow and never used.
+        cases = decoder instanceof VectorSnappy && !VectorSnappy.suitsProcessor() ? CASES / 20 : CASES;
     }
 
     static List<Snappy> decoders() {
@@ -35,7 +38,7 @@ class SnappyTest {
 
     @Test
     void givesBackWhatTheLibraryCompressed() {
-        for (int round = 0; round < CASES; round++) {
+        for (int round = 0; round < cases; round++) {
             byte[] content = randomBlock().content();
             assertThat(ours(compress(content), content.length)).isEqualTo(content);
         }
@@ -43,7 +46,7 @@ class SnappyTest {
 
     @Test
     void decodesElementsThatTheLibraryNeverWrites() {
-        for (int round = 0; round < CASES; round++) {
+        for (int round = 0; round < cases; round++) {
             Block block = randomBlock();
             assertThat(library(block.stored(), block.content().length)).isEqualTo(block.content());
             assertThat(ours(block.stored(), block.content().length)).isEqualTo(block.content());
@@ -53,7 +56,7 @@ class SnappyTest {
     @Test
     void agreesWithTheLibraryOnDamagedBlocks() {
         int accepted = 0;
-        for (int round = 0; round < CASES; round++) {
+        for (int round = 0; round < cases; round++) {
             Block block = randomBlock();
             for (int mutant = 0; mutant < 10; mutant++) {
                 byte[] stored = damage(block.stored());
@@ -63,7 +66,7 @@ class SnappyTest {
                 accepted += due == null ? 0 : 1;
             }
         }
-        assertThat(accepted).isBetween(CASES, 9 * CASES);
+        assertThat(accepted).isBetween(cases, 9 * cases);
     }
 
     @SuppressWarnings("ArrayRecordComponent")
