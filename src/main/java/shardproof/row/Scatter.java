@@ -4,15 +4,8 @@ import static shardproof.row.Encoding.HEADER_BYTES;
 import static shardproof.row.Encoding.INT;
 import static shardproof.row.Encoding.LONG;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
-
 /** Writes encoded values to given places in an array. Other values lie between them, so no other byte is touched. */
 public final class Scatter {
-    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
-    private static final int SHORT_BYTES = 4 * Long.BYTES;
-
     private Scatter() {}
 
     /** Takes each value's tag, and the bytes before it as if they lay end to end. */
@@ -26,20 +19,8 @@ public final class Scatter {
     public static void slices(
             int tag, byte[] data, int[] offsets, int[] lengths, int first, int count, int[] places, byte[] out) {
         for (int i = 0; i < count; i++) {
-            int from = offsets[first + i];
-            int length = lengths[first + i];
-            int to = places[i] + HEADER_BYTES;
-            int last = length - Long.BYTES;
-            if (last >= -HEADER_BYTES && length <= SHORT_BYTES && from >= HEADER_BYTES) {
-                // A branch on the length would be mispredicted. So words overlap, and may start in the header's place.
-                copyWord(data, from, out, to, Math.min(last, 0));
-                copyWord(data, from, out, to, Math.min(last, Long.BYTES));
-                copyWord(data, from, out, to, Math.min(last, 2 * Long.BYTES));
-                copyWord(data, from, out, to, last);
-            } else {
-                System.arraycopy(data, from, out, to, length);
-            }
-            header(tag, length, out, to - HEADER_BYTES);
+            header(tag, lengths[first + i], out, places[i]);
+            System.arraycopy(data, offsets[first + i], out, places[i] + HEADER_BYTES, lengths[first + i]);
         }
     }
 
@@ -71,10 +52,6 @@ public final class Scatter {
                 out[to + at] = (byte) Long.rotateLeft(first, (at + 1) * Byte.SIZE);
             }
         }
-    }
-
-    private static void copyWord(byte[] data, int from, byte[] out, int to, int offset) {
-        WORD.set(out, to + offset, (long) WORD.get(data, from + offset));
     }
 
     private static void header(int tag, int length, byte[] out, int at) {
