@@ -15,6 +15,8 @@ final class UtcText {
     private static final long DATE = template("0000-00-");
     private static final long TIME = template("00:00:00");
     private static final long ZEROS = template("00000000");
+    private static final long SHORT_OFFSET = template("+00\0\0\0\0\0");
+    private static final long LONG_OFFSET = template("+00:00\0\0");
     private static final long TOP_BITS = 0x8080_8080_8080_8080L;
 
     // Added to a character's distance from its template, these reach the top bit after 9 for a digit, and else after 0.
@@ -40,8 +42,7 @@ final class UtcText {
         if (to - from < SECONDS_END) {
             return false;
         }
-        boolean zeroOffset = text[to - 3] == '+' && text[to - 2] == '0' && text[to - 1] == '0';
-        int end = zeroOffset ? to - 3 : text[to - 1] == 'Z' ? to - 1 : to;
+        int end = to - zoneLength(longAt(text, to - Long.BYTES));
         int nanos = end == from + SECONDS_END ? 0 : nanos(text, from + SECONDS_END, end);
         long date = longAt(text, from) ^ DATE;
         long time = longAt(text, from + 11) ^ TIME;
@@ -66,6 +67,14 @@ final class UtcText {
         }
         out.putTimestamp(((epochDay * 24L + hour) * 60 + minute) * 60 + second, nanos);
         return true;
+    }
+
+    /** Takes a text's last eight characters, and returns how many of them spell UTC. */
+    private static int zoneLength(long last) {
+        if (last << 40 == SHORT_OFFSET) {
+            return "+00".length();
+        }
+        return last << 16 == LONG_OFFSET ? "+00:00".length() : (byte) last == 'Z' ? 1 : 0;
     }
 
     /** A point and one to eight digits, or else -1. */

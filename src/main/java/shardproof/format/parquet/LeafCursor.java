@@ -308,7 +308,7 @@ final class LeafCursor {
         int[] definitions = window.definitions;
         int signs = 0;
         for (int i = 1; i < entries; i++) {
-            signs |= (level - 1 - repetitions[i]) & (Math.min(definitions[i - 1], definitions[i]) - filled);
+            signs |= (level - 1 - repetitions[i]) & ((definitions[i - 1] - filled) | (definitions[i] - filled));
         }
         return signs >= 0;
     }
