@@ -80,11 +80,10 @@ public interface RowReader extends AutoCloseable {
      * What a read found besides the rows.
      *
      * @param rows the rows of the chosen row groups
-     * @param layout of the whole file
      * @param deferredFault a fault that did not keep any row from being handed over, so that an audit can compare them.
      *     With the code {@code READ_BACK} it concerns only those rows; any other is a fault like one that is thrown.
      */
-    record Result(long rows, FileLayout layout, @Nullable FileFault deferredFault) {}
+    record Result(long rows, @Nullable FileFault deferredFault) {}
 
     List<Column> columns();
 

@@ -18,7 +18,6 @@ import shardproof.common.Code;
 import shardproof.format.ColumnValues;
 import shardproof.format.FileContent;
 import shardproof.format.FileFault;
-import shardproof.format.FileLayout;
 import shardproof.format.PathValues;
 import shardproof.format.ReadOptions;
 import shardproof.format.RowReader;
@@ -100,7 +99,6 @@ public final class RowScanner implements AutoCloseable {
             long rows,
             long outsideRows,
             Map<String, Long> unmapped,
-            FileLayout layout,
             @Nullable FileFault deferredFault) {}
 
     /** For a job in which every column has the slot of its position. */
@@ -170,7 +168,7 @@ public final class RowScanner implements AutoCloseable {
             RowReader.Result read = filter == null
                     ? reader.read(file, options, path, groups, batches)
                     : reader.readAgain(file, options, path, groups, new Choice(role, filter, sink), batches);
-            return new Result(read.rows(), outsideRows, Map.copyOf(unmapped), read.layout(), read.deferredFault());
+            return new Result(read.rows(), outsideRows, Map.copyOf(unmapped), read.deferredFault());
         } finally {
             hash.release();
             rows.release();

@@ -140,7 +140,6 @@ final class FileParser implements AutoCloseable {
                 left.rows() + right.rows(),
                 left.outsideRows() + right.outsideRows(),
                 unmapped,
-                left.layout(),
                 secondCounts ? second : first);
     }
 

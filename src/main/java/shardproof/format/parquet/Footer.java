@@ -8,7 +8,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
-import shardproof.format.FileLayout;
 
 /**
  * A file's footer, found to be unencrypted, within the limits and in agreement with itself. The numbers in the switches
@@ -68,20 +67,6 @@ record Footer(Schema schema, long rows, List<RowGroup> rowGroups, Writer writer,
             throw FileFault.damaged("counts disagree: the footer says %d rows and its row groups hold %d", rows, held);
         }
         return new Footer(schema, rows, groups, schemas.writer(schema, keyValues, createdBy), totalOrders, start);
-    }
-
-    FileLayout layout() {
-        List<FileLayout.RowGroup> extents = new ArrayList<>(rowGroups.size());
-        for (RowGroup group : rowGroups) {
-            long first = Long.MAX_VALUE;
-            long end = 0;
-            for (Chunk chunk : group.chunks) {
-                first = Math.min(first, chunk.start);
-                end = Math.max(end, chunk.end);
-            }
-            extents.add(new FileLayout.RowGroup(group.rows, first, end));
-        }
-        return new FileLayout(start, extents);
     }
 
     private static Cursor locate(FileWindow file) throws FileFault {

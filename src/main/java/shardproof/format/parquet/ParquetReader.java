@@ -118,7 +118,7 @@ public final class ParquetReader implements RowReader {
         } catch (FileFault e) {
             throw e.code() == Code.FILE_DAMAGED && file.isWhole() ? UnlistedPages.explain(context.file, e) : e;
         }
-        return new Result(rows, footer.layout(), context.deferred());
+        return new Result(rows, context.deferred());
     }
 
     @Override
