@@ -132,13 +132,15 @@ sealed class Snappy permits VectorSnappy {
         byte[] bytes = array;
         int read = in;
         int write = out;
+        int first = start;
+        int last = end;
         while (read < limit) {
             int head = (int) (long) WORD.get(bytes, read);
             int tag = head & 0xff;
             int length = TAGS[LENGTH + tag];
             int offset = ((head >>> Byte.SIZE) & TAGS[OFFSET_MASK + tag]) + TAGS[OFFSET_BASE + tag];
             int from = write - offset + ((read + 1 + ELEMENT_BYTES - write) & TAGS[LITERAL_MASK + tag]);
-            if (offset < length || from < start || write > end) {
+            if (((offset - length) | (from - first) | (last - write)) < 0) {
                 break;
             }
             copy16(bytes, from, write);

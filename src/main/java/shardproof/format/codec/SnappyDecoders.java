@@ -23,7 +23,8 @@ final class SnappyDecoders {
         var elements = new ByteArrayOutputStream();
         int produced = 0;
         for (int count = 0; count < 6000; count++) {
-            int length = 1 + random.nextInt(count > 5000 || random.nextInt(40) == 0 ? Snappy.SHORT_LITERAL_BYTES : 8);
+            boolean wide = count > 5000 ? random.nextInt(5) > 0 : random.nextInt(80) == 0;
+            int length = wide ? random.nextInt(33, Snappy.SHORT_LITERAL_BYTES) : random.nextInt(1, 9);
             if (count % 3 == 0) {
                 byte[] literal = new byte[length];
                 random.nextBytes(literal);

@@ -30,9 +30,6 @@ final class VectorSnappy extends Snappy {
     /** An element takes at least two bytes, and the last vector is stored whole. */
     private static final int MOST_ELEMENTS = STAGE_BYTES / 2 + WINDOW_BYTES;
 
-    /** From this share of wide elements on, copying all as wide costs less than mispredicting which are. */
-    private static final int ELEMENTS_PER_WIDE = 16;
-
     private static final ByteVector PLACES = bytes(lane -> lane);
     private static final IntVector LANE_NUMBERS = IntVector.zero(INTS).addIndex(1);
 
@@ -68,7 +65,8 @@ final class VectorSnappy extends Snappy {
             int wide = parse(heads, count, first, places);
             out = places[count];
             Objects.checkIndex(out, end + 1);
-            if (wide * ELEMENTS_PER_WIDE > count) {
+            // Where most are wide, copying all so costs less than mispredicting which are.
+            if (2 * wide > count) {
                 copyWide(array, places, count);
             } else {
                 copy(array, places, count);
