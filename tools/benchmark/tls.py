@@ -65,7 +65,9 @@ class Cluster:
 
 @contextmanager
 def server(data: Data, scratch: Path, options: argparse.Namespace) -> Iterator[Bench]:
-    java = [*jvm.java_command("")[:-1], "shardproof.store.server.FolderServer"]
+    # Under the product's compiler thresholds, the server's cipher would stay slow for a whole job.
+    java = [word for word in jvm.java_command("")[:-1] if not word.startswith("@")]
+    java += ["--enable-native-access=ALL-UNNAMED", "shardproof.store.server.FolderServer"]
     arguments = [data.folder, scratch / "keys", str(options.delay_ms), options.checksum]
     command = ["taskset", "-c", options.server_cores, *java, *arguments]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:

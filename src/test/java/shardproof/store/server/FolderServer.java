@@ -66,8 +66,10 @@ public final class FolderServer {
         Files.deleteIfExists(keys);
         List<String> command = new ArrayList<>(
                 List.of(System.getProperty("java.home") + "/bin/keytool", "-keystore", keys.toString()));
-        command.addAll(List.of(
-                ("-genkeypair -keyalg EC -dname CN=store -ext san=ip:127.0.0.1 -storepass " + PASSWORD).split(" ")));
+        command.addAll(
+                List.of(("-genkeypair -keyalg EC -groupname secp256r1 -dname CN=store -ext san=ip:127.0.0.1 -storepass "
+                                + PASSWORD)
+                        .split(" ")));
         Process keytool = new ProcessBuilder(command).redirectErrorStream(true).start();
         String output = new String(keytool.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         if (keytool.waitFor() != 0) {
