@@ -19,11 +19,13 @@ final class NhKey {
     NhKey(LongBuffer words, int pairs) {
         straight = new long[2 * pairs + NhKernel.MOST_LANES];
         crossed = new long[straight.length];
+        long[] taken = new long[words(pairs)];
+        words.get(taken);
         for (int at = 0; at < 2 * pairs; at += 2) {
-            straight[at] = words.get();
-            crossed[at] = words.get();
-            crossed[at + 1] = words.get();
-            straight[at + 1] = words.get();
+            straight[at] = taken[2 * at];
+            crossed[at] = taken[2 * at + 1];
+            crossed[at + 1] = taken[2 * at + 2];
+            straight[at + 1] = taken[2 * at + 3];
         }
     }
 

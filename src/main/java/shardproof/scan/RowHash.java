@@ -1,6 +1,5 @@
 package shardproof.scan;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static shardproof.format.RowReader.BATCH_ROWS;
 import static shardproof.scan.NhSums.BOTTOM;
 import static shardproof.scan.NhSums.MIDDLE;
@@ -20,7 +19,6 @@ import java.util.Map;
 import javax.crypto.Cipher;
 import javax.crypto.ShortBufferException;
 import org.jspecify.annotations.Nullable;
-import shardproof.common.Sha256;
 import shardproof.format.ColumnValues;
 import shardproof.row.ColumnType;
 import shardproof.row.ColumnVector;
@@ -35,9 +33,6 @@ import shardproof.row.ColumnVector;
 final class RowHash {
     static final String NAME = "nh64x2-aes256/1";
 
-    private static final int PAIRS = NhKernel.MOST_BYTES / NhKernel.PAIR_BYTES;
-    private static final int COLUMN_WORDS = NhKey.words(1 + PAIRS);
-
     /** The terms of a larger dictionary go with their file. */
     private static final int KEPT_ENTRIES = 128;
 
@@ -48,10 +43,7 @@ final class RowHash {
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private static final class Column {
-        final NhKey head;
-        final NhKey tail;
-        final long[] nullTerm = new long[TERM_WORDS];
-        final long[] minusNull;
+        final ColumnKeys.Column keys;
 
         /** The dictionary of which {@link #terms} has each entry's term, less a NULL's. */
         @Nullable
@@ -59,16 +51,12 @@ final class RowHash {
 
         long[] terms = new long[0];
 
-        Column(LongBuffer words) {
-            head = new NhKey(words, 1);
-            tail = new NhKey(words, PAIRS);
-            for (int pass = 0; pass < NhKey.PASSES; pass++) {
-                NhSums.addProduct(nullTerm, pass, head.k(0, pass), head.l(0, pass));
-            }
-            minusNull = NhSums.negate(nullTerm);
+        Column(ColumnKeys.Column keys) {
+            this.keys = keys;
         }
     }
 
+    private final ColumnKeys keys;
     private final ValueHash valueHash;
     private final Column[] columns;
     private final Cipher innerCipher;
@@ -81,9 +69,6 @@ final class RowHash {
     /** For a batch of a dictionary's entries, or of values with their NULLs. */
     private final Map<ColumnType, ColumnVector> slices = new EnumMap<>(ColumnType.class);
 
-    /** The negative of what a NULL in every column without a slot would add. */
-    private final long[] minusAddedNulls = new long[TERM_WORDS];
-
     /** What every row of the batch adds to its {@link #sums}. */
     private final long[] common = new long[TERM_WORDS];
 
@@ -95,24 +80,11 @@ final class RowHash {
     private NhKernel kernel = new ScalarNh();
     private int rows;
 
-    /**
-     * A column takes the key words of its place among the {@code slots}. One that has none was added after a release.
-     * It takes words of its own and adds nothing where it is NULL, so the released rows keep their hashes.
-     */
+    /** For the {@code slots}, see {@link ColumnKeys}. */
     RowHash(Secrets secrets, List<String> names, List<String> slots) {
-        LongBuffer words = secrets.words("nh", NhKey.words(PAIRS) + slots.size() * COLUMN_WORDS);
-        valueHash = new ValueHash(new StandIns(new NhKey(words, PAIRS), secrets.hmac("long")));
-        columns = new Column[names.size()];
-        for (int index = 0; index < columns.length; index++) {
-            int slot = slots.indexOf(names.get(index));
-            LongBuffer own = slot >= 0
-                    ? words.position(NhKey.words(PAIRS) + slot * COLUMN_WORDS)
-                    : secrets.words("column/" + Sha256.hex(names.get(index).getBytes(UTF_8)), COLUMN_WORDS);
-            columns[index] = new Column(own);
-            if (slot < 0) {
-                NhSums.add(columns[index].minusNull, 0, minusAddedNulls, 0);
-            }
-        }
+        keys = ColumnKeys.of(secrets, names, slots);
+        valueHash = new ValueHash(new StandIns(keys.pieces, secrets.hmac("long")));
+        columns = keys.columns.stream().map(Column::new).toArray(Column[]::new);
         innerCipher = secrets.aes("inner");
         outerCipher = secrets.aes("outer");
     }
@@ -120,7 +92,7 @@ final class RowHash {
     void begin(int batchRows, NhKernel batchKernel) {
         rows = batchRows;
         kernel = batchKernel;
-        sums.fill(rows, minusAddedNulls);
+        sums.fill(rows, keys.minusAddedNulls);
         Arrays.fill(common, 0);
     }
 
@@ -132,10 +104,10 @@ final class RowHash {
             ColumnVector all = values.isPlain()
                     ? values.entries()
                     : values.expand(slice(values.entries().type()));
-            valueHash.add(all, column.head, column.tail, kernel, sums);
+            valueHash.add(all, column.keys.head, column.keys.tail, kernel, sums);
             return;
         }
-        NhSums.add(column.nullTerm, 0, common, 0);
+        NhSums.add(column.keys.nullTerm, 0, common, 0);
         if (values.count() == 0) {
             return;
         }
@@ -171,8 +143,8 @@ final class RowHash {
 
     /** Returns each value's term, less a NULL's, in an array that the next call overwrites. */
     private long[] hashApart(Column column, ColumnVector values) {
-        apart.fill(values.size(), column.minusNull);
-        valueHash.add(values, column.head, column.tail, kernel, apart);
+        apart.fill(values.size(), column.keys.minusNull);
+        valueHash.add(values, column.keys.head, column.keys.tail, kernel, apart);
         apart.merge(values.size());
         return apart.terms;
     }

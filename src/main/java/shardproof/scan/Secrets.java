@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.security.GeneralSecurityException;
+import java.util.HexFormat;
 import javax.crypto.Cipher;
 import javax.crypto.Mac;
 import javax.crypto.spec.IvParameterSpec;
@@ -24,6 +25,11 @@ final class Secrets {
                 "the hash key must have %s bytes",
                 RowScanner.HASH_KEY_BYTES);
         root = hmacWith(hashKey);
+    }
+
+    /** Tells secrets apart, and says nothing of any key. */
+    String id() {
+        return HexFormat.of().formatHex(key("id"));
     }
 
     Mac hmac(String label) {

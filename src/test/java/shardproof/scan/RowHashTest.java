@@ -113,6 +113,20 @@ class RowHashTest {
         }
     }
 
+    @Test
+    void keysAreSharedOnlyUnderOneSecretAndOneListOfSlots() {
+        List<String> names = List.of("a", "b");
+        ColumnKeys keys = ColumnKeys.of(new Secrets(SECRET), names, names);
+        byte[] other = SECRET.clone();
+        other[31] = 1;
+        assertThat(ColumnKeys.of(new Secrets(SECRET), names, names)).isSameAs(keys);
+        assertThat(List.of(
+                        ColumnKeys.of(new Secrets(other), names, names),
+                        ColumnKeys.of(new Secrets(SECRET), names, names.reversed()),
+                        ColumnKeys.of(new Secrets(SECRET), names.reversed(), names)))
+                .doesNotContain(keys);
+    }
+
     /** The lemma that the bound rests on, tried for every case with words of 4 bits in place of 64. */
     @Test
     void oneKeyWordAtMostGivesAnyDifferenceOfProducts() {

@@ -150,7 +150,7 @@ final class FlatColumnReader implements ColumnReader {
         Dictionary dictionary = chunk.dictionary();
         if (lookup == Lookup.UNDECIDED) {
             Lookup best = bestLookup(dictionary);
-            lookup = best == Lookup.STORED || convertAll(dictionary) ? best : Lookup.STORED;
+            lookup = best == Lookup.STORED || convertAll(dictionary, best) ? best : Lookup.STORED;
             dictionaryIdentity = new Object();
         }
         if (lookup == Lookup.COPIED) {
@@ -167,20 +167,18 @@ final class FlatColumnReader implements ColumnReader {
         if (conversion.expands() && (long) entries * dictionary.longest() > BATCH_BYTES) {
             return Lookup.STORED;
         }
-        if (entries <= Math.min(MOST_CONVERTED_ENTRIES, rowsInGroup / LEAST_ROWS_PER_ENTRY)) {
-            return conversion.isFree() && !placesRows && entries > MOST_FREE_ENTRIES ? Lookup.STORED : Lookup.SHARED;
-        }
-        if (entries > Math.min(MOST_COSTLY_ENTRIES, rowsInGroup * 3 / 4)) {
-            return Lookup.STORED;
-        }
-        if (placesRows || dictionary.bytes() >= entries * COSTLY_ENTRY_BYTES) {
+        boolean few = entries <= Math.min(MOST_CONVERTED_ENTRIES, rowsInGroup / LEAST_ROWS_PER_ENTRY);
+        boolean repeated = entries <= Math.min(MOST_COSTLY_ENTRIES, rowsInGroup * 3 / 4);
+        boolean costly = placesRows || dictionary.bytes() >= (long) entries * COSTLY_ENTRY_BYTES;
+        boolean shares = costly ? repeated : few && (!conversion.isFree() || entries <= MOST_FREE_ENTRIES);
+        if (shares && context.tryShare(entries)) {
             return Lookup.SHARED;
         }
-        return conversion.parses() ? Lookup.COPIED : Lookup.STORED;
+        return (conversion.parses() ? repeated : few && !conversion.isFree()) ? Lookup.COPIED : Lookup.STORED;
     }
 
     /** Returns false for an invalid entry, which is a fault only in a row that uses it. */
-    private boolean convertAll(Dictionary dictionary) throws FileFault {
+    private boolean convertAll(Dictionary dictionary, Lookup way) throws FileFault {
         if (converted.capacity() < dictionary.size()) {
             converted = new ColumnVector(type, dictionary.size());
         }
@@ -193,8 +191,9 @@ final class FlatColumnReader implements ColumnReader {
         } catch (InvalidValueException e) {
             return false;
         } finally {
-            long entryBytes = ColumnVector.ENTRY_BYTES + ColumnValues.KEPT_ENTRY_BYTES;
-            convertedShare.resize(converted.capacity() * entryBytes + converted.copiedBytes());
+            long kept = way == Lookup.SHARED ? (long) dictionary.size() * ColumnValues.KEPT_ENTRY_BYTES : 0;
+            convertedShare.resize(
+                    (long) converted.capacity() * ColumnVector.ENTRY_BYTES + converted.copiedBytes() + kept);
         }
     }
 

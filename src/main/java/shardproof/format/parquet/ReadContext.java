@@ -7,6 +7,9 @@ import shardproof.format.codec.Codecs;
 
 /** What all columns of one reader share. */
 final class ReadContext implements AutoCloseable {
+    /** This many take 14 MB. Sharing only saves time, so it must not be why a file needs more memory than there is. */
+    private static final int MOST_SHARED_ENTRIES = 1 << 17;
+
     final FileWindow file = new FileWindow();
     final Codecs codecs = new Codecs();
     final Memory memory;
@@ -17,6 +20,7 @@ final class ReadContext implements AutoCloseable {
     /** For dictionary entries that are looked at while {@link #values} is in use. */
     final StoredValues entries = new StoredValues();
 
+    private int sharedEntries;
     private boolean checksReadBack;
     private @Nullable FileFault deferred;
 
@@ -52,8 +56,16 @@ final class ReadContext implements AutoCloseable {
         return deferred;
     }
 
+    /** Whether the row group's columns may share one more dictionary with the reader's client. */
+    boolean tryShare(int entries) {
+        boolean room = sharedEntries + entries <= MOST_SHARED_ENTRIES;
+        sharedEntries += room ? entries : 0;
+        return room;
+    }
+
     /** Ends a row group. */
     void release() {
+        sharedEntries = 0;
         values.data = entries.data = Memory.EMPTY;
         memory.release();
     }

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -20,6 +21,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.Encoding;
 import org.junit.jupiter.api.Tag;
@@ -139,6 +141,27 @@ class MemoryTest {
         } finally {
             process.destroyForcibly();
         }
+    }
+
+    @Test
+    void sharingDictionariesDoesNotMakeAWideFileTooLarge() throws Exception {
+        Object[] values =
+                LongStream.range(0, 4096).map(row -> row % 1024).boxed().toArray();
+        MemorySegment file = new TestFile(IntStream.range(0, 500)
+                        .mapToObj(index -> TestColumn.longs("c" + index, values).encoded(Encoding.RLE_DICTIONARY))
+                        .toArray(TestColumn[]::new))
+                .segment();
+        List<Column> columns = Tables.columns(file);
+        long[] sum = {0};
+        try (RowReader reader = new ParquetReader(columns, new MemoryBudget(48 << 20))) {
+            Tables.batches(reader, file, batch -> {
+                for (int column = 0; column < columns.size(); column++) {
+                    sum[0] += Arrays.stream(batch.column(column).firstWords(), 0, batch.size())
+                            .sum();
+                }
+            });
+        }
+        assertThat(sum[0]).isEqualTo(500L * 4 * 1023 * 512);
     }
 
     static final class Readers {
