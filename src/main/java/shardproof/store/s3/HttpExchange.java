@@ -29,7 +29,9 @@ import java.lang.ref.Reference;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -221,16 +223,19 @@ final class HttpExchange {
 
     private void fail(Throwable cause) {
         String server = call.origin().getAuthority();
-        if (Throwables.getRootCause(cause) instanceof VirtualMachineError error) {
-            // A lack of memory is neither the store's fault nor the file's.
-            end(error);
+        List<Throwable> causes = Throwables.getCausalChain(cause);
+        Optional<Throwable> error =
+                causes.stream().filter(Error.class::isInstance).findFirst();
+        if (error.isPresent()) {
+            // A lack of memory or of a native library is neither the store's fault nor the file's.
+            end(error.get());
         } else if (head != null && !head.isSuccess() && call.body() != null) {
             // The store may refuse an upload before it has ended, and then close the connection.
             keepAlive = false;
             end(null);
         } else if (cause instanceof ConnectTimeoutException || cause instanceof SslHandshakeTimeoutException) {
             end(new RetryableException.TimedOut());
-        } else if (Throwables.getCausalChain(cause).stream().anyMatch(CertificateException.class::isInstance)) {
+        } else if (causes.stream().anyMatch(CertificateException.class::isInstance)) {
             end(TlsTrust.notAccepted(server, cause));
         } else {
             end(new RetryableException(
@@ -253,7 +258,7 @@ final class HttpExchange {
         if (handler != null) {
             handler.exchange = null;
         }
-        if (!leftReusable()) {
+        if (!leftReusable() && channel.isOpen()) {
             var _ = channel.close();
         }
         done.countDown();

@@ -68,6 +68,10 @@ record ObjectChecksum(ChecksumAlgorithm algorithm, String value, int parts) {
                 : Optional.empty();
     }
 
+    boolean isOneCrc() {
+        return parts == 0 && algorithm.algorithmId().startsWith("CRC");
+    }
+
     SdkChecksum start() {
         return SdkChecksum.forAlgorithm(algorithm);
     }

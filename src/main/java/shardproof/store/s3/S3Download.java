@@ -21,7 +21,7 @@ final class S3Download implements HttpTransport.Sink {
     private long filled;
     private @Nullable ObjectChecksum checksum;
 
-    /** Fed as the bytes arrive, while they are in the processor's cache. */
+    /** Fed as the bytes arrive, while they are in the cache. A digest would hold up the transport's few threads. */
     private @Nullable SdkChecksum running;
 
     S3Download(ListedObject object, long offset, MemorySegment into) {
@@ -78,7 +78,7 @@ final class S3Download implements HttpTransport.Sink {
         range.requireStart(offset + filled);
         if (asksForWhole()) {
             checksum = ObjectChecksum.of(head).orElse(null);
-            running = checksum != null && checksum.parts() == 0 ? checksum.start() : null;
+            running = checksum != null && checksum.isOneCrc() ? checksum.start() : null;
         }
     }
 
