@@ -1,6 +1,7 @@
 package shardproof.worker;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
@@ -8,10 +9,20 @@ import shardproof.job.ShardRule;
 import shardproof.job.SideSettings;
 import shardproof.task.Task;
 
-/** Finds the columns in which one wrong bit could have hidden a row: by moving it out of the range, or to another shard. */
-record Placement(TaskContext context, ShardRule rule, Set<Integer> lacking, Set<Integer> unexplained) {
-    Placement(TaskContext context, ShardRule rule, Task.ConfirmPlacement task) {
-        this(context, rule, Set.copyOf(task.lacking()), Set.copyOf(task.unexplained()));
+/**
+ * Finds the columns in which one wrong bit could have hidden a row: by moving it out of the range, to another shard, or
+ * to another key.
+ *
+ * @param lacking the shards in which it may lie under another key
+ * @param unexplained the shards to which it may have moved
+ */
+record Placement(TaskContext context, Set<Integer> lacking, Set<Integer> unexplained) {
+    Placement(TaskContext context, Task.ConfirmPlacement task) {
+        this(context, Set.copyOf(task.lacking()), Set.copyOf(task.unexplained()));
+    }
+
+    Placement(TaskContext context, ShardRule unused, Task.ConfirmPlacement task) {
+        this(context, task);
     }
 
     /** By their names in the file; none if it cannot have hidden a row that the task asks about. */
@@ -20,20 +31,17 @@ record Placement(TaskContext context, ShardRule rule, Set<Integer> lacking, Set<
         if (context.layout.classify(file.entry().file()) instanceof FileRole.Data role) {
             Job job = context.job;
             SideSettings side = job.settingsOf(role.owner());
-            if (job.range() != null && file.entry().outside() > 0 && mayHoldLackingRows(role)) {
+            List<Integer> shards = file.record().shards();
+            if (job.range() != null && file.entry().outside() > 0) {
                 columns.add(side.nameInFiles(job.range().column()));
             }
-            if (file.record().shards().stream().anyMatch(unexplained::contains)) {
+            if (shards.stream().anyMatch(unexplained::contains)) {
                 columns.add(side.nameInFiles(job.shardColumn()));
+            }
+            if (shards.stream().anyMatch(lacking::contains)) {
+                job.key().forEach(column -> columns.add(side.nameInFiles(column)));
             }
         }
         return columns;
-    }
-
-    private boolean mayHoldLackingRows(FileRole.Data role) {
-        byte[] value = role.pathValues().get(context.job.shardColumn());
-        return value != null
-                ? lacking.contains(rule.shardOf(value, 0, value.length))
-                : role.pathShard() < 0 || lacking.contains(role.pathShard());
     }
 }

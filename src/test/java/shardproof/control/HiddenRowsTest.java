@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.JobStatus;
 import shardproof.control.WatchedStore.Moment;
@@ -23,6 +24,7 @@ import shardproof.reconcile.Offender;
 /** One wrong bit can take a row out of a shard's comparison, and no key may be listed on the word of that read. */
 class HiddenRowsTest extends OnSite {
     private static final String MIXED = "archive/mixed";
+    private static final String STRAY = "archive/workspace=0/stray";
     private static final String RANGED = Site.JOB + "range: {column: id, before: 100}\n";
     private static final String UNBOUND = Site.JOB.replace("workspace={workspace}/", "");
 
@@ -67,6 +69,36 @@ class HiddenRowsTest extends OnSite {
         assertThat(site.history(1)).noneMatch(event -> event.what().equals("MISMATCH"));
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 9", "1, 129"})
+    void norAMisplacedRowThatIsMisreadAsItsFoldersOrOutOfTheRange(long workspace, long id) throws IOException {
+        site.write("job.yaml", RANGED);
+        site.write(source(1), Row.range(1, 1, 9));
+        site.write(archive(1), Row.range(1, 1, 8));
+        site.write(STRAY, List.of(Row.of(1, 9)));
+        misreadOnce(STRAY, List.of(Row.of(1, 9)), workspace, id);
+
+        assertThat(offenders(site.verify(1), 1)).containsExactly("misplaced 1/9");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTruncatedListNamesNoKeyThatWasMisreadAsAnother(boolean inArchive) throws IOException {
+        site.write("job.yaml", Site.JOB + "offenderCap: 1");
+        site.write(inArchive ? source(4) : archive(4), Row.range(4, 1, 20_000));
+        site.writeBoth(7, Row.all(7));
+        String file = inArchive ? archive(7) : source(7);
+        misreadOnce(file, Row.all(7), 7, 129);
+
+        assertThat(site.verify().shards().get(1).truncated()).isTrue();
+
+        // The list is a sample, so only the corrected scan shows that it could not have named the key.
+        site.writeBoth(4, Row.all(4));
+        site.takeReads();
+        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+        assertThat(site.takeReads()).doesNotContain(file);
+    }
+
     @Test
     void aMisplacedRowIsNotSaidToBeTheOnlyCopy() throws IOException {
         site.write("job.yaml", RANGED);
@@ -108,12 +140,28 @@ class HiddenRowsTest extends OnSite {
         long stored = Files.size(site.path(source(4))) + Files.size(site.path(archive(4)));
 
         assertThat(offenders(site.verify(), 1)).containsExactly("missing 1/3");
-        assertThat(site.counter("bytesRead")).isBetween(stored, stored * 110 / 100);
-        assertThat(site.takeReads()).containsOnlyOnce(archive(2), source(4)).contains(archive(4), archive(4));
+        assertThat(site.counter("bytesRead")).isBetween(stored, stored * 104 / 100);
+        List<String> reads = site.takeReads();
+        assertThat(reads).containsOnlyOnce(archive(0), source(2), source(4));
+        assertThat(reads).filteredOn(archive(4)::equals).hasSizeGreaterThan(1);
 
         site.write(source(1), Row.all(1));
         assertThat(offenders(site.verify(), 1)).containsExactly("missing 1/3");
         assertThat(site.takeReads()).doesNotContain(archive(4));
+    }
+
+    @Test
+    void whatOneWaveHasConfirmedServesTheNext() throws IOException {
+        site.write("job.yaml", Site.JOB.replace("count: 3", "count: 6"));
+        for (int workspace = 0; workspace < 6; workspace++) {
+            site.delete(source(workspace));
+            site.write("source/shard=" + workspace + "/part", Row.range(workspace, 1, 4));
+        }
+        assertThat(offenders(site.verify(0), 0)).containsExactly("missing 0/4");
+        site.takeReads();
+
+        assertThat(offenders(site.verify(1), 1)).containsExactly("missing 1/4");
+        assertThat(site.takeReads()).doesNotContain(archive(2), archive(3), archive(4), archive(5));
     }
 
     /** Has the file's next read give its first row another key. */

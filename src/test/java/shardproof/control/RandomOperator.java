@@ -371,9 +371,10 @@ final class RandomOperator {
                         jobFiles.stream().noneMatch(any -> model.sources(any).contains(file)))
                 .toList();
         ifAny(archive, pick, file -> {
-            // A first read is held against other jobs' only once the whole archive has been read.
-            boolean firstRead =
-                    lastVerified.size() > 1 && (last.changes() != files.changes() || service.isPaused(job.name()));
+            // Other valid rows are no fault to a first read, until it is held against other jobs' at its end.
+            boolean firstRead = !unreadable
+                    && lastVerified.size() > 1
+                    && (last.changes() != files.changes() || service.isPaused(job.name()));
             files.rot(file, unreadable);
             if (pick % 5 < 2 || firstRead) {
                 audit(job);

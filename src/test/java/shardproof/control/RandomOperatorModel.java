@@ -46,7 +46,6 @@ final class RandomOperatorModel {
     /** The rows that were once VERIFIED, or were purged from a source because the archive had them. */
     private final Set<Content> owed = new LinkedHashSet<>();
 
-    private final Set<Row> calledAbsent = new HashSet<>();
     private final Set<Row> superseded = new HashSet<>();
 
     /** A row as far as a job compared it. */
@@ -97,7 +96,7 @@ final class RandomOperatorModel {
     }
 
     /**
-     * One wrong read has hidden the very row that offends, before any repair. Only reading everything
+     * One wrong read has hidden the very row that offends, and the shard looks clean. Only reading a clean job
      * twice could tell, so the run ends there.
      */
     static final class Coincidence extends RuntimeException {
@@ -309,7 +308,6 @@ final class RandomOperatorModel {
         }
     }
 
-    /** A list that is cut off may leave out the misread row itself, which then keeps the shard from passing. */
     private void requireAbsent(RandomOperatorJob job, ShardStatus shard, Offender offender) {
         List<File> side = offender.kind() == Offender.Kind.EXTRA ? source(job, shard.shard()) : archive(job);
         if (offender.kind() == Offender.Kind.EXTRA
@@ -318,24 +316,7 @@ final class RandomOperatorModel {
             List<Row> present = rowsOf(side).stream()
                     .filter(hasKey(offender).and(job::inRange))
                     .toList();
-            for (File file : offender.kind() == Offender.Kind.EXTRA ? List.<File>of() : side) {
-                // The hidden row already offends, by lying in a folder whose name rules it out.
-                if (files.wasDisplaced(file)
-                        && present.contains(file.rows().getFirst())
-                        && job.bindsWorkspace()
-                        && !file.path()
-                                .startsWith(
-                                        job.archiveFolder(file.rows().getFirst().workspace()))) {
-                    throw new Coincidence(file);
-                }
-            }
-            require(
-                    present.isEmpty() || Boolean.TRUE.equals(shard.truncated()),
-                    ABSENT,
-                    "%s, but there is %s",
-                    offender,
-                    present);
-            calledAbsent.addAll(present);
+            require(present.isEmpty(), ABSENT, "%s, but there is %s", offender, present);
         }
     }
 
@@ -343,7 +324,7 @@ final class RandomOperatorModel {
         List<Row> source = rowsOf(source(job, shard));
         List<Row> archive = rowsOf(archive(job));
         for (File file : Iterables.concat(source(job, shard), archive(job))) {
-            if (files.wasDisplaced(file) && !calledAbsent.contains(file.rows().getFirst())) {
+            if (files.wasDisplaced(file)) {
                 Row row = file.rows().getFirst();
                 Predicate<List<Row>> once =
                         side -> side.stream().filter(row::sameKey).toList().equals(List.of(row));

@@ -15,7 +15,6 @@ import shardproof.control.session.Futures;
 import shardproof.control.session.Session;
 import shardproof.control.session.TaskFailedException;
 import shardproof.job.FileRole;
-import shardproof.job.Layout;
 import shardproof.reconcile.Offender;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.Decision;
@@ -27,10 +26,10 @@ import shardproof.task.Task;
  * Confirms that a row is absent before a verdict says so. Otherwise an operator would "repair" what one bad read has
  * hidden, and the kept scan of that read would then pass the shard.
  *
- * <p>A misread row that stays in its shard and range offends there, and the drill-down reads it again. Two kinds escape
- * that: a row that has left the range, and, if the archive's path does not name the shard, one that has moved to a shard
- * whose difference is not explained in full. Only the files that could hold those are read, and of each only the
- * deciding columns.
+ * <p>A misread row offends under its wrong key, and a drill-down that explains its shard's difference in full reads it
+ * again. Two kinds escape that: a row that has left the range, and one in a shard that is not so explained. Only the
+ * files that could hold those are read, and of each only the deciding columns. A file's path rules nothing out, since the
+ * row may be misplaced.
  *
  * @param compared the shards that this round has compared
  * @param voided the shards whose standing verdict this round has ended
@@ -39,7 +38,13 @@ record HiddenRows(ScanStage sides, ScanStage.Scans archive, Collection<ShardComp
 
     /** Confirms a source's rows outside the range. It fails with a loss if a scan was wrong, which is then made again. */
     static CompletableFuture<Void> confirmSource(ScanStage sides, ShardComparison found) {
-        return confirm(sides, found.shard(), found.source().scans(), List.of(found.shard()), List.of());
+        return confirm(sides, found.shard(), found.source().scans(), List.of(), List.of());
+    }
+
+    /** The same, and its keys too if the list may have left out the misread one. */
+    private CompletableFuture<Void> confirmSource(ShardComparison found, DrillDown.Outcome joined) {
+        List<Integer> unexplained = joined.exact() ? List.of() : List.of(found.shard());
+        return confirm(sides, found.shard(), found.source().scans(), unexplained, unexplained);
     }
 
     /**
@@ -53,14 +58,13 @@ record HiddenRows(ScanStage sides, ScanStage.Scans archive, Collection<ShardComp
                 Suppliers.memoize(() -> Futures.each(drilled.values(), HiddenRows::unlessLost)
                         .thenCompose(ended -> otherReads)
                         .thenCompose(ended -> confirmArchive(drilled)));
-        boolean archiveCanHideRows = archive.outsideRows() > 0 || !pathNamesShard();
         Map<Integer, CompletableFuture<DrillDown.Outcome>> confirmed = new TreeMap<>();
         for (ShardComparison found : compared) {
             CompletableFuture<DrillDown.Outcome> outcome = drilled.get(found.shard());
             if (outcome != null) {
                 confirmed.put(found.shard(), outcome.thenCompose(joined -> {
-                    boolean inArchive = archiveCanHideRows && (has(joined, Offender.Kind.MISSING) || lacksCopy(joined));
-                    return (has(joined, Offender.Kind.EXTRA) ? confirmSource(sides, found) : Futures.done())
+                    boolean inArchive = has(joined, Offender.Kind.MISSING) || lacksCopy(joined);
+                    return (has(joined, Offender.Kind.EXTRA) ? confirmSource(found, joined) : Futures.done())
                             .thenCompose(done -> inArchive ? archiveConfirmed.get() : Futures.done())
                             .thenApply(done -> joined);
                 }));
@@ -88,10 +92,15 @@ record HiddenRows(ScanStage sides, ScanStage.Scans archive, Collection<ShardComp
         shards.stream().filter(this::standsExplained).forEach(explained::add);
         compared.stream().filter(found -> !found.facts().differs()).forEach(found -> explained.add(found.shard()));
         explained.addAll(Maps.filterValues(outcomes, DrillDown.Outcome::exact).keySet());
-        List<Integer> unexplained = pathNamesShard()
-                ? List.of()
-                : shards.stream().filter(shard -> !explained.contains(shard)).toList();
-        return confirm(sides, FileRole.ARCHIVE, archive, lacking, unexplained);
+        List<Integer> unexplained =
+                shards.stream().filter(shard -> !explained.contains(shard)).toList();
+        return confirm(
+                sides,
+                FileRole.ARCHIVE,
+                archive,
+                lacking.stream().filter(unexplained::contains).toList(),
+                // For most shards, all are taken, so that the kept result also serves the next waves.
+                2 * unexplained.size() > shards.size() ? shards : unexplained);
     }
 
     private boolean standsExplained(int shard) {
@@ -102,10 +111,6 @@ record HiddenRows(ScanStage sides, ScanStage.Scans archive, Collection<ShardComp
         Decision decision = Objects.requireNonNull(state.decision());
         return decision.verdict() == Verdict.VERIFIED
                 || Objects.requireNonNull(decision.offences()).exact();
-    }
-
-    private boolean pathNamesShard() {
-        return Layout.archivePathNamesShard(sides.session().job);
     }
 
     private static CompletableFuture<Void> confirm(
