@@ -20,8 +20,13 @@ then finds exactly the nodes that the history leads to.
 ## The race
 
 A page that is being deleted can be written again, most plainly by `verify` just after `forget`. Checking first does not help, since the deleter may be paused between its check and its delete while another leader
-releases the shard. Moving pages to a bin only postpones that. So the leader reads each batch of 32, deletes it, *then* confirms that it still leads and that no job has changed, and otherwise puts the batch back.
-The test releases every shard inside that window, and fails without the putting back. **A page is still lost if the process also dies, or the store fails, just then.** That is reported as a lost manifest, and is never a false pass.
+releases the shard.
+
+The first design (`git log -S putBack`) read each batch of 32, deleted it, confirmed that no job had changed, and otherwise put it back from memory. A death in that window lost a released page, and a review refused that.
+It also deleted a name that it had found absent, with nothing to put back. **Now each batch is first copied durably to `evidence/removing/NAME.ID`.** The copies go only once the ledger is confirmed unchanged *after* the deletion, so that any later run
+writes the page anew. Otherwise they stay, and a read that misses a name looks there. The id is the removal's own, so no paused remover can drop another's copy. The test releases every shard inside the window, with and without a death.
+
+The price is a write of each removed page, and one listing for each read that misses. A live archive's scan pages, which lie in scratch, always miss. Neither was measured.
 
 ## When nothing is removed
 

@@ -4,6 +4,7 @@ import com.google.common.base.Preconditions;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -15,6 +16,7 @@ import shardproof.store.Store;
 
 /** The durable area of the work store: manifest nodes and shard maps, each named by its SHA-256. */
 public final class EvidenceStore {
+    private static final String SET_ASIDE = "removing/";
     private static final Pattern CLUSTER = Pattern.compile("/log-([0-9a-f-]{36})[^/]*/[^/]+$");
 
     private final Store store;
@@ -42,7 +44,7 @@ public final class EvidenceStore {
     public byte[] get(String name) throws IOException {
         Preconditions.checkArgument(Sha256.isHex(name), "not a SHA-256");
         try {
-            byte[] content = store.read(folder + name);
+            byte[] content = read(name);
             if (!Sha256.hex(content).equals(name)) {
                 throw new LostObjectException(List.of(name));
             }
@@ -61,11 +63,48 @@ public final class EvidenceStore {
         }
     }
 
-    /** Returns the name. */
-    public String delete(String name) throws IOException {
-        Preconditions.checkArgument(Sha256.isHex(name), "not a SHA-256");
-        store.delete(folder + name);
+    /**
+     * Deletes an object once a copy of it is durable, in which {@link #get} still finds it.
+     *
+     * @param removal an id that no other caller uses, so that nobody else drops the copy
+     * @return false if there was nothing to copy, and so nothing is deleted
+     */
+    public boolean setAside(String name, String removal) throws IOException {
+        Optional<byte[]> content = find(name);
+        if (content.isPresent()) {
+            writer.write(copyOf(name, removal), MemorySegment.ofArray(content.get()), Store.Durability.SYNCED);
+            store.delete(folder + name);
+        }
+        return content.isPresent();
+    }
+
+    /** Deletes the copy that {@link #setAside} made, and returns the name. */
+    public String dropCopy(String name, String removal) throws IOException {
+        store.delete(copyOf(name, removal));
         return name;
+    }
+
+    private byte[] read(String name) throws IOException {
+        try {
+            return store.read(folder + name);
+        } catch (NoSuchFileException absent) {
+            List<String> copies = new ArrayList<>();
+            store.listing().visit(folder + SET_ASIDE, PathRange.ALL, file -> copies.add(file.path()));
+            for (String copy : copies) {
+                try {
+                    if (copy.startsWith(copyOf(name, ""))) {
+                        return store.read(copy);
+                    }
+                } catch (NoSuchFileException dropped) {
+                    absent.addSuppressed(dropped);
+                }
+            }
+            throw absent;
+        }
+    }
+
+    private String copyOf(String name, String removal) {
+        return folder + SET_ASIDE + name + "." + removal;
     }
 
     /** Where control nodes keep their high-water marks. */

@@ -1,10 +1,12 @@
 package shardproof.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static shardproof.control.Site.verdicts;
 import static shardproof.reconcile.Verdict.VERIFIED;
 import static shardproof.reconcile.Verdict.VOID;
 
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,15 +18,18 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Event;
 import shardproof.api.Request;
+import shardproof.api.UnavailableException;
 import shardproof.common.Sha256;
 import shardproof.ledger.Command;
 import shardproof.manifest.Manifest;
 
 @Tag("slow")
+@Timeout(120)
 class EvidenceRemovalTest extends OnSite {
     private static final String EVIDENCE = "state/work/evidence";
 
@@ -70,19 +75,30 @@ class EvidenceRemovalTest extends OnSite {
         site.call(new Request.Forget("notes"));
         assertThat(stored()).containsAll(inHistory()).hasSize(inHistory().size() + 1);
         site.call(new Request.Forget("other"));
-        assertThat(stored()).containsExactly(Sha256.hex(new byte[] {1}));
+        assertThat(site.filesBelow(EVIDENCE)).containsExactly(site.path(EVIDENCE + "/" + Sha256.hex(new byte[] {1})));
     }
 
-    @Test
-    void pagesThatARunWritesAgainDuringTheirRemovalArePutBack() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pagesThatAreReleasedDuringTheirRemovalStayReadable(boolean dies) throws IOException {
         site.verify();
-        // The first batch is the archive's node, and the second has the roots and the pages.
-        site.store.once(WatchedStore.Moment.BEFORE_DELETE, "/evidence/", 2, () -> site.verifyAndRelease());
+        // Four nodes go first, each with its copy. The next batch has the four pages.
+        site.store.once(WatchedStore.Moment.BEFORE_DELETE, "/evidence/", 9, () -> site.verifyAndRelease());
+        if (dies) {
+            site.store.once(WatchedStore.Moment.BEFORE_DELETE, "/evidence/", 12, () -> {
+                site.close();
+                throw new IOException("the process has died");
+            });
+            assertThatThrownBy(() -> site.call(new Request.Forget("notes"))).isInstanceOf(UnavailableException.class);
+        } else {
+            site.call(new Request.Forget("notes"));
+        }
 
-        site.call(new Request.Forget("notes"));
-
+        site.delete("source");
         assertThat(site.status().shards()).allMatch(shard -> shard.released() != null);
-        assertThat(stored()).containsAll(inHistory());
+        assertThat(Sets.difference(inHistory(), stored()))
+                .as("read from their copies")
+                .hasSizeGreaterThanOrEqualTo(3);
     }
 
     @Test

@@ -32,7 +32,8 @@ import shardproof.workstore.EvidenceStore;
  * doubt nothing is deleted, which costs only room.
  *
  * <p>Equal files give equal pages, so a run may write a page again while it is being deleted, even under a later leader.
- * Each batch is therefore put back unless the ledger is shown to be unchanged <i>after</i> its deletion.
+ * Each batch is therefore first set aside, where reads still find it. Its copies go only once the ledger is shown to be
+ * unchanged <i>after</i> the deletion, so that any later run writes the page anew. Otherwise they stay for good.
  */
 public final class EvidenceRemoval {
     private static final int BATCH = 32;
@@ -64,8 +65,10 @@ public final class EvidenceRemoval {
         if (dropped.isEmpty()) {
             return Futures.done();
         }
+        String removal = environment.randomId();
         return environment.onLoop(offLoop(() -> unreachable(dropped, named))
-                .thenCompose(batches -> Futures.inTurn(batches, batch -> delete(batch, jobs)))
+                .thenCompose(batches -> requireUnchanged(jobs).thenApply(_ -> batches))
+                .thenCompose(batches -> Futures.inTurn(batches, batch -> delete(batch, removal, jobs)))
                 .exceptionally(failure -> {
                     LoggerFactory.getLogger(EvidenceRemoval.class)
                             .info(
@@ -138,21 +141,13 @@ public final class EvidenceRemoval {
         return archiveNodes;
     }
 
-    private CompletableFuture<Void> delete(List<String> batch, List<JobState> jobs) {
-        return offLoop(() -> inParallel(batch, evidence::find))
-                .thenCompose(contents -> requireUnchanged(jobs)
-                        .thenCompose(_ -> offLoop(() -> inParallel(batch, evidence::delete))
-                                .thenCompose(_ -> requireUnchanged(jobs))
-                                .exceptionallyCompose(failure -> putBack(contents)
-                                        .thenCompose(_ -> CompletableFuture.<Void>failedFuture(failure)))));
+    private CompletableFuture<Void> delete(List<String> batch, String removal, List<JobState> jobs) {
+        return offLoop(() -> inParallel(batch, name -> evidence.setAside(name, removal)))
+                .thenCompose(_ -> requireUnchanged(jobs))
+                .thenCompose(_ -> offLoop(() -> inParallel(batch, name -> evidence.dropCopy(name, removal))))
+                .thenRun(() -> {});
     }
 
-    private CompletableFuture<List<String>> putBack(List<Optional<byte[]>> contents) {
-        return offLoop(
-                () -> inParallel(contents.stream().flatMap(Optional::stream).toList(), evidence::put));
-    }
-
-    /** Does not use the loop, which ends with the leader's term. */
     private CompletableFuture<Void> requireUnchanged(List<JobState> jobs) {
         return log.confirm()
                 .thenRunAsync(
