@@ -1,15 +1,18 @@
 package shardproof.job;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import shardproof.store.Listing;
 import shardproof.store.PathRange;
 import shardproof.store.Store;
 import shardproof.store.StoredFile;
 import shardproof.store.Stores;
+import shardproof.workstore.ReadAhead;
 
 /**
  * Looks above a top folder, with a few short listings for each level, because a job's path may start inside a table or
@@ -30,6 +33,10 @@ public final class Surroundings {
 
     /** From the nearest up to the bucket or the file system's root. */
     private final List<String> ancestors = new ArrayList<>();
+
+    private interface Look<T> {
+        Stream<T> in(String folder, String name) throws IOException;
+    }
 
     /** {@code profiles} is by top folder, as {@link Job#profiles} gives it. */
     public Surroundings(Store store, Map<String, String> profiles, String topFolder) {
@@ -56,34 +63,27 @@ public final class Surroundings {
 
     /** For each {@link TableFormat} that the top folder lies in, a file that shows it. */
     public List<String> tableFiles() throws IOException {
-        List<String> found = new ArrayList<>();
-        for (String ancestor : ancestors) {
-            for (String log : TableFormat.LOG_FOLDERS) {
-                list(ancestor + log, PathRange.ALL, LOG_FILES).stream()
+        return atOnce(
+                ancestors,
+                TableFormat.LOG_FOLDERS,
+                (ancestor, log) -> list(ancestor + log, PathRange.ALL, LOG_FILES).stream()
                         .map(StoredFile::path)
                         .filter(path -> {
                             TableFormat table = TableFormat.of(path);
                             return table != null && table.folder().equals(ancestor);
                         })
-                        .findFirst()
-                        .ifPresent(found::add);
-            }
-        }
-        return found;
+                        .limit(1));
     }
 
     /** The reports of an RDS export that the top folder lies in. */
     List<StoredFile> rdsReports() throws IOException {
-        List<StoredFile> found = new ArrayList<>();
-        for (String ancestor : ancestors.subList(0, Math.min(RDS_LEVELS, ancestors.size()))) {
-            for (String prefix : List.of(RdsReport.OF_EXPORT, RdsReport.OF_TABLES)) {
-                list(ancestor, new PathRange(ancestor + prefix, ancestor + prefix + "~"), MAX_REPORTS).stream()
-                        .filter(file -> file.regular() && RdsReport.isOne(file.path()))
-                        .filter(file -> Layout.folderOf(file.path()).equals(ancestor))
-                        .forEach(found::add);
-            }
-        }
-        return found;
+        return atOnce(
+                ancestors.subList(0, Math.min(RDS_LEVELS, ancestors.size())),
+                List.of(RdsReport.OF_EXPORT, RdsReport.OF_TABLES),
+                (ancestor, prefix) ->
+                        list(ancestor, new PathRange(ancestor + prefix, ancestor + prefix + "~"), MAX_REPORTS).stream()
+                                .filter(file -> file.regular() && RdsReport.isOne(file.path()))
+                                .filter(file -> Layout.folderOf(file.path()).equals(ancestor)));
     }
 
     /** The folders of which the top folder is a partition {@code name=value}: one job writes all of those. */
@@ -102,6 +102,18 @@ public final class Surroundings {
 
     boolean holdsFiles(String folder) throws IOException {
         return !list(folder, PathRange.ALL, 1).isEmpty();
+    }
+
+    /** Looks for each name in each folder. Every listing of the job waits for this, so remote looks overlap. */
+    private <T> List<T> atOnce(List<String> folders, List<String> names, Look<T> look) throws IOException {
+        List<T> found = new ArrayList<>();
+        ReadAhead.forPath(topFolder)
+                .forEach(
+                        Lists.cartesianProduct(folders, names),
+                        _ -> 0,
+                        pair -> look.in(pair.getFirst(), pair.getLast()),
+                        (_, some) -> some.forEach(found::add));
+        return found;
     }
 
     private List<StoredFile> list(String folder, PathRange range, int most) throws IOException {

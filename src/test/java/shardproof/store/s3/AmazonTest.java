@@ -22,6 +22,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -43,6 +44,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.common.Sha256;
+import shardproof.job.Surroundings;
 import shardproof.store.ExpiredCredentialsException;
 import shardproof.store.FileChangedException;
 import shardproof.store.PathRange;
@@ -152,6 +154,22 @@ class AmazonTest {
                 plain.withChecksum(DefaultChecksumAlgorithm.SHA1, List.of()))) {
             assertThat(store.readWithSha256(put(other), into)).isEmpty();
         }
+    }
+
+    @Test
+    void theFoldersAboveATopFolderAreSearchedAtOnce() throws IOException {
+        String log = "lake/table/_delta_log/00000000000000000000.json";
+        bucket.objects().put(log, ServedObject.of(CONTENT));
+        CountDownLatch levels = new CountDownLatch(3);
+        serve(request -> {
+            if (request.query().getOrDefault("prefix", "").endsWith("_delta_log/")) {
+                levels.countDown();
+            }
+            return levels.await(10, TimeUnit.SECONDS) ? bucket.answer(request) : Answer.error(400, "Alone");
+        });
+
+        assertThat(new Surroundings(store, Map.of(), "s3://data/lake/table/day=1/").tableFiles())
+                .containsExactly("s3://data/" + log);
     }
 
     @Test
