@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -85,11 +86,14 @@ class EvidenceRemovalTest extends OnSite {
         // Four nodes go first, each with its copy. The next batch has the four pages.
         site.store.once(WatchedStore.Moment.BEFORE_DELETE, "/evidence/", 9, () -> site.verifyAndRelease());
         if (dies) {
+            var closed = new CompletableFuture<Void>();
             site.store.once(WatchedStore.Moment.BEFORE_DELETE, "/evidence/", 12, () -> {
                 site.close();
+                closed.complete(null);
                 throw new IOException("the process has died");
             });
             assertThatThrownBy(() -> site.call(new Request.Forget("notes"))).isInstanceOf(UnavailableException.class);
+            closed.join();
         } else {
             site.call(new Request.Forget("notes"));
         }
