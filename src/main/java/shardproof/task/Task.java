@@ -136,7 +136,7 @@ public sealed interface Task<R extends Result> {
     /**
      * Reads again the bytes in which a wrong bit could have hidden a row, to see that their checksums are as recorded.
      *
-     * @param lacking the shards whose rows could have left the range
+     * @param lacking the shards in which a row could lie under another key
      * @param unexplained the shards to which rows could have moved
      */
     @JsonTypeName("confirm-placement")

@@ -84,7 +84,7 @@ record SecondRead(TaskContext context, TaskStores stores, InputReader reader) {
     }
 
     Result.Done confirmPlacement(Task.ConfirmPlacement task) throws IOException {
-        Placement placement = new Placement(context, context.rule(), task);
+        Placement placement = new Placement(context, task);
         read(
                 Target.all(context, stores, task.scans(), ImmutableMultiset.of()).stream()
                         .filter(target -> !placement.columns(target.scanned()).isEmpty())
