@@ -20,22 +20,19 @@ final class DigestTable {
     private static final int HIGH = 1;
     private static final int LOW = 2;
     private static final int MISPLACED = 3;
-    private static final int STRIDE = 4;
+    private static final int LAST_FILE = 4;
+    private static final int STRIDE = 5;
     private static final int GROUP_LONGS = GROUP_CELLS * STRIDE;
 
     /** Offset 0 stays empty on each level, and stands for every shard or group that has no rows. */
     private final int[] shardOffsets;
 
     private int[] groupOffsets = new int[2 * SHARD_GROUPS];
-
-    /** For each group, a bit for each cell that the current file has touched while it was tracked. */
-    private char[] groupMarks = new char[2 * SHARD_GROUPS];
-
     private long[] values = new long[2 * GROUP_LONGS];
-    private int[] rowOffsets = {};
     private int usedGroups = SHARD_GROUPS;
     private int usedLongs = GROUP_LONGS;
 
+    private int file;
     private int mostTracked;
     private int touched;
 
@@ -51,9 +48,7 @@ final class DigestTable {
 
     /** Begins a file, whose cells are tracked unless they are more than {@code mostCells}. */
     void beginFile(int mostCells) {
-        for (int index = 0; index < Math.min(touched, mostTracked); index++) {
-            groupMarks[group((int) (touchedCells[index] >>> Integer.SIZE))] = 0;
-        }
+        file++;
         mostTracked = mostCells;
         touched = 0;
     }
@@ -62,14 +57,12 @@ final class DigestTable {
         int[] cells = batch.cells();
         long[] hashes = batch.hashes();
         int size = batch.size();
-        rowOffsets = rowOffsets.length < size ? new int[2 * size] : rowOffsets;
-        for (int row = locate(cells, 0, size); row < size; row = locate(cells, row, size)) {
+        for (int row = addReady(cells, hashes, 0, size); row < size; row = addReady(cells, hashes, row, size)) {
             touch(cells[row]);
         }
-        addRows(values, rowOffsets, hashes, size);
         if (batch.anyMisplaced()) {
             for (int row = 0; row < size; row++) {
-                values[rowOffsets[row] + MISPLACED] += batch.misplaced(row) ? 1 : 0;
+                values[offset(cells[row]) + MISPLACED] += batch.misplaced(row) ? 1 : 0;
             }
         }
     }
@@ -88,8 +81,7 @@ final class DigestTable {
             int was = (int) touchedCells[index] * STRIDE;
             out.count(cell - previous);
             if (withDigests) {
-                Digest own = digest(cell).minus(digest(before, was));
-                write(own.count(), own.high(), own.low(), misplaced(cell) - before[was + MISPLACED], out);
+                write(digest(cell).minus(digest(before, was)), misplaced(cell) - before[was + MISPLACED], out);
             }
             previous = cell;
         }
@@ -102,16 +94,11 @@ final class DigestTable {
         for (int cell = 0; stored.hasRemaining(); ) {
             cell += Packer.readInt(stored);
             long countAndFlag = Packer.readCount(stored);
-            long high = stored.getLong();
-            long low = stored.getLong();
+            Digest digest = new Digest(countAndFlag >>> 1, stored.getLong(), stored.getLong());
             long misplaced = (countAndFlag & 1) == 0 ? 0 : Packer.readCount(stored);
+            Digest change = subtract ? Digest.EMPTY.minus(digest) : digest;
             int at = allocate(cell);
-            if (subtract) {
-                Digest negated = Digest.EMPTY.minus(new Digest(countAndFlag >>> 1, high, low));
-                addAt(values, at, negated.count(), negated.high(), negated.low());
-            } else {
-                addAt(values, at, countAndFlag >>> 1, high, low);
-            }
+            addAt(at, change.count(), change.high(), change.low());
             values[at + MISPLACED] += subtract ? -misplaced : misplaced;
         }
     }
@@ -130,9 +117,15 @@ final class DigestTable {
         Packer out = new Packer();
         int previous = 0;
         for (int group = 0; group < SHARD_GROUPS; group++) {
-            int start = groupOffsets[shardOffsets[shard] + group];
-            if (start != 0) {
-                previous = writeGroup(shard * BUCKETS + group * GROUP_CELLS, start, previous, out);
+            if (groupOffsets[shardOffsets[shard] + group] == 0) {
+                continue;
+            }
+            int first = shard * BUCKETS + group * GROUP_CELLS;
+            for (int cell = first; cell < first + GROUP_CELLS; cell++) {
+                if (!isEmpty(cell)) {
+                    write(digest(cell), misplaced(cell), out.count(cell - previous));
+                    previous = cell;
+                }
             }
         }
         return out.content();
@@ -143,7 +136,8 @@ final class DigestTable {
     }
 
     boolean isEmpty(int cell) {
-        return isEmptyAt(offset(cell));
+        int at = offset(cell);
+        return (values[at + COUNT] | values[at + HIGH] | values[at + LOW] | values[at + MISPLACED]) == 0;
     }
 
     long misplaced(int cell) {
@@ -162,70 +156,46 @@ final class DigestTable {
         return new Digest(values[at + COUNT], values[at + HIGH], values[at + LOW]);
     }
 
-    private boolean isEmptyAt(int at) {
-        return (values[at + COUNT] | values[at + HIGH] | values[at + LOW] | values[at + MISPLACED]) == 0;
-    }
-
-    /** Returns the last cell that has been written. */
-    private int writeGroup(int first, int start, int previous, Packer out) {
-        int last = previous;
-        for (int cell = first, at = start; at < start + GROUP_LONGS; cell++, at += STRIDE) {
-            if (!isEmptyAt(at)) {
-                out.count(cell - last);
-                write(values[at + COUNT], values[at + HIGH], values[at + LOW], values[at + MISPLACED], out);
-                last = cell;
-            }
-        }
-        return last;
-    }
-
-    private static void write(long count, long high, long low, long misplaced, Packer out) {
-        out.count(count << 1 | (misplaced == 0 ? 0 : 1)).word(high).word(low);
+    private static void write(Digest digest, long misplaced, Packer out) {
+        out.count(digest.count() << 1 | (misplaced == 0 ? 0 : 1))
+                .word(digest.high())
+                .word(digest.low());
         if (misplaced != 0) {
             out.count(misplaced);
         }
     }
 
-    /** Finds rows' offsets until one falls in a cell that must first be allocated or tracked, and returns that row. */
-    private int locate(int[] cells, int from, int to) {
-        boolean tracking = touched <= mostTracked;
+    /** Adds rows until one falls in a cell that must first be allocated or tracked, and returns that row. */
+    private int addReady(int[] cells, long[] hashes, int from, int to) {
+        long ready = touched > mostTracked ? 1 : file;
         for (int row = from; row < to; row++) {
-            int group = group(cells[row]);
-            int place = cells[row] & (GROUP_CELLS - 1);
-            if (tracking ? (groupMarks[group] >> place & 1) == 0 : groupOffsets[group] == 0) {
+            int at = offset(cells[row]);
+            if (values[at + LAST_FILE] < ready) {
                 return row;
             }
-            rowOffsets[row] = groupOffsets[group] + place * STRIDE;
+            addAt(at, 1, hashes[2 * row + 1], hashes[2 * row]);
         }
         return to;
     }
 
-    /** Without a branch, so that the misses of a table that exceeds the cache overlap. */
-    private static void addRows(long[] values, int[] offsets, long[] hashes, int size) {
-        for (int row = 0; row < size; row++) {
-            addAt(values, offsets[row], 1, hashes[2 * row + 1], hashes[2 * row]);
-        }
-    }
-
     private void touch(int cell) {
         int at = allocate(cell);
+        values[at + LAST_FILE] = file;
         if (touched < mostTracked) {
             if (touched == touchedCells.length) {
                 touchedCells = Arrays.copyOf(touchedCells, 2 * touched);
                 before = Arrays.copyOf(before, 2 * touched * STRIDE);
             }
-            groupMarks[group(cell)] |= (char) (1 << (cell & (GROUP_CELLS - 1)));
             touchedCells[touched] = (long) cell << Integer.SIZE | touched;
             System.arraycopy(values, at, before, touched * STRIDE, STRIDE);
         }
         touched++;
     }
 
-    private static void addAt(long[] values, int at, long count, long high, long low) {
-        long oldLow = values[at + LOW];
+    private void addAt(int at, long count, long high, long low) {
         values[at + COUNT] += count;
-        values[at + HIGH] += high + Digest.carry(oldLow, low);
-        values[at + LOW] = oldLow + low;
+        values[at + HIGH] += high + Digest.carry(values[at + LOW], low);
+        values[at + LOW] += low;
     }
 
     private int offset(int cell) {
@@ -240,7 +210,6 @@ final class DigestTable {
         if (shardOffsets[cell >> BUCKET_BITS] == 0) {
             if (usedGroups == groupOffsets.length) {
                 groupOffsets = Arrays.copyOf(groupOffsets, 2 * usedGroups);
-                groupMarks = Arrays.copyOf(groupMarks, 2 * usedGroups);
             }
             shardOffsets[cell >> BUCKET_BITS] = usedGroups;
             usedGroups += SHARD_GROUPS;

@@ -6,12 +6,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Deque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import shardproof.scan.RowBatch;
 import shardproof.workstore.Block;
 import shardproof.workstore.Ref;
@@ -30,9 +29,6 @@ public abstract sealed class KeyIndex permits SourceIndex, ArchiveIndex {
     /** A run that is smaller is copied into the next, so that a chunk which keeps growing has few runs. */
     private static final int SMALL_RUN_BYTES = 1 << 20;
 
-    /** Arrays for a segment's rows. Fresh ones for each task would be much of all that a narrow table allocates. */
-    private static final Deque<long[]> IDLE = new ConcurrentLinkedDeque<>();
-
     private final Scratch scratch;
     private final long limitBytes;
     private final List<Ref> runs = new ArrayList<>();
@@ -44,7 +40,7 @@ public abstract sealed class KeyIndex permits SourceIndex, ArchiveIndex {
 
     /** Rows of one row group that are not yet encoded. */
     private static final class Pending {
-        final long[] fingerprints = borrow();
+        long[] fingerprints = new long[0];
         int size;
         Place place = new Place(0, 0);
         int shard;
@@ -74,6 +70,10 @@ public abstract sealed class KeyIndex permits SourceIndex, ArchiveIndex {
             differing |= cells[row] ^ (pending.shard * BUCKETS);
         }
         pending.shard = differing >= 0 && differing < BUCKETS ? pending.shard : MIXED;
+        if (pending.size + size > pending.fingerprints.length) {
+            pending.fingerprints =
+                    Arrays.copyOf(pending.fingerprints, Math.min(2 * (pending.size + size), MOST_SEGMENT_ROWS));
+        }
         System.arraycopy(batch.keyFingerprints(), 0, pending.fingerprints, pending.size, size);
         pending.size += size;
     }
@@ -100,11 +100,7 @@ public abstract sealed class KeyIndex permits SourceIndex, ArchiveIndex {
 
     /** Stores what is held, and returns every run. Throws {@link UncheckedIOException}, as a full run does. */
     public final List<Ref> finish() {
-        for (Pending pending : pendingByThread.values()) {
-            encode(pending);
-            giveBack(pending.fingerprints);
-        }
-        pendingByThread.clear();
+        pendingByThread.values().forEach(this::encode);
         if (heldBytes > 0) {
             store();
         }
@@ -119,16 +115,6 @@ public abstract sealed class KeyIndex permits SourceIndex, ArchiveIndex {
 
     /** Gives up the gathered segments, which take so many bytes. */
     abstract List<Block> takeBlocks(long bytes);
-
-    /** Room for {@link #MOST_SEGMENT_ROWS} fingerprints. */
-    static long[] borrow() {
-        long[] idle = IDLE.poll();
-        return idle != null ? idle : new long[MOST_SEGMENT_ROWS];
-    }
-
-    static void giveBack(long[] fingerprints) {
-        IDLE.push(fingerprints);
-    }
 
     /** Starts a segment, and returns the buffer into which the caller must put exactly its payload. */
     final ByteBuffer begin(int group, Place place, int payloadBytes) {

@@ -42,6 +42,7 @@ public final class SourceIndex extends KeyIndex {
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private final @Nullable Packer[] groups = new Packer[GROUPS];
+    private long[] sorted = new long[0];
     private int[] ends = new int[0];
 
     /** Takes the fingerprints of one segment. */
@@ -100,16 +101,14 @@ public final class SourceIndex extends KeyIndex {
     void encode(Place place, int shard, long[] fingerprints, int size) {
         boolean bySecondByte = size >= LEAST_SORTED_ROWS;
         int bucketsPerGroup = bySecondByte ? GROUPS : 1;
-        long[] sorted = borrow();
-        sort(fingerprints, sorted, size, bySecondByte ? SECOND_SHIFT : GROUP_SHIFT);
+        sort(fingerprints, size, bySecondByte ? SECOND_SHIFT : GROUP_SHIFT);
         for (int group = 0, from = 0; from < size; group++) {
             int to = ends[(group + 1) * bucketsPerGroup - 1];
             if (to > from) {
-                write(place, sorted, from, to, bySecondByte);
+                write(place, from, to, bySecondByte);
             }
             from = to;
         }
-        giveBack(sorted);
     }
 
     @Override
@@ -139,9 +138,10 @@ public final class SourceIndex extends KeyIndex {
     }
 
     /** A counting sort by the bits above {@code shift}, which leaves each bucket's end in {@link #ends}. */
-    private void sort(long[] fingerprints, long[] sorted, int size, int shift) {
+    private void sort(long[] fingerprints, int size, int shift) {
         int buckets = 1 << (Long.SIZE - shift);
         ends = ends.length <= buckets ? new int[buckets + 1] : ends;
+        sorted = sorted.length < size ? new long[fingerprints.length] : sorted;
         Arrays.fill(ends, 0, buckets + 1, 0);
         for (int row = 0; row < size; row++) {
             ends[(int) (fingerprints[row] >>> shift) + 1]++;
@@ -155,7 +155,7 @@ public final class SourceIndex extends KeyIndex {
     }
 
     /** Writes the sorted rows of one group. A row's unary bit follows one for each earlier row and each smaller byte. */
-    private void write(Place place, long[] sorted, int from, int to, boolean bySecondByte) {
+    private void write(Place place, int from, int to, boolean bySecondByte) {
         int rows = to - from;
         int rowBytes = bySecondByte ? SORTED_ROW_BYTES : PLAIN_ROW_BYTES;
         int unaryBytes = bySecondByte ? Math.ceilDiv(GROUPS + rows, Byte.SIZE) : 0;
