@@ -15,9 +15,6 @@ interface NhKernel {
     /** A kernel may work on this many words at once, and so touch words and rows beyond those that count. */
     int MOST_LANES = ColumnVector.SLACK_BYTES / Long.BYTES;
 
-    /** Adds {@code (xs[row] + k) * factor} to each row: a pair of which one word is the same in all. */
-    void addMultiples(long[] xs, long k, long factor, int rows, long[] parts, int pass);
-
     /** Adds {@code (xs[row] + k) * (ys[row] + l)} to each row whose mask is -1. The other masks are 0. */
     void addPairs(long[] xs, long k, long[] ys, long l, long[] masks, int rows, long[] parts, int pass);
 

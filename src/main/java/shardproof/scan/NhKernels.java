@@ -51,7 +51,7 @@ final class NhKernels {
             sums.fill(room, new long[NhSums.TERM_WORDS]);
             kernel.addBytes(messages, key, sums.terms);
             for (long factor : factors) {
-                kernel.addMultiples(key.straight, ~factor, factor, SAMPLE_ROWS, sums.parts, 0);
+                kernel.addPairs(key.crossed, factor, key.straight, factor, masks, SAMPLE_ROWS, sums.parts, 0);
                 kernel.addPairs(key.straight, factor, key.crossed, ~factor, masks, SAMPLE_ROWS, sums.parts, 1);
                 kernel.addTerms(entries, offsets, ColumnValues.IN_ORDER, SAMPLE_ROWS, sums.terms);
             }

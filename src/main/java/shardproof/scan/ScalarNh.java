@@ -13,13 +13,6 @@ import shardproof.row.Encoding;
 /** NH in plain arithmetic, for every processor. */
 final class ScalarNh implements NhKernel {
     @Override
-    public void addMultiples(long[] xs, long k, long factor, int rows, long[] parts, int pass) {
-        for (int row = 0; row < rows; row++) {
-            addToParts(parts, pass * STRIDE + row, xs[row] + k, factor);
-        }
-    }
-
-    @Override
     public void addPairs(long[] xs, long k, long[] ys, long l, long[] masks, int rows, long[] parts, int pass) {
         for (int row = 0; row < rows; row++) {
             addToParts(parts, pass * STRIDE + row, (xs[row] + k) & masks[row], ys[row] + l);

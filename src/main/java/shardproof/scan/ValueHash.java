@@ -39,19 +39,16 @@ final class ValueHash {
         long tag = (long) Encoding.tag(values.type()) << Integer.SIZE;
         long[] firstWords = longest > MOST_BYTES ? addStandIns(values, tail, kernel, sums) : values.firstWords();
         if (shortest == longest) {
-            long header = header(tag, longest);
-            kernel.addMultiples(firstWords, head.l(0, 0), header + head.k(0, 0), rows, sums.parts, 0);
-            kernel.addMultiples(firstWords, head.l(0, 1), header + head.k(0, 1), rows, sums.parts, 1);
+            addPairs(ZEROS, header(tag, longest), firstWords, EVERY_ROW, head, rows, kernel, sums);
         } else {
             putHeaders(tag, values.lengths(), rows);
-            addPairs(words, firstWords, EVERY_ROW, head, rows, kernel, sums);
+            addPairs(words, 0, firstWords, EVERY_ROW, head, rows, kernel, sums);
         }
         if (shortest > Long.BYTES && longest <= HEAD_BYTES) {
-            kernel.addMultiples(values.secondWords(), tail.k(0, 0), tail.l(0, 0), rows, sums.parts, 0);
-            kernel.addMultiples(values.secondWords(), tail.k(0, 1), tail.l(0, 1), rows, sums.parts, 1);
+            addPairs(values.secondWords(), 0, ZEROS, EVERY_ROW, tail, rows, kernel, sums);
         } else if (shortest <= HEAD_BYTES && longest > Long.BYTES) {
             maskEndsInSecondWord(values.lengths(), rows);
-            addPairs(values.secondWords(), ZEROS, words, tail, rows, kernel, sums);
+            addPairs(values.secondWords(), 0, ZEROS, words, tail, rows, kernel, sums);
         }
         if (longest > HEAD_BYTES) {
             boolean all = shortest > HEAD_BYTES && longest <= MOST_BYTES;
@@ -65,10 +62,11 @@ final class ValueHash {
         NhKernels.CHOICE.count((long) rows * (PAIR_BYTES + Math.max(0, values.lengths()[0])));
     }
 
+    /** Adds the pair (x + {@code plus}, y) to each row, under the key's first pair. */
     private static void addPairs(
-            long[] xs, long[] ys, long[] masks, NhKey key, int rows, NhKernel kernel, NhSums sums) {
-        kernel.addPairs(xs, key.k(0, 0), ys, key.l(0, 0), masks, rows, sums.parts, 0);
-        kernel.addPairs(xs, key.k(0, 1), ys, key.l(0, 1), masks, rows, sums.parts, 1);
+            long[] xs, long plus, long[] ys, long[] masks, NhKey key, int rows, NhKernel kernel, NhSums sums) {
+        kernel.addPairs(xs, plus + key.k(0, 0), ys, key.l(0, 0), masks, rows, sums.parts, 0);
+        kernel.addPairs(xs, plus + key.k(0, 1), ys, key.l(0, 1), masks, rows, sums.parts, 1);
     }
 
     /** A NULL has the tag 0 and the length 0. */

@@ -50,29 +50,6 @@ final class VectorNh implements NhKernel {
     }
 
     @Override
-    public void addMultiples(long[] xs, long k, long factor, int rows, long[] parts, int pass) {
-        LongVector y = LongVector.broadcast(WORDS, factor);
-        for (int row = 0; row < rows; row += LANES) {
-            LongVector x = fromArray(WORDS, xs, row).add(k);
-            LongVector low = x.and(HALF_MASK).mul(y.and(HALF_MASK));
-            LongVector left = x.and(HALF_MASK).mul(y.lanewise(LSHR, HALF));
-            LongVector right = x.lanewise(LSHR, HALF).mul(y.and(HALF_MASK));
-            LongVector high = x.lanewise(LSHR, HALF).mul(y.lanewise(LSHR, HALF));
-            int at = pass * STRIDE + row;
-            LongVector bottom = fromArray(WORDS, parts, at).add(low.and(HALF_MASK));
-            LongVector middle = fromArray(WORDS, parts, at + MIDDLE * STRIDE)
-                    .add(low.lanewise(LSHR, HALF))
-                    .add(left.and(HALF_MASK).add(right.and(HALF_MASK)));
-            LongVector top = fromArray(WORDS, parts, at + TOP * STRIDE)
-                    .add(high)
-                    .add(left.lanewise(LSHR, HALF).add(right.lanewise(LSHR, HALF)));
-            bottom.intoArray(parts, at);
-            middle.intoArray(parts, at + MIDDLE * STRIDE);
-            top.intoArray(parts, at + TOP * STRIDE);
-        }
-    }
-
-    @Override
     public void addPairs(long[] xs, long k, long[] ys, long l, long[] masks, int rows, long[] parts, int pass) {
         for (int row = 0; row < rows; row += LANES) {
             LongVector x = fromArray(WORDS, xs, row).add(k).and(fromArray(WORDS, masks, row));

@@ -151,10 +151,8 @@ class RowHashTest {
         BigInteger expected = BigInteger.ZERO;
         for (int term = 0; term < 130_000; term++) {
             kernel.addPairs(ones, 0, ones, 2, ones, 1, sums.parts, 0);
-            kernel.addMultiples(ones, 0, 1, 1, sums.parts, 0);
             kernel.addPairs(ones, 0, ones, 0, ones, 1, sums.parts, 1);
-            kernel.addMultiples(ones, 0, -1, 1, sums.parts, 1);
-            expected = expected.add(unsigned(-1)).add(unsigned(-1));
+            expected = expected.add(unsigned(-1));
         }
         sums.merge(1);
         assertThat(number(NhSums.low(sums.terms, 0), NhSums.high(sums.terms, 0)))

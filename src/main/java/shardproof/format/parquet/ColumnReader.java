@@ -21,13 +21,7 @@ sealed interface ColumnReader permits FlatColumnReader, NestedColumnReader {
     void skip(int rows);
 
     /** Passes over any number of rows, and decompresses as little as it can. */
-    default void pass(long rows) throws FileFault {
-        for (long left = rows; left > 0; ) {
-            int step = (int) Math.min(left, available());
-            skip(step);
-            left -= step;
-        }
-    }
+    void pass(long rows) throws FileFault;
 
     /** Checks that the column holds no more rows than its row group. */
     void finish() throws FileFault;
