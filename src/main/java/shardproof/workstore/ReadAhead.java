@@ -24,7 +24,7 @@ public record ReadAhead(int requests, long bytes, long firstBytes) {
     private static final ReadAhead NONE = new ReadAhead(1, 0);
     private static final ReadAhead REMOTE = new ReadAhead(64, 48 << 20);
 
-    private static final long SLOW_START_BYTES = 1 << 20;
+    private static final long SLOW_START_BYTES = 4 << 20;
 
     public ReadAhead(int requests, long bytes) {
         this(requests, bytes, bytes);
