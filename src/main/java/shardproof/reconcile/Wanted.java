@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import shardproof.scan.RowScanner;
 
 /** The {@link Leads} of some shards, in the form in which one side's indexes and rows are searched. It never changes. */
@@ -28,7 +27,7 @@ public final class Wanted implements RowScanner.RowFilter {
     private final Map<Integer, long[]> unevenKeys = new HashMap<>();
 
     /** A shard's own keys and, in the archive, the keys that lie in other shards' sources. */
-    private final Map<Integer, long[]> soughtKeys = new TreeMap<>();
+    private final Map<Integer, long[]> soughtKeys = new HashMap<>();
 
     private final ListMultimap<Long, MisplacedKey> misplaced = ArrayListMultimap.create();
     private final long[] allKeys;
