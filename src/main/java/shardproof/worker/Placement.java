@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Set;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
-import shardproof.job.ShardRule;
 import shardproof.job.SideSettings;
 import shardproof.task.Task;
 
@@ -19,10 +18,6 @@ import shardproof.task.Task;
 record Placement(TaskContext context, Set<Integer> lacking, Set<Integer> unexplained) {
     Placement(TaskContext context, Task.ConfirmPlacement task) {
         this(context, Set.copyOf(task.lacking()), Set.copyOf(task.unexplained()));
-    }
-
-    Placement(TaskContext context, ShardRule unused, Task.ConfirmPlacement task) {
-        this(context, task);
     }
 
     /** By their names in the file; none if it cannot have hidden a row that the task asks about. */
