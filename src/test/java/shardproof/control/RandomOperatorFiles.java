@@ -6,6 +6,8 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Map;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -30,7 +32,7 @@ final class RandomOperatorFiles {
     private final Consumer<String> log;
     private final NavigableMap<String, File> files = new TreeMap<>();
     private final Set<File> misread = new HashSet<>();
-    private final Set<File> displaced = new HashSet<>();
+    private final Map<File, File> displaced = new HashMap<>();
     private final Set<File> rotten = new HashSet<>();
     private final Multiset<String> reads = HashMultiset.create();
     private long changes;
@@ -172,9 +174,9 @@ final class RandomOperatorFiles {
         return reads.count(path);
     }
 
-    /** Whether one read has given the file's first row another workspace or day. */
-    boolean wasDisplaced(File file) {
-        return displaced.contains(file);
+    /** The file as one read gave it, if that gave its first row another workspace or day; else the file itself. */
+    File displaced(File file) {
+        return displaced.getOrDefault(file, file);
     }
 
     boolean wasMisread(File file) {
@@ -196,14 +198,15 @@ final class RandomOperatorFiles {
         }
         List<Row> rows = new ArrayList<>(file.rows());
         rows.set(0, wrongRead.apply(rows.getFirst()));
-        byte[] bytes = parquet(new File(file.path(), file.version(), rows, file.textColumn()));
+        File wrong = new File(file.path(), file.version(), rows, file.textColumn());
+        byte[] bytes = parquet(wrong);
         if (bytes.length != listed.size() || !misread.add(file)) {
             return null;
         }
         Row first = file.rows().getFirst();
         if (first.workspace() != rows.getFirst().workspace()
                 || first.day() != rows.getFirst().day()) {
-            displaced.add(file);
+            displaced.put(file, wrong);
         }
         log.accept("one read of " + file + " gives " + rows);
         return bytes;

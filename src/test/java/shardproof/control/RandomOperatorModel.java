@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.ShardStatus;
 import shardproof.control.RandomOperatorFiles.File;
@@ -170,16 +171,14 @@ final class RandomOperatorModel {
     /** Checks a VERIFIED, or a check that passed, and returns the shard's rows. */
     List<Content> passed(RandomOperatorJob job, int shard) {
         try {
-            return checkPass(job, shard);
+            return checkPass(job, shard, source(job, shard), archive(job));
         } catch (Violation violation) {
             endIfOffenderWasHidden(job, shard);
             throw violation;
         }
     }
 
-    private List<Content> checkPass(RandomOperatorJob job, int shard) {
-        List<File> source = source(job, shard);
-        List<File> archive = archive(job);
+    private List<Content> checkPass(RandomOperatorJob job, int shard, List<File> source, List<File> archive) {
         for (File file : archive) {
             require(isSound(job, file, shard), VERIFIED, "shard %d passes with %s", shard, file);
             require(
@@ -320,23 +319,20 @@ final class RandomOperatorModel {
         }
     }
 
+    /** Only if the pass is right in every respect for the rows that one wrong read gave. */
     private void endIfOffenderWasHidden(RandomOperatorJob job, int shard) {
-        List<Row> source = rowsOf(source(job, shard));
-        List<Row> archive = rowsOf(archive(job));
-        for (File file : Iterables.concat(source(job, shard), archive(job))) {
-            if (files.wasDisplaced(file)) {
-                Row row = file.rows().getFirst();
-                Predicate<List<Row>> once =
-                        side -> side.stream().filter(row::sameKey).toList().equals(List.of(row));
-                boolean sound = once.test(source)
-                        && once.test(archive)
-                        && (source(job, shard).contains(file) ? job.shardOf(row) == shard : isSound(job, file, shard));
-                if (!sound
-                        && job.inRange(row)
-                        && (job.shardOf(row) == shard || job.shardOf(row) < 0 || source.contains(row))) {
-                    throw new Coincidence(file);
-                }
+        List<File> source = source(job, shard);
+        List<File> archive = archive(job);
+        for (File file : Iterables.concat(source, archive)) {
+            UnaryOperator<List<File>> asRead = side -> side.stream()
+                    .map(each -> each.equals(file) ? files.displaced(file) : each)
+                    .toList();
+            try {
+                checkPass(job, shard, asRead.apply(source), asRead.apply(archive));
+            } catch (Violation stillWrong) {
+                continue;
             }
+            throw new Coincidence(file);
         }
     }
 
