@@ -8,16 +8,16 @@ The real 0.4.0 does it on request: `src/test/resources/format-3-0.4.0` holds suc
 
 ## Which reads can hide a row
 
-A misread row that stays in its shard and range is itself an offender there. The drill-down reads it again, and contradicts the scan.
-Only two kinds escape:
+A misread row is itself an offender under its wrong key. A drill-down that explains its shard in full reads it again, and contradicts the
+scan. These escape:
 
 | The row moved | Where it could be | What is read again |
 |---|---|---|
-| Out of the range | A file with rows outside it: in the source for `extra`, in the archive for `missing` | Its range column, unless its path names another shard |
+| Out of the range | A file with rows outside it: in the source for `extra`, in the archive for `missing` | Its range column |
 | To another shard | An archive file with rows of a shard whose difference is not explained in full | Its shard column |
+| To another key of a shard whose list is truncated | That shard's files: in the source for `extra`, in the archive for `missing` | Their key columns |
 
-The second line rests on the moved row being an offender in its new shard. If that shard's sides are equal, or its list is exact, it has
-no such row. So a job that lists all its damage reads nothing more, and neither does one without a range whose path names the shard.
+If a shard's sides are equal, or its list is exact, it has no such row. So a job without a range that lists all its damage reads nothing more.
 The same confirmation precedes a source's refusal for too few rows, and "the archive has no copy" of a misplaced row.
 
 ## Options
@@ -29,9 +29,17 @@ The same confirmation precedes a source's refusal for too few rows, and "the arc
 | Decode the key columns through the second read's filter | No new reader code, but keys are much of a narrow table. Not built. |
 | **Fetch the footer and the deciding chunks against the block CRCs, and decode nothing** | Chosen |
 
-The benchmark's `audit` table at scale 0.4 is the bad case: its path names no shard, and all 16 lists are truncated. It read 1.042 times
-its stored bytes, drill-down included (one run, by the `bytesRead` counter; not timed). A remote file of up to 8 MB is fetched whole,
-and a store's checksum does not spare a file, since scans do not record whether there was one.
+The first version let a file's path rule it out, and left keys alone. Both were wrong, and [a review](replaced-fault-tests-0.5.md) mended
+them: the hidden row may be misplaced, so a path proves nothing.
+
+The benchmark's `audit` table at scale 0.4 is the bad case: its path names no shard, and all 16 lists are truncated. It read 1.04 times
+its stored bytes with the first version and 1.12 with this one, drill-down included. `pages` (1.16 and 1.14) and `readings` (1.12) have
+truncated lists too, and showed no cost; `small`, `invoices` and `wide-time` have none, and read the same. Each is one run, by the `bytesRead`
+counter, and none was timed.
+
+A `missing` key in a run of a few shards has the shard column of all the others' files read. That result is kept for later waves.
+A remote file of up to 8 MB is fetched whole for this, which can double the reads of an archive of small files. Two things would spare most files, and
+neither is built: recording that the store's checksum matched, and recording that the file lacks the column, or that its statistics allow only one value.
 
 ## Earlier verdicts
 
@@ -44,16 +52,11 @@ Only the fixture from the real build showed it. A rule that replay runs must nev
 It now makes these wrong reads at any time, and has a new invariant: a row that an untruncated list calls absent is absent. With the
 confirmation and the search for copies switched off, 20 of 2,000 seeds failed, and six of the first eight were of this kind.
 
-Of seeds 0 to 24,999, 15 ended as the first case below describes, and one more was its form with wrong advice. The rest pass.
+With the first version, 15 of seeds 0 to 24,999 ended as described below, and seed 23,998 gave wrong advice. With this one, 6 of seeds 20,000 to 24,999
+end so, and the rest pass.
 
 ## What remains
 
-- **A wrong bit that hides the very row that offends,** such as a real duplicate moved out of the range. Only reading everything twice
-  could tell. The random operator ends such a run and counts it, unless a list has called that row absent. A source file that seems
-  to have a row outside the range is not printed for deletion.
-  One form of this still gives wrong advice (seed 23,998): a row lies in another value's folder, and is misread as that very value or out of the range.
-  It is `missing` in its own shard, and adding it leaves a hidden duplicate. After a misread value, the other shard has an extra key, and
-  its drill-down corrects the scan. Covering it would read every file of every unverified shard for one missing key, so the model was narrowed instead.
-- **A truncated list** may name a key whose row was misread as another key of the same shard, and leave that one out. The advice is
-  then wrong, but the source still has the row, and the shard cannot pass until the file is read again. The cure would read all key
-  columns of every truncated shard.
+**A wrong bit that hides the very row that offends,** such as a real duplicate moved out of the range. The shard then looks clean, so only reading a clean job
+twice could tell. The random operator ends such a run and counts it, but only if the pass is right in every respect for the rows as they were read.
+A source file that seems to have a row outside the range is not printed for deletion.
