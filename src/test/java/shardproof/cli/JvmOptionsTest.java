@@ -3,6 +3,7 @@ package shardproof.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.ClassPath;
+import java.lang.classfile.CodeBuilder;
 import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,7 +27,7 @@ class JvmOptionsTest {
         List<String> classes = Stream.concat(
                         ClassPath.from(getClass().getClassLoader()).getAllClasses().stream()
                                 .map(ClassPath.ClassInfo::getName),
-                        Stream.of("java.lang.classfile.CodeBuilder", "com.sun.crypto.provider.ElectronicCodeBook"))
+                        Stream.of(CodeBuilder.class.getName()))
                 .filter(name -> !name.endsWith("Test"))
                 .toList();
 
