@@ -43,10 +43,26 @@ Our own code would save 2 to 3% of a job more, and the design asks for 5%, so Ne
 1 GB a second, so there is one for three cores. Netty also asks the JDK to judge certificates, so a bad one is named at once, and the
 second handshake that existed only for that is gone. The CRT remains for CRC64NVME.
 
-**The gain is about 4% of a job, and the goal is not shown to be met:** a ratio of 0.21 makes TLS 16% dearer than local files before
-the collector is counted. A first job gains nothing. There the transport and the compilers together took 0.45 of the tasks' time against
+**The gain is about 4% of a job, and the goal is missed:** a ratio of 0.21 makes TLS 16% dearer than local files before
+the collector is counted, and whole jobs gave 22%. A first job gains nothing. There the transport and the compilers together took 0.45 of the tasks' time against
 the CRT's 0.42, since Netty is Java and no stored profile covers it. Code that runs once a request needs four such jobs to be optimised:
 its threads took 7.3, 4.8, 3.3, 2.5 and 2.1 s.
+
+## Whole jobs
+
+`tls.py` on the same 5 busy cores, in turn, in CPU seconds. The new code holds all other changes of that day too, and on this workload much of
+its lead over 0.3.0 comes from reading once, which 0.4.0 had.
+
+| | Now | 0.4.0 | 0.3.0 |
+|---|---|---|---|
+| Fourth to sixth job over TLS | 68.9, 66.4, 65.0 | | 103.4, 103.6, 95.9 |
+| The same from local files | 57.7, 54.2, 48.6 | | 90.3, 84.3, 82.9 |
+| First three jobs over TLS, an earlier run, cut short | 100.4, 65.6, 66.9 | 92.6, 71.5, 62.8 | 130.9, 101.3, 88.5 |
+| One cold process over TLS | 95.6 | 91.1 | 133.3 |
+| The same from local files | 64.4 | 66.3 | 101.9 |
+
+So the noise hides the gain over 0.4.0 in whole jobs, and a cold process may have lost 5%. The cores were 66% busy, and in quieter runs 77 to 79%;
+other programs shared them.
 
 ## The read-ahead
 
