@@ -358,7 +358,7 @@ class ChangeTest extends OnSite {
     @Test
     void aRepairReadsOnlyTheChangedTaskAndTheBucketsThatStillDisagree() throws IOException {
         // No two files of this size share a task.
-        Function<Integer, Row> large = workspace -> Row.of(workspace, 9).withBody("x".repeat(5 << 20));
+        Function<Integer, Row> large = workspace -> Row.of(workspace, 9).withBody("x".repeat(17 << 20));
         for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
             site.writeBoth(workspace, List.of(Row.of(workspace, 1), large.apply(workspace)));
         }
