@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Event;
 import shardproof.common.Json;
@@ -270,7 +271,7 @@ final class JobLedger {
 
     void markRestored(Command.Stamp stamp) {
         restored = true;
-        voidExtraKeys("the ledger was restored, and may lack a release", stamp);
+        voidLists(Decision::listsExtraKeys, "the ledger was restored, and may lack a release", stamp);
     }
 
     /** How many shards have ever been VERIFIED. */
@@ -286,9 +287,10 @@ final class JobLedger {
         return context.job();
     }
 
-    void voidExtraKeys(String cause, Command.Stamp stamp) {
+    void voidLists(Predicate<Decision> outdated, String cause, Command.Stamp stamp) {
         for (int shard = 0; shard < shards.size(); shard++) {
-            if (InvalidationRule.listsExtraKeys(shards.get(shard))) {
+            ShardState state = shards.get(shard);
+            if (state.standing() != null && outdated.test(requireNonNull(state.decision()))) {
                 raise(shard, cause, stamp);
             }
         }
@@ -425,7 +427,7 @@ final class JobLedger {
         } else {
             misplacedValues = ImmutableSortedSet.copyOf(all);
         }
-        voidExtraKeys("a source row was found in another shard's folder", command.stamp());
+        voidLists(Decision::listsExtraKeys, "a source row was found in another shard's folder", command.stamp());
     }
 
     boolean hasMisplaced() {

@@ -22,6 +22,7 @@ import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import shardproof.api.Event;
@@ -310,7 +311,7 @@ public final class Ledger implements Machine {
             }
             case Command.NoteMisplaced command -> {
                 job(command.job()).apply(command, version);
-                voidOthersExtraKeys(command.job(), "found a misplaced row in", command.stamp());
+                voidOthersLists(command.job(), "found a misplaced row in", Decision::listsExtraKeys, command.stamp());
             }
             case Command.OfJob command -> {
                 return job(command.job()).apply(command, version);
@@ -325,11 +326,11 @@ public final class Ledger implements Machine {
         boolean outdated =
                 command.earlierRows() != null && !command.earlierRows().equals(earlierRows(before));
         List<Decision> decisions = command.decisions().stream()
-                .filter(decision -> !(outdated && decision.listsExtraKeys()))
+                .filter(decision -> !(outdated && decision.endangersArchiveRows()))
                 .toList();
         job(name).apply(new Command.Decide(name, decisions, command.stamp()), VERSION);
         if (!protectedRows(before).equals(protectedRows(state(name)))) {
-            voidOthersExtraKeys(name, "verified", command.stamp());
+            voidOthersLists(name, "verified", Decision::listsExtraKeys, command.stamp());
         }
     }
 
@@ -340,20 +341,20 @@ public final class Ledger implements Machine {
                 ? job(command.job()).apply(command, VERSION)
                 : 0;
         if (released > 0) {
-            voidOthersExtraKeys(command.job(), "released", command.stamp());
+            voidOthersLists(command.job(), "released", Decision::endangersArchiveRows, command.stamp());
             voidArchivesInReleasedSources(command.job(), command.stamp());
         }
         return released;
     }
 
-    /** Another job's extra keys were listed without regard to the rows that this one now protects. */
-    private void voidOthersExtraKeys(String name, String deed, Command.Stamp stamp) {
+    /** Another job's keys were listed without regard to the rows that this one now protects. */
+    private void voidOthersLists(String name, String deed, Predicate<Decision> outdated, Command.Stamp stamp) {
         if (state(name).temporary()) {
             return;
         }
         jobs.forEach((otherName, other) -> {
             if (!otherName.equals(name) && Table.of(job(name).job()).resembles(other.job())) {
-                other.voidExtraKeys("the job " + name + " has " + deed + " a shard", stamp);
+                other.voidLists(outdated, "the job " + name + " has " + deed + " a shard", stamp);
             }
         });
     }

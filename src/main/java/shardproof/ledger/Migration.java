@@ -59,9 +59,9 @@ public final class Migration {
                 state.holding());
     }
 
-    /** A verdict of 0.4.0 needs a review only if one bad read could have hidden a row from it. */
+    /** A VERIFIED of 0.4.0 needs a review only if one bad read could have hidden a row from it. Its lists all do. */
     static ShardState withReader(ShardState state, Job job) {
-        return state.standing() != null
+        return state.verdict() == Verdict.VERIFIED
                         && Objects.requireNonNull(state.decision()).reader() == 1
                         && job.range() == null
                         && Layout.archivePathNamesShard(job)

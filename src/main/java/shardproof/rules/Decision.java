@@ -62,6 +62,14 @@ public record Decision(
         return offences != null && offences.has(Offender.Kind.EXTRA);
     }
 
+    /**
+     * Whether a repair by this list could remove or overwrite a row that another job releases. The altered keys of 0.4.0
+     * and earlier do not count: such a list stood through releases, and replay must agree.
+     */
+    public boolean endangersArchiveRows() {
+        return listsExtraKeys() || (reader > 1 && offences != null && offences.has(Offender.Kind.ALTERED));
+    }
+
     /** The same verdict, borne out by today's reader. */
     Decision confirmed() {
         return new Decision(shard, generation, verdict, code, reason, basis, offences, statement, READER);

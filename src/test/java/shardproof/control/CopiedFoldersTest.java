@@ -61,6 +61,20 @@ class CopiedFoldersTest extends OnSite {
                 .containsExactly("extra 1/13");
     }
 
+    @Test
+    void anAlteredKeyThatWasListedBeforeAnotherJobsReleaseIsThenToBeKept() throws IOException {
+        copy("archive", "copy");
+        copy("source", "export");
+        site.write(source(1).replace("source/", "export/"), Row.altered(1));
+        String second = ON_COPY.replace("source/", "export/");
+        assertThat(site.verifyAs(second).shards().get(1).reason()).isNull();
+        site.verifyAs(Site.JOB);
+
+        site.verifyAndRelease();
+
+        assertThat(reason(site.verifyAs(second), 1)).contains("keep");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"notes", "second"})
     void aReleasedFolderIsNoArchiveUnderAnotherName(String name) throws IOException {

@@ -158,11 +158,11 @@ class StoredFormatsTest {
     }
 
     @Test
-    void aVerdictOfFormat3NeedsNoReviewWhereNoReadCouldHaveHiddenARow() throws IOException {
+    void aPassOfFormat3NeedsNoReviewWhereNoReadCouldHaveHiddenARow() throws IOException {
         Ledger ledger = new Ledger();
         LocalLog.read(state.resolve("ledger"), ledger);
 
-        assertThat(ledger.state("notes").shards()).allMatch(shard -> shard.needsReview() == (format < 3));
+        assertThat(ledger.state("notes").shards()).allMatch(shard -> shard.needsReview() == (format < 3 || shard.verdict() == MISMATCH));
     }
 
     @Test
