@@ -271,7 +271,7 @@ final class JobLedger {
 
     void markRestored(Command.Stamp stamp) {
         restored = true;
-        voidLists(Decision::listsExtraKeys, "the ledger was restored, and may lack a release", stamp);
+        voidLists(Decision::endangersArchiveRows, "the ledger was restored, and may lack a release", stamp);
     }
 
     /** How many shards have ever been VERIFIED. */

@@ -63,8 +63,8 @@ public record Decision(
     }
 
     /**
-     * Whether a repair by this list could remove or overwrite a row that another job releases. The altered keys of 0.4.0
-     * and earlier do not count: such a list stood through releases, and replay must agree.
+     * Whether a repair by this list could remove or overwrite a row of a release that it did not know. The altered
+     * keys of 0.4.0 and earlier do not count: such a list stood through releases, and replay must agree.
      */
     public boolean endangersArchiveRows() {
         return listsExtraKeys() || (reader > 1 && offences != null && offences.has(Offender.Kind.ALTERED));

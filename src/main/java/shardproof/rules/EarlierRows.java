@@ -16,6 +16,7 @@ import shardproof.row.Values;
 /** Finds the releases and verdicts, in any job of the ledger, whose rows could turn up in a shard as extra keys. */
 public final class EarlierRows {
     public static final String RULE_CHANGED = "the shard rule has changed since a shard was VERIFIED";
+    private static final String RESTORED = "the ledger has been restored or recovered, and may lack a release";
 
     private EarlierRows() {}
 
@@ -55,13 +56,19 @@ public final class EarlierRows {
         return sameArchive ? releases(job, shard, other.kept()) : List.of();
     }
 
-    /** The name of another job with a similar key and a release whose rows this job could give to {@code shard}. */
-    public static @Nullable String releasedElsewhere(Job job, int shard, List<OtherJob> others) {
+    /**
+     * Why an altered row may be the only copy of a released one, though the shard has no release; null if none can be.
+     * Another job counts if it has a similar key, and a release whose rows this job could give to {@code shard}.
+     */
+    public static @Nullable String whyKeepAltered(Job job, int shard, boolean restored, List<OtherJob> others) {
+        if (restored) {
+            return RESTORED;
+        }
         return others.stream()
                 .map(OtherJob::kept)
                 .filter(other -> similarKeys(keyNames(job), other.job())
                         && !releases(job, shard, other).isEmpty())
-                .map(other -> other.job().name())
+                .map(other -> "the job " + other.job().name() + " has released what may be the same table")
                 .findFirst()
                 .orElse(null);
     }
@@ -89,7 +96,7 @@ public final class EarlierRows {
             KeptJob own, int shard, boolean restored, @Nullable String lostVerdicts, List<OtherJob> others) {
         ShardState.Verified verified = own.shards().get(shard).verified();
         if (restored) {
-            return "the ledger has been restored or recovered, and may lack a release";
+            return RESTORED;
         }
         if (lostVerdicts != null) {
             return lostVerdicts;

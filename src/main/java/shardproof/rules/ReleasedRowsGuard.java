@@ -15,7 +15,7 @@ import shardproof.reconcile.Verdict;
  * @param released whether the shard has a release
  * @param remainingSource null unless files of that release are gone or overwritten
  * @param releasedBy another job that has released rows from this archive which this shard's source may lack
- * @param releasedElsewhere another job that has released what may be the same rows, from whichever archive
+ * @param whyKeepAltered why an altered row may be the only copy of one whose release this shard does not record
  * @param whyKeep why an extra key may be the only copy of a row that was once VERIFIED
  * @param ranged whether the job has a range
  */
@@ -24,7 +24,7 @@ public record ReleasedRowsGuard(
         boolean released,
         @Nullable RemainingSource remainingSource,
         @Nullable String releasedBy,
-        @Nullable String releasedElsewhere,
+        @Nullable String whyKeepAltered,
         @Nullable String whyKeep,
         boolean ranged) {
 
@@ -72,9 +72,8 @@ public record ReleasedRowsGuard(
         if (released || releasedBy != null) {
             advice.add("the source has changed since a release:"
                     + " an extra or altered row in the archive may be released history, so keep it");
-        } else if (releasedElsewhere != null && offences.has(Offender.Kind.ALTERED)) {
-            advice.add("the job " + releasedElsewhere + " has released what may be the same table:"
-                    + " an altered row in the archive may be the only copy of a released one, so keep it");
+        } else if (whyKeepAltered != null && offences.has(Offender.Kind.ALTERED)) {
+            advice.add(whyKeepAltered + ": an altered row in the archive may be the only copy of a released one, so keep it");
         }
         if (extra && whyKeep != null) {
             advice.add(whyKeep + ": an extra row may be the only copy of one that was once VERIFIED, so keep it");

@@ -130,6 +130,20 @@ class CopiedFoldersTest extends OnSite {
     }
 
     @Test
+    void itSaysToKeepAnAlteredRowWhoseReleaseItMayLack() throws IOException {
+        site.verify();
+        site.close();
+        copy("state", "backup");
+        site.verifyAndRelease();
+        site.close();
+        site.write(source(1), Row.altered(1));
+
+        copy("backup", "state");
+
+        assertThat(reason(site.verify(), 1)).contains("altered", "keep");
+    }
+
+    @Test
     void oneThatWasOnlyRenamedIsNot() throws IOException {
         site.verify();
         site.close();

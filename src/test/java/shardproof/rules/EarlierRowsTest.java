@@ -39,9 +39,9 @@ class EarlierRowsTest {
         Job byYear =
                 new Job("other", JOB.columns(), List.of("year"), "year", null, JOB.sources(), JOB.archivePath(), 1);
 
-        assertThat(EarlierRows.releasedElsewhere(JOB, 1, others)).isEqualTo("notes");
-        assertThat(EarlierRows.releasedElsewhere(JOB, 0, others)).isNull();
-        assertThat(EarlierRows.releasedElsewhere(byYear, 1, others)).isNull();
+        assertThat(EarlierRows.whyKeepAltered(JOB, 1, false, others)).contains("notes");
+        assertThat(EarlierRows.whyKeepAltered(JOB, 0, false, others)).isNull();
+        assertThat(EarlierRows.whyKeepAltered(byYear, 1, false, others)).isNull();
     }
 
     @ParameterizedTest

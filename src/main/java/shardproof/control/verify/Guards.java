@@ -61,8 +61,8 @@ record Guards(
                         releasedBy.join().orElse(null),
                         equal
                                 ? null
-                                : EarlierRows.releasedElsewhere(
-                                        session.job, shard, others.get().join()),
+                                : EarlierRows.whyKeepAltered(
+                                        session.job, shard, listing.state().restored(), others.get().join()),
                         whyKeep.join().orElse(null),
                         session.job.range() != null));
     }
