@@ -115,7 +115,7 @@ public final class Summary {
         return fileHasMisplacedRows;
     }
 
-    public FileRecord endFile(int serial, boolean sound, BlockChecksums checksums, @Nullable Refusal deferredFault) {
+    public FileRecord endFile(int serial, boolean sound, BlockChecksums checksums, boolean checkedByStore, @Nullable Refusal deferredFault) {
         FileCells cells = digests.endFile(sound ? fileDigests : Integer.MAX_VALUE, MANY_CELLS);
         fileMisplaced.forEach(key -> shard(key.shard()).note(key));
         return new FileRecord(
@@ -124,6 +124,7 @@ public final class Summary {
                 fileShards.stream().boxed().toList(),
                 cells,
                 checksums,
+                checkedByStore,
                 List.copyOf(fileMisplaced),
                 deferredFault);
     }

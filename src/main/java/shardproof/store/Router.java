@@ -103,16 +103,16 @@ final class Router implements Store {
 
     @Override
     public void read(StoredFile file, MemorySegment into) throws IOException {
-        var _ = readWithSha256(file, into);
+        var _ = readChecked(file, into);
     }
 
     @Override
-    public Optional<String> readWithSha256(StoredFile file, MemorySegment into) throws IOException {
+    public Optional<Checked> readChecked(StoredFile file, MemorySegment into) throws IOException {
         if (into.byteSize() != file.size()) {
             throw new IllegalArgumentException(
                     file.path() + ": " + file.size() + " bytes cannot fill " + into.byteSize());
         }
-        return storeOf(file.path()).readWithSha256(file, into);
+        return storeOf(file.path()).readChecked(file, into);
     }
 
     @Override

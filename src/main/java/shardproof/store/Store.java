@@ -64,8 +64,15 @@ public interface Store extends AutoCloseable {
      */
     void read(StoredFile file, MemorySegment into) throws IOException;
 
-    /** The same, and returns the bytes' SHA-256 in hexadecimal if it was computed anyway, as the store's checksum. */
-    default Optional<String> readWithSha256(StoredFile file, MemorySegment into) throws IOException {
+    /**
+     * A read that has matched the store's own checksum of the file.
+     *
+     * @param sha256 in hexadecimal, if that checksum is the file's SHA-256
+     */
+    record Checked(Optional<String> sha256) {}
+
+    /** The same as {@link #read(StoredFile, MemorySegment)}. The result is empty if the store keeps no checksum. */
+    default Optional<Checked> readChecked(StoredFile file, MemorySegment into) throws IOException {
         read(file, into);
         return Optional.empty();
     }

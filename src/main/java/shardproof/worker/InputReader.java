@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
@@ -19,6 +20,7 @@ import shardproof.common.Sha256;
 import shardproof.format.FileContent;
 import shardproof.reconcile.BlockChecksums;
 import shardproof.store.FileChangedException;
+import shardproof.store.Store;
 import shardproof.store.StoreAccessException;
 import shardproof.store.StoredFile;
 import shardproof.store.Stores;
@@ -48,6 +50,7 @@ final class InputReader {
         private @Nullable Refusal failure;
         private @Nullable String sha256;
         private @Nullable BlockChecksums blocks;
+        private boolean checkedByStore;
 
         private Fetched(StoredFile file, Buffers.Buffer buffer) {
             this.file = file;
@@ -62,6 +65,10 @@ final class InputReader {
         @Nullable
         Refusal failure() {
             return failure;
+        }
+
+        boolean checkedByStore() {
+            return checkedByStore;
         }
 
         BlockChecksums blockChecksums() {
@@ -95,7 +102,9 @@ final class InputReader {
             blocks = null;
             try {
                 if (isHeldWhole()) {
-                    sha256 = context.store.readWithSha256(file, buffer.bytes()).orElse(null);
+                    Optional<Store.Checked> checked = context.store.readChecked(file, buffer.bytes());
+                    checkedByStore = checked.isPresent();
+                    sha256 = checked.flatMap(Store.Checked::sha256).orElse(null);
                 } else {
                     sha256 = checksumInSteps();
                 }

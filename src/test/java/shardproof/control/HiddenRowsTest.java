@@ -151,6 +151,20 @@ class HiddenRowsTest extends OnSite {
     }
 
     @Test
+    void aFileThatMatchedTheStoresChecksumNeedsNoConfirmation() throws IOException {
+        site.write("job.yaml", RANGED);
+        site.writeBoth(4, Row.range(4, 98, 101));
+        site.writeBoth(5, Row.range(5, 98, 101));
+        site.write(archive(1), Row.range(1, 1, 2));
+        site.store.keepsChecksum = path -> path.endsWith(archive(4));
+
+        assertThat(offenders(site.verify(), 1)).containsExactly("missing 1/3");
+        List<String> reads = site.takeReads();
+        assertThat(reads).containsOnlyOnce(archive(4));
+        assertThat(reads).filteredOn(archive(5)::equals).hasSizeGreaterThan(1);
+    }
+
+    @Test
     void whatOneWaveHasConfirmedServesTheNext() throws IOException {
         site.write("job.yaml", Site.JOB.replace("count: 3", "count: 6"));
         for (int workspace = 0; workspace < 6; workspace++) {

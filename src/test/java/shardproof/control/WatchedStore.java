@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,6 +24,9 @@ import shardproof.store.Stores;
 
 /** The local store, with a record of the input that was read, and with steps that a test slips in between. */
 final class WatchedStore implements Store {
+    /** The files whose reads are said to have matched a checksum of the store's. */
+    volatile Predicate<String> keepsChecksum = _ -> false;
+
     private final Store store = Stores.open(Map.of());
     private final Queue<String> reads = new ConcurrentLinkedQueue<>();
     private final Queue<Hook> hooks = new ConcurrentLinkedQueue<>();
@@ -122,6 +126,12 @@ final class WatchedStore implements Store {
         }
         reads.add(file.path());
         reach(Moment.AFTER_READ, file.path());
+    }
+
+    @Override
+    public Optional<Checked> readChecked(StoredFile file, MemorySegment into) throws IOException {
+        read(file, into);
+        return Optional.of(new Checked(Optional.empty())).filter(_ -> keepsChecksum.test(file.path()));
     }
 
     @Override

@@ -104,12 +104,12 @@ public final class S3Store implements Store {
 
     @Override
     public void read(StoredFile file, MemorySegment into) throws IOException {
-        var _ = readWithSha256(file, into);
+        var _ = readChecked(file, into);
     }
 
     @Override
-    public Optional<String> readWithSha256(StoredFile file, MemorySegment into) throws IOException {
-        return new WholeRead(client, file, into).run().flatMap(ObjectChecksum::sha256);
+    public Optional<Checked> readChecked(StoredFile file, MemorySegment into) throws IOException {
+        return new WholeRead(client, file, into).run().map(checksum -> new Checked(checksum.sha256()));
     }
 
     @Override

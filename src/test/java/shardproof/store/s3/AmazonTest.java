@@ -147,12 +147,12 @@ class AmazonTest {
         MemorySegment into = MemorySegment.ofArray(new byte[size]);
 
         StoredFile summed = put(flipping(plain.withChecksum(DefaultChecksumAlgorithm.SHA256, List.of()), 1));
-        assertThat(store.readWithSha256(summed, into)).contains(Sha256.hex(content));
+        assertThat(store.readChecked(summed, into).orElseThrow().sha256()).contains(Sha256.hex(content));
+        assertThat(store.readChecked(put(plain), into)).isEmpty();
         for (ServedObject other : List.of(
-                plain,
                 plain.withChecksum(DefaultChecksumAlgorithm.SHA256, List.of((long) size)),
                 plain.withChecksum(DefaultChecksumAlgorithm.SHA1, List.of()))) {
-            assertThat(store.readWithSha256(put(other), into)).isEmpty();
+            assertThat(store.readChecked(put(other), into).orElseThrow().sha256()).isEmpty();
         }
     }
 
