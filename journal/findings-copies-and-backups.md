@@ -31,8 +31,8 @@ archive. If those manifests are lost, it is assumed to be. A source that has all
 still holds files. Telling that apart needs the keys, which only the other job's archive has.
 
 The hunt also found that `altered` carried no "keep" when another job had released the row from another archive (1 of 10,000 seeds). It
-does now. A list that already stands when the other job releases is voided only for `extra` keys: voiding more would change how
-0.4.0's entries replay.
+does now. A list that already stands is voided when the other job releases. That would change how 0.4.0's entries replay, so it holds only
+for a list of today's reader, and every list of 0.4.0 is made again by the next `verify`. A restored ledger gives the same advice, since it may lack the release.
 
 ## A renamed source
 

@@ -38,8 +38,9 @@ truncated lists too, and showed no cost; `small`, `invoices` and `wide-time` hav
 counter, and none was timed.
 
 A `missing` key in a run of a few shards has the shard column of all the others' files read. That result is kept for later waves.
-A remote file of up to 8 MB is fetched whole for this, which can double the reads of an archive of small files. Two things would spare most files, and
-neither is built: recording that the store's checksum matched, and recording that the file lacks the column, or that its statistics allow only one value.
+A remote file of up to 8 MB is fetched whole for this, which can double the reads of an archive of small files. So a scan records whether a file
+matched the store's own checksum, and such a file is not confirmed. For the others, it would spare most to record that a file lacks the column, or that its
+statistics allow only one value. That is not built.
 
 ## Earlier verdicts
 

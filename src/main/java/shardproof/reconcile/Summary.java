@@ -115,7 +115,12 @@ public final class Summary {
         return fileHasMisplacedRows;
     }
 
-    public FileRecord endFile(int serial, boolean sound, BlockChecksums checksums, boolean checkedByStore, @Nullable Refusal deferredFault) {
+    public FileRecord endFile(
+            int serial,
+            boolean sound,
+            BlockChecksums checksums,
+            boolean checkedByStore,
+            @Nullable Refusal deferredFault) {
         FileCells cells = digests.endFile(sound ? fileDigests : Integer.MAX_VALUE, MANY_CELLS);
         fileMisplaced.forEach(key -> shard(key.shard()).note(key));
         return new FileRecord(

@@ -73,7 +73,8 @@ public record ReleasedRowsGuard(
             advice.add("the source has changed since a release:"
                     + " an extra or altered row in the archive may be released history, so keep it");
         } else if (whyKeepAltered != null && offences.has(Offender.Kind.ALTERED)) {
-            advice.add(whyKeepAltered + ": an altered row in the archive may be the only copy of a released one, so keep it");
+            advice.add(whyKeepAltered
+                    + ": an altered row in the archive may be the only copy of a released one, so keep it");
         }
         if (extra && whyKeep != null) {
             advice.add(whyKeep + ": an extra row may be the only copy of one that was once VERIFIED, so keep it");

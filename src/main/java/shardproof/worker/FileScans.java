@@ -123,10 +123,12 @@ final class FileScans {
             }
             faults.findings.read(file, sha256);
             faults.note(ChunkScan.refusal(file, fault), fault.liesInFile());
-            return new ScannedFile(FileEntry.unread(file), summary.endFile(serial, false, BlockChecksums.NONE, false, null));
+            return new ScannedFile(
+                    FileEntry.unread(file), summary.endFile(serial, false, BlockChecksums.NONE, false, null));
         }
         boolean sound = result.unmapped().isEmpty();
-        FileRecord record = summary.endFile(serial, sound, fetched.blockChecksums(), fetched.checkedByStore(), deferredFault(file, role, result));
+        FileRecord record = summary.endFile(
+                serial, sound, fetched.blockChecksums(), fetched.checkedByStore(), deferredFault(file, role, result));
         // One wrong bit in the shard column moves rows to another shard, where nothing else would have them read again.
         if (summary.fileHasMisplacedRows()
                 || ((!sound || result.deferredFault() != null) && ++confirmedFaults <= MAX_CONFIRMED_FAULTS)) {

@@ -23,7 +23,8 @@ record Placement(TaskContext context, Set<Integer> lacking, Set<Integer> unexpla
     /** By their names in the file; none if it cannot have hidden a row that the task asks about. */
     Set<String> columns(ScannedFile file) {
         Set<String> columns = new HashSet<>();
-        if (!file.record().checkedByStore() && context.layout.classify(file.entry().file()) instanceof FileRole.Data role) {
+        if (!file.record().checkedByStore()
+                && context.layout.classify(file.entry().file()) instanceof FileRole.Data role) {
             Job job = context.job;
             SideSettings side = job.settingsOf(role.owner());
             List<Integer> shards = file.record().shards();

@@ -162,7 +162,8 @@ class StoredFormatsTest {
         Ledger ledger = new Ledger();
         LocalLog.read(state.resolve("ledger"), ledger);
 
-        assertThat(ledger.state("notes").shards()).allMatch(shard -> shard.needsReview() == (format < 3 || shard.verdict() == MISMATCH));
+        assertThat(ledger.state("notes").shards())
+                .allMatch(shard -> shard.needsReview() == (format < 3 || shard.verdict() == MISMATCH));
     }
 
     @Test

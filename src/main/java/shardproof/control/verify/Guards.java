@@ -62,7 +62,10 @@ record Guards(
                         equal
                                 ? null
                                 : EarlierRows.whyKeepAltered(
-                                        session.job, shard, listing.state().restored(), others.get().join()),
+                                        session.job,
+                                        shard,
+                                        listing.state().restored(),
+                                        others.get().join()),
                         whyKeep.join().orElse(null),
                         session.job.range() != null));
     }

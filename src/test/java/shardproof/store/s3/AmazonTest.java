@@ -152,7 +152,8 @@ class AmazonTest {
         for (ServedObject other : List.of(
                 plain.withChecksum(DefaultChecksumAlgorithm.SHA256, List.of((long) size)),
                 plain.withChecksum(DefaultChecksumAlgorithm.SHA1, List.of()))) {
-            assertThat(store.readChecked(put(other), into).orElseThrow().sha256()).isEmpty();
+            assertThat(store.readChecked(put(other), into).orElseThrow().sha256())
+                    .isEmpty();
         }
     }
 
