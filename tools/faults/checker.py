@@ -5,7 +5,7 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
-from itertools import pairwise
+from itertools import pairwise, product
 from typing import Any
 
 import conduct
@@ -73,6 +73,8 @@ def check(entries: list[Json]) -> list[Violation]:
         by_job[entry.get("job", "")].append(entry)
     wipes = [entry for entry in entries if entry.get("kind") in WORK_STORE_LOSSES]
     recoveries = [entry for entry in entries if entry["op"] == "recover"]
+    for job in (entry for entry in entries if entry["op"] in ("job", "passing job")):
+        violations += _manifests_kept(job, by_job[job["job"]], wipes)
     for job in (entry for entry in entries if entry["op"] == "job"):
         writes = [entry for entry in by_job[job["job"]] if entry["op"] == "write"]
         replies = [entry for entry in by_job[job["job"]] if "reply" in entry]
@@ -139,6 +141,14 @@ def _whole_run(entries: list[Json]) -> Iterator[Violation]:
             yield Violation("genuine documents", f"{_name(entry)}: {cause}")
 
 
+def _manifests_kept(job: Json, own: list[Json], wipes: list[Json]) -> Iterator[Violation]:
+    """The clean-up may take no part of a manifest that a verdict, a release or an event names."""
+    wiped = min((wipe["invoked"] for wipe in wipes if wipe["returned"] > job["invoked"]), default=math.inf)
+    for entry in (entry for entry in own if "reply" in entry and entry["returned"] < wiped):
+        if entry["reply"].get("code") == "manifest-lost" or entry["reply"].get("lost"):
+            yield Violation("manifest kept", f"{_name(entry)}: {entry['reply']}")
+
+
 def _ledger_order(replies: list[Json]) -> Iterator[Violation]:
     """`ledgerEntries` counts every entry of the job, so a read that is stale by even one entry shows."""
     statuses = [entry for entry in replies if "shards" in entry["reply"]]
@@ -149,7 +159,17 @@ def _ledger_order(replies: list[Json]) -> Iterator[Violation]:
     for run, count in Counter(entry["reply"]["run"] for entry in submits).items():
         if count > 1:
             yield Violation("runs kept", f"{submits[0]['job']}: {count} requests were given the run {run}")
-    for earlier, later in pairwise(histories):
+    yield from _histories_continue(histories)
+
+
+def _histories_continue(histories: list[Json]) -> Iterator[Violation]:
+    """Each reply against every one that had returned before it began. Of equal replies, the first and last suffice."""
+    equal: dict[str, list[Json]] = defaultdict(list)
+    for entry in histories:
+        equal[json.dumps(entry["reply"]["events"])].append(entry)
+    firsts = [min(group, key=lambda entry: entry["returned"]) for group in equal.values()]
+    lasts = [max(group, key=lambda entry: entry["invoked"]) for group in equal.values()]
+    for earlier, later in product(firsts, lasts):
         if earlier["returned"] < later["invoked"] and not _continues(
             earlier["reply"]["events"], later["reply"]["events"]
         ):
@@ -212,8 +232,7 @@ def _shard(
 ) -> Iterator[Violation]:
     seen = list(sightings(replies, shard))
     bounds = {id(sighting.entry) for sighting in seen if "atLeast" in sighting.shown}
-    # An unreadable file in a live archive hides a verdict that stands. `_refusals` demands that there was one.
-    hidden = {id(s.entry) for s in seen if timeline.live and s.shown.get("code") == "file-damaged"}
+    hidden = {id(s.entry) for s in seen if s.shown.get("code") == "file-damaged" and _hides(s.entry, replies, timeline)}
     ranks = [(sighting.entry, (sighting.generation, sighting.stands)) for sighting in seen]
     for earlier, later in _reversals(ranks):
         if id(later[0]) not in bounds and not (id(later[0]) in hidden and later[1][0] == earlier[1][0]):
@@ -228,10 +247,7 @@ def _shard(
             yield Violation("progress", f"{_name(sighting.entry)}, after the faults had ended: {sighting.shown}")
     yield from _refusals(seen, timeline)
 
-    gates = [entry for entry in replies if entry["op"] in GATES and entry["shard"] == shard]
-    passes = [entry for entry in gates if not entry["reply"].get("refusal")]
-    released = [(s.entry, bool(s.shown.get("releases"))) for s in seen if "shards" in s.entry["reply"]]
-    yield from _rising("release kept", released + [(entry, True) for entry in passes if entry["op"] == "release"])
+    yield from _releases(seen, timeline)
 
     verdicts: dict[int, list[Sighting]] = defaultdict(list)
     for sighting in seen:
@@ -250,6 +266,30 @@ def _shard(
             timeline,
             recoveries,
         )
+
+
+def _hides(entry: Json, replies: list[Json], timeline: Timeline) -> bool:
+    """An unreadable file in a live archive hides a verdict that stands, until the first listing after its repair."""
+    listings = (e for e in replies if _listed(e) and not e["reply"].get("refusal"))
+    since = max((e["invoked"] for e in listings if e is entry or e["returned"] < entry["invoked"]), default=-math.inf)
+    return timeline.may_be_stopped(entry | {"invoked": since})
+
+
+def _releases(seen: list[Sighting], timeline: Timeline) -> Iterator[Violation]:
+    statuses = [sighting for sighting in seen if "shards" in sighting.entry["reply"]]
+    counts = [(status.entry, status.shown.get("releases") or 0) for status in statuses]
+    passes = [(s.entry, 1) for s in seen if s.entry["op"] == "release" and s.stands]
+    for earlier, later in _reversals(counts + passes):
+        if later[0]["op"] != "release":
+            yield Violation("release kept", f"{_name(earlier[0])} gave {earlier[1]}, and {_name(later[0])} {later[1]}")
+    for count in {count for _, count in counts if count}:
+        # The release is of this generation or a later one.
+        generation = max((s.generation for s in statuses if (s.shown.get("releases") or 0) < count), default=0)
+        since = _began(generation, seen)
+        changed = min((w["invoked"] for w in timeline.source_writes if w["returned"] > since), default=math.inf)
+        for s in statuses:
+            if s.shown.get("releases") == count and not s.shown.get("released") and s.entry["returned"] < changed:
+                yield Violation("release kept", f"{_name(s.entry)}: an unchanged source is not released: {s.shown}")
 
 
 def _refusals(seen: list[Sighting], timeline: Timeline) -> Iterator[Violation]:

@@ -1,6 +1,7 @@
 """Clients that record what they ask and get, in one form for the HTTP API and the command line."""
 
 import base64
+import hashlib
 import json
 import os
 import re
@@ -104,6 +105,35 @@ class HttpClient(Client):
         lines = [line.split("\t") for line in base64.b64decode(node["bytes"]).decode().splitlines()[1:]]
         return [fields[5] for fields in lines if fields[0] != "passed-over"]
 
+    def forget(self, data: Dataset) -> Json:
+        with self.operation("forget", job=data.name) as entry:
+            entry["reply"] = self._api.call("forget", {"name": data.name}, LISTING_TIMEOUT_S)
+        return entry
+
+    def evidence(self, data: Dataset, **marks: bool) -> Json:
+        """Reads every node of each manifest that the job's history names."""
+        with self.operation("evidence", job=data.name, **marks) as entry:
+            events = self._api.call("history", {"name": data.name}, LISTING_TIMEOUT_S)["events"]
+            wanted = {event["manifest"].removeprefix("sha256:") for event in events if "manifest" in event}
+            found: dict[str, bytes | None] = {}
+            while wanted:
+                name = wanted.pop()
+                found[name] = content = self.node(name)
+                lines = [line.split("\t") for line in (content or b"").decode().splitlines()]
+                wanted |= {fields[1] for fields in lines if fields[0] in ("page", "archive")} - found.keys()
+            entry["reply"] = {"nodes": len(found), "lost": [name for name, content in found.items() if not content]}
+        return entry
+
+    def node(self, name: str) -> bytes | None:
+        """None if the cluster has no true copy of this node of a manifest."""
+        try:
+            content = base64.b64decode(self._api.call("manifest-node", {"sha256": name}, LISTING_TIMEOUT_S)["bytes"])
+        except NoAnswer as failure:
+            if name not in str(failure):
+                raise
+            return None
+        return content if hashlib.sha256(content).hexdigest() == name else None
+
     def history(self, data: Dataset) -> Json:
         with self.operation("history", job=data.name) as entry:
             entry["reply"] = self._api.call("history", {"name": data.name}, READ_TIMEOUT_S)
@@ -121,10 +151,17 @@ class HttpClient(Client):
             return []
 
     def submit(self, job: Json) -> int | None:
+        entry = self.submit_to(None, job, READ_TIMEOUT_S)
+        return int(entry["reply"]["run"]) if "reply" in entry else None
+
+    def submit_to(self, server: str | None, job: Json, timeout_s: float) -> Json:
         with self.operation("submit", job=job["name"]) as entry:
             body = {"job": job, "shards": list(range(SHARDS)), "afresh": False, "release": False}
-            entry["reply"] = self._api.call("verify", body, READ_TIMEOUT_S)
-        return int(entry["reply"]["run"]) if "reply" in entry else None
+            if server is None:
+                entry["reply"] = self._api.call("verify", body, timeout_s)
+            else:
+                entry["reply"] = self._api.ask(server, "verify", body, timeout_s, pass_on=True)
+        return entry
 
 
 class CommandClient(Client):

@@ -1,8 +1,10 @@
 """The faults that take long, need an operator, or need more of this machine than processes. Each also demands that the
 cluster notices it, and says so."""
 
+import copy
 import itertools
 import random
+import threading
 import time
 from collections.abc import Callable
 from contextlib import ExitStack
@@ -12,6 +14,7 @@ from pathlib import Path
 import parquet
 from api import Api
 from clients import HttpClient
+from conduct import MAJORITY_ANSWERS_S
 from dataset import SHARDS, Dataset
 from machines import HUNG_S, filled
 from nodes import Cluster, Node, Stuck, wait_for
@@ -30,6 +33,7 @@ LARGE_FILE_MEBIBYTES = 70
 # These make a snapshot of about 5 MB: a few chunks, which a leader can send again and again without waiting for an answer.
 WIDE_JOBS = 20
 ABSENCE_S = 60
+FORGETS = 4
 # Longer than a lease, so that the leader has dropped the worker's former process from its list.
 WORKER_START_S = 8
 
@@ -43,6 +47,7 @@ class Hardships:
         self._inputs = FolderStore(folder / "inputs")
         self._api = Api(cluster.access)
         self._serials = itertools.count()
+        self._recovered = False
 
     def pause_for_minutes(self, nodes: list[Node]) -> None:
         for node in nodes:
@@ -123,6 +128,59 @@ class Hardships:
 
     def fill_work_store(self) -> None:
         self._run_on_full_disks([self._cluster.work], stalls=True)
+
+    def fill_work_store_beside(self, harm: Callable[[Node], None], followers: list[Node]) -> None:
+        """The leader cannot write its mark. Writes must fail with the cause, and the checker demands that reads go on."""
+        cluster = self._cluster
+        client, data = self._new_job("unmarked")
+        server = cluster.server(next(node for node in cluster.controls if node not in followers))
+        for node in followers:
+            harm(node)
+        with filled(cluster.work):
+            wait_for(
+                "a write to fail for the full work store",
+                lambda: "the work store" in client.submit_to(server, data.job, 20).get("error", ""),
+            )
+            time.sleep(MAJORITY_ANSWERS_S + 5)
+        self._certify(client, data)
+
+    def forget_jobs(self, harm: Callable[[Node], None]) -> None:
+        """Forgets a job that shares its pages with a released one. Then harms the leader while it forgets a job, whose
+        pages the next leader writes again and releases."""
+        client, kept = self._new_job("kept")
+        certificate = self._certify(client, kept)
+        _answered("release", lambda: client.gate("release", kept, SHARDS - 1, certificate))
+        twin = copy.copy(kept)
+        twin.name = f"twin-of-{kept.name}"
+        twin.job = kept.job | {"name": twin.name}
+
+        def twin_is_removed() -> bool:
+            root = _answered("verify", lambda: client.verify(twin, PATIENCE_S))["shards"][0]["manifest"]
+            client.forget(twin)
+            time.sleep(1)
+            return self._recovered or not any(self._cluster.work.rglob(root.removeprefix("sha256:")))
+
+        wait_for("the manifest of a forgotten job to go", twin_is_removed)
+        _answered("evidence", lambda: client.evidence(kept))
+        for _ in range(FORGETS):
+            name = f"passing-{next(self._serials)}"
+            self._recorder.note("passing job", job=name)
+            data = Dataset(name, self._inputs, Recorder(self._folder / f"{name}.jsonl"), self._folder)
+            client.verify(data, PATIENCE_S)
+            leader = self._cluster.recover()
+            earlier = self._copies()
+            forgetting = threading.Thread(target=client.forget, args=(data,))
+            forgetting.start()
+            while forgetting.is_alive() and self._copies() <= earlier:
+                time.sleep(0.001)
+            time.sleep(self._dice.uniform(0, 0.02))
+            harm(leader)
+            self._recorder.note("copies set aside", count=len(self._copies() - earlier))
+            forgetting.join()
+            _answered("release", partial(client.gate, "release", data, SHARDS - 1, self._certify(client, data)))
+            self._cluster.recover()
+            time.sleep(1)
+            _answered("evidence", partial(client.evidence, data))
 
     def recover_without(self, lost: list[Node]) -> None:
         """An operator ends the outage with `--recover`, and replaces the lost machines afterwards."""
@@ -208,6 +266,7 @@ class Hardships:
 
         old = self._certify(client, data)
         survivors = outage()
+        self._recovered = True
         with self._recorder.operation("recover"):
             self._recover_from_newest(survivors, f"fault {next(self._serials)}")
         # The checker demands that these three are refused, and the first two had no verify before them.
@@ -222,6 +281,12 @@ class Hardships:
         """New machines end the outage, so no verdict may be lost."""
         self._lose_and_restart(lost)
         self._cluster.replace(lost)
+
+    def replace_without_restarts(self, lost: list[Node]) -> None:
+        self._lose_and_restart(lost)
+        self._cluster.start_on_new_hosts(lost)
+        self._cluster.recover()
+        self._certify(*self._new_job("replaced"))
 
     def _lose_and_restart(self, lost: list[Node]) -> list[Node]:
         """Without the marks of the lost nodes, the others cannot know what those had committed."""
@@ -288,6 +353,10 @@ class Hardships:
         await_verdicts()
         for path in paths:
             self._inputs.delete(path)
+
+    def _copies(self) -> set[Path]:
+        """A removal first copies what it will delete."""
+        return set(self._cluster.work.glob("evidence/removing/*"))
 
     def _needs_recovery(self, node: Node) -> bool:
         return bool(self._api.health(self._cluster.server(node)).get("needsRecovery"))

@@ -20,7 +20,17 @@ from workload import Workload, damage, wipe
 # These leave the ledger larger, so each deck deals them last.
 SWELLING = "* snapshot*"
 # These need more of the machine, or take longer.
-ON_REQUEST = ("fill *", "jump clock *", "slow *", "* for minutes", "* for a whole job", "* on the wrong node", SWELLING)
+ON_REQUEST = (
+    "fill *",
+    "jump clock *",
+    "slow *",
+    "* for minutes",
+    "* for a whole job",
+    "* on the wrong node",
+    "* without restarts",
+    "* amid forget",
+    SWELLING,
+)
 # Nothing may be answered while these last. A cut is not among them, since a proxy may fail to find a connection's owner.
 OUTAGES = ("kill majority", "pause majority", "kill all nodes", "pause all nodes")
 # While these last, a majority may be down, cut apart, without the newest entries or without its work store.
@@ -32,6 +42,7 @@ NO_MAJORITY = (
     "*restart all",
     "lose *",
     "recover *",
+    "replace *",
     "fill work store",
 )
 
@@ -171,6 +182,10 @@ class Nemesis:
             trials.append((verb + " {} across snapshots", missing, minorities[1:3]))
             interrupted = partial(hardships.interrupt_snapshot, lasting[verb])
             trials.append((verb + " {} amid a snapshot", interrupted, ["followers"]))
+        trials.append(("replace {} without restarts", hardships.replace_without_restarts, minorities[1:3]))
+        for verb, harm in (("dead", Node.kill), ("paused", Node.pause)):
+            unmarked = partial(hardships.fill_work_store_beside, harm)
+            trials.append((f"fill work store beside {verb} {{}}", unmarked, ["followers"]))
         for title, hardship, targets in trials:
             faults |= {title.format(group): partial(inflict, hardship, group) for group in targets}
         return faults | {
@@ -189,7 +204,13 @@ class Nemesis:
             "fill work store": hardships.fill_work_store,
             "slow disks and outvote": self._outvote_slow_disks,
             "recover on the wrong node": lambda: hardships.recover_on_wrong_node(self._followers[: self._minority + 1]),
+            "kill leader amid forget": partial(self._forget, Node.kill),
+            "pause leader amid forget": partial(self._forget, Node.pause),
         }
+
+    def _forget(self, harm: Callable[[Node], None]) -> None:
+        with self._workload.only_reading():
+            self._hardships.forget_jobs(harm)
 
     def _outvote(self, lose_disk: Callable[[Node], None]) -> None:
         """Leaves a majority made of nodes that missed the latest entries and nodes that have forgotten them."""

@@ -192,7 +192,15 @@ class Cluster:
         return self._api.health(self.server(control))["state"] in ("LEADER", "FOLLOWER")
 
     def replace(self, lost: list[Node]) -> None:
-        """Follows docs/operations.md for machines under new host names. The workers are told nothing."""
+        """Then restarts the other control nodes with the new addresses, one at a time."""
+        self.start_on_new_hosts(lost)
+        for node in self.controls:
+            if node not in lost:
+                node.restart()
+                wait_for(f"the health of {node.name}", partial(self.serves, node))
+
+    def start_on_new_hosts(self, lost: list[Node]) -> None:
+        """Follows docs/operations.md for machines under new host names. The running nodes are told nothing."""
         for node in lost:
             self._proxy_hosts[node.name] = _new_host()
             self._open_proxies(node.name)
@@ -201,10 +209,6 @@ class Cluster:
             self._administer("add", "--role=control", f"--name={node.name}", hosts)
         for node in lost:
             node.start()
-        for node in self.controls:
-            if node not in lost:
-                node.restart()
-                wait_for(f"the health of {node.name}", partial(self.serves, node))
 
     def marks(self, control: Node) -> list[Path]:
         return list(self.work.glob(f"evidence/witness/log-*/{control.name}.json"))

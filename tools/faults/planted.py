@@ -186,6 +186,25 @@ def release_forgotten(entries: Record) -> None:
     _reread(entries, release["job"])["shards"][release["shard"]]["releases"] = None
 
 
+def second_release_forgotten(entries: Record) -> None:
+    for count in (1001, 1000):
+        _reread(entries)["shards"][0].update(releases=count, released=True)
+
+
+def unchanged_source_no_longer_released(entries: Record) -> None:
+    _reread(entries)["shards"][0].update(releases=1000, released=None)
+
+
+def clean_up_takes_a_page_of_the_history(entries: Record) -> None:
+    _append(entries, {"op": "passing job", "job": "planted"})
+    _append(entries, {"op": "evidence", "job": "planted", "reply": {"lost": ["planted"]}})
+
+
+def clean_up_shuts_the_gate(entries: Record) -> None:
+    _append(entries, {"op": "passing job", "job": "planted"})
+    _append(entries, {"op": "check", "job": "planted", "reply": {"refusal": "planted", "code": "manifest-lost"}})
+
+
 def release_names_another_file(entries: Record) -> None:
     _answered(entries, "release")[0]["reply"]["files"] = ["planted"]
 
@@ -244,6 +263,14 @@ def acknowledged_run_lost(entries: Record) -> None:
 
 def history_rewritten(entries: Record) -> None:
     _append(entries, _answered(entries, "history")[-1])["reply"]["events"][0]["what"] = "planted"
+
+
+def history_rewritten_behind_a_slow_read(entries: Record) -> None:
+    first = _append(entries, _answered(entries, "history")[-1])
+    slow, last = _append(entries, first), _append(entries, first)
+    slow.update(invoked=first["invoked"], returned=last["invoked"] + 0.05)
+    for entry in (slow, last):
+        entry["reply"]["events"][-1]["by"] = "planted"
 
 
 def scan_redone(entries: Record) -> None:
@@ -344,6 +371,14 @@ def unreadable_file_voids_a_live_shard(entries: Record) -> None:
     _live_file_voids_the_last_shard(entries, "planted")
 
 
+def repaired_file_still_hides_a_live_verdict(entries: Record) -> None:
+    job = _live_job(entries)
+    _live_file(entries, "planted")
+    _append(entries, entries[-1] | {"content": None})
+    _append(entries, _final(entries, job))
+    _reread(entries, job)["shards"][-1].update(verdict="REFUSED", code="file-damaged", reason="archive/workspace=0/p")
+
+
 def release_prints_a_row_outside_the_range(entries: Record) -> None:
     release = next(entry for entry in _answered(entries, "release") if entry["job"] == _live_job(entries))
     release["reply"]["files"].append(release["reply"]["files"][0].replace("part-0", "part-2"))
@@ -391,6 +426,10 @@ PLANTS: list[tuple[Callable[[Record], None], str]] = [
     (check_passes_lost_manifest, "no pass without a manifest"),
     (manifest_names_a_file_twice, "true manifest"),
     (release_forgotten, "release kept"),
+    (second_release_forgotten, "release kept"),
+    (unchanged_source_no_longer_released, "release kept"),
+    (clean_up_takes_a_page_of_the_history, "manifest kept"),
+    (clean_up_shuts_the_gate, "manifest kept"),
     (release_names_another_file, "released files"),
     (check_passes_late_file, "no pass after a change"),
     (seen_change_not_recorded, "change recorded"),
@@ -404,6 +443,7 @@ PLANTS: list[tuple[Callable[[Record], None], str]] = [
     (read_stale_by_one_entry, "linearizable reads"),
     (acknowledged_run_lost, "runs kept"),
     (history_rewritten, "history kept"),
+    (history_rewritten_behind_a_slow_read, "history kept"),
     (scan_redone, "finished tasks not redone"),
     (job_never_ends, "progress"),
     (wrong_exit_code, "exit code"),
@@ -420,6 +460,7 @@ PLANTS: list[tuple[Callable[[Record], None], str]] = [
     (row_of_another_shard_voids_a_live_one, "no void without a change"),
     (row_outside_the_range_voids_a_live_shard, "no void without a change"),
     (unreadable_file_voids_a_live_shard, "no void without a change"),
+    (repaired_file_still_hides_a_live_verdict, "verdict kept"),
     (release_prints_a_row_outside_the_range, "released files"),
     (audit_misses_a_loss, "an audit finds each loss"),
     (only_copy_is_called_extra, "no row lost by advice"),

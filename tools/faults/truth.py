@@ -41,6 +41,7 @@ class Timeline:
         files = {path: rows for path, rows in job["files"].items() if bears(job, shard, path, rows)}
         self.spells = [Spell(files, self._judge(files), -math.inf)]
         self.archive_writes = list(_with_compared_rows(job, writes))
+        self.source_writes = [write for write in writes if write["path"].startswith(f"source/shard={shard}/")]
         for write in writes:
             path, content = write["path"], write["content"]
             added = {path: content} if content is not None and bears(job, shard, path, content) else {}

@@ -5,7 +5,8 @@ import json
 import random
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 
@@ -34,6 +35,7 @@ class Workload:
         self._jobs: list[Dataset] = []
         self._stop = threading.Event()
         self._ended = threading.Event()
+        self._only_reading = False
         self._threads: list[threading.Thread] = []
         self._client = self._http("main")
 
@@ -75,6 +77,15 @@ class Workload:
 
         return send
 
+    @contextmanager
+    def only_reading(self) -> Iterator[None]:
+        """No evidence is removed while another job has a run."""
+        self._only_reading = True
+        try:
+            yield
+        finally:
+            self._only_reading = False
+
     def stop(self) -> None:
         self._stop.set()
         self._ended.set()
@@ -97,6 +108,7 @@ class Workload:
             if certificate := fetched.get("reply", {}).get("certificate"):
                 self._client.gate("check", data, SHARDS - 1, certificate, PATIENCE_S, calm=True)
             self._client.history(data)
+            self._client.evidence(data, calm=True)
         for data in self._jobs[: len(SETTINGS)]:
             CommandClient("command", self._access, self._recorder).manifest(data, SHARDS - 1)
         self._client.identity()
@@ -128,7 +140,8 @@ class Workload:
             dice = random.Random(f"{self._seed} {name}")
             try:
                 while not until.wait(dice.uniform(0, 2 * mean_gap_s)):
-                    step(dice)
+                    if name.startswith("reader") or not self._only_reading:
+                        step(dice)
             except Exception as failure:
                 self._recorder.note("stuck", what=f"{name} failed: {failure!r}")
                 raise
