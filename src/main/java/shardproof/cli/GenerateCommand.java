@@ -18,8 +18,8 @@ import shardproof.generate.Expected;
 import shardproof.generate.Generator;
 import shardproof.generate.GeneratorOptions;
 import shardproof.generate.JobYaml;
-import shardproof.generate.Layout;
-import shardproof.generate.Table;
+import shardproof.generate.FileLayout;
+import shardproof.generate.GeneratedTable;
 import shardproof.store.Store;
 import shardproof.store.Stores;
 
@@ -84,19 +84,19 @@ final class GenerateCommand extends Subcommand {
     boolean shuffleArchive;
 
     @Option(names = "--shard-by", paramLabel = "COLUMN", description = "workspace (default) or document.")
-    Table.ShardBy shardBy = Table.ShardBy.WORKSPACE;
+    GeneratedTable.ShardBy shardBy = GeneratedTable.ShardBy.WORKSPACE;
 
     @Option(
             names = "--whale-share",
             paramLabel = "FRACTION",
             description = "The largest workspace's part of the rows (default: ${DEFAULT-VALUE}).")
-    double whaleShare = Table.DEFAULT_WHALE_SHARE;
+    double whaleShare = GeneratedTable.DEFAULT_WHALE_SHARE;
 
     @Option(names = "--source-codec", paramLabel = "CODEC", description = "none, snappy, gzip (default), zstd or lz4.")
-    Layout.Codec sourceCodec = Layout.DEFAULT.sourceCodec();
+    FileLayout.Codec sourceCodec = FileLayout.DEFAULT.sourceCodec();
 
     @Option(names = "--archive-codec", paramLabel = "CODEC", description = "The same choice (default: zstd).")
-    Layout.Codec archiveCodec = Layout.DEFAULT.archiveCodec();
+    FileLayout.Codec archiveCodec = FileLayout.DEFAULT.archiveCodec();
 
     @Option(
             names = "--file-rows",
@@ -122,8 +122,8 @@ final class GenerateCommand extends Subcommand {
     public Integer call() throws IOException {
         var options = new GeneratorOptions(
                 out,
-                new Table(rows, workspaces, shards, seed, whaleShare, narrow, shardBy),
-                new Layout(unsorted, shuffleArchive, timeOrder, sourceCodec, archiveCodec, fileRows),
+                new GeneratedTable(rows, workspaces, shards, seed, whaleShare, narrow, shardBy),
+                new FileLayout(unsorted, shuffleArchive, timeOrder, sourceCodec, archiveCodec, fileRows),
                 chosenDamage(),
                 chosenPart());
         Path local = options.isRemote() ? jobFolder.toAbsolutePath().normalize() : Path.of(options.out());

@@ -17,7 +17,7 @@ import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.UnavailableException;
 import shardproof.cluster.access.Credential;
-import shardproof.cluster.http.HttpTransport;
+import shardproof.cluster.http.ControlTransport;
 import shardproof.cluster.http.Problem;
 import shardproof.cluster.http.Routes;
 import shardproof.common.BadInputException;
@@ -36,10 +36,10 @@ public final class ClusterClient implements Api {
     private static final Duration TIMEOUT = Duration.ofSeconds(6);
     private static final Duration RETRY_GAP = Duration.ofMillis(50);
 
-    private final HttpTransport transport;
+    private final ControlTransport transport;
     private final LeaderFinder finder;
 
-    private ClusterClient(HttpTransport transport, List<URI> servers, boolean mayRelay) {
+    private ClusterClient(ControlTransport transport, List<URI> servers, boolean mayRelay) {
         this.transport = transport;
         finder = new LeaderFinder(transport, servers, mayRelay);
     }
@@ -55,15 +55,15 @@ public final class ClusterClient implements Api {
     }
 
     public static ClusterClient connect(String servers, Credential credential) {
-        return connect(servers, new HttpTransport(credential), true);
+        return connect(servers, new ControlTransport(credential), true);
     }
 
     /** A client that goes through no follower, so that a request is passed on at most once. */
-    static ClusterClient toLeader(String servers, HttpTransport transport) {
+    static ClusterClient toLeader(String servers, ControlTransport transport) {
         return connect(servers, transport, false);
     }
 
-    private static ClusterClient connect(String servers, HttpTransport transport, boolean mayRelay) {
+    private static ClusterClient connect(String servers, ControlTransport transport, boolean mayRelay) {
         List<URI> urls = Splitter.on(',')
                 .trimResults()
                 .omitEmptyStrings()
@@ -138,11 +138,11 @@ public final class ClusterClient implements Api {
             }
         }
 
-        private HttpTransport.Response send(URI server, byte[] body) throws IOException, InterruptedException {
+        private ControlTransport.Response send(URI server, byte[] body) throws IOException, InterruptedException {
             boolean leaderOnly = !finder.relays(server);
             var exchange =
                     new FutureTask<>(() -> transport.post(server, Routes.path(request.getClass()), body, leaderOnly));
-            HttpTransport.THREADS.execute(exchange);
+            ControlTransport.THREADS.execute(exchange);
             try {
                 for (Duration wait = FIRST_PROBE_AFTER; ; ) {
                     try {
@@ -177,7 +177,7 @@ public final class ClusterClient implements Api {
             return Duration.ZERO;
         }
 
-        private R interpret(HttpTransport.Response response) throws IOException {
+        private R interpret(ControlTransport.Response response) throws IOException {
             if (response.status() == HttpURLConnection.HTTP_OK) {
                 R reply = response.parse(request.replyType());
                 if (reply instanceof Reply.Assigned assigned) {

@@ -19,7 +19,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.UnavailableException;
-import shardproof.cluster.http.HttpTransport;
+import shardproof.cluster.http.ControlTransport;
 import shardproof.cluster.http.NodeHealth;
 import shardproof.cluster.http.Problem;
 import shardproof.cluster.http.Routes;
@@ -48,7 +48,7 @@ final class LeaderFinder {
     private static final int MAX_TURNS = 1000;
     private static final int MAX_SERVERS = 64;
 
-    private final HttpTransport transport;
+    private final ControlTransport transport;
     private final boolean mayRelay;
     private final Map<URI, Node> nodes = new LinkedHashMap<>();
     private @Nullable URI leader;
@@ -73,7 +73,7 @@ final class LeaderFinder {
 
     private record Answer(Kind kind, String detail, List<String> servers) {}
 
-    LeaderFinder(HttpTransport transport, List<URI> servers, boolean mayRelay) {
+    LeaderFinder(ControlTransport transport, List<URI> servers, boolean mayRelay) {
         this.mayRelay = mayRelay;
         this.transport = transport;
         servers.forEach(server -> nodes.put(server, new Node()));
@@ -171,7 +171,7 @@ final class LeaderFinder {
     private void ask(URI server, Node node, long now) {
         node.probing = true;
         node.askedAtNanos = now;
-        HttpTransport.THREADS.execute(() -> record(server, node, probe(server)));
+        ControlTransport.THREADS.execute(() -> record(server, node, probe(server)));
     }
 
     private String describe() {
@@ -198,7 +198,7 @@ final class LeaderFinder {
 
     private Answer probe(URI server) {
         try {
-            HttpTransport.Response response = transport.get(server, Routes.NODE);
+            ControlTransport.Response response = transport.get(server, Routes.NODE);
             if (response.status() != HttpURLConnection.HTTP_OK) {
                 Kind kind = response.status() == HttpURLConnection.HTTP_UNAUTHORIZED ? Kind.FOREIGN : Kind.SILENT;
                 return new Answer(kind, response.parse(Problem.class).error(), List.of());

@@ -19,7 +19,7 @@ import shardproof.api.Service;
 import shardproof.cluster.access.RevocationList;
 import shardproof.cluster.access.Token;
 import shardproof.cluster.http.Backend;
-import shardproof.cluster.http.HttpTransport;
+import shardproof.cluster.http.ControlTransport;
 import shardproof.cluster.http.NodeHealth;
 import shardproof.control.ControlService;
 import shardproof.ledger.Command;
@@ -63,7 +63,7 @@ final class NodeBackend implements LeadershipListener, Backend, Closeable {
         leaderClients = CacheBuilder.newBuilder()
                 .maximumSize(MAX_LEADER_CLIENTS)
                 .build(CacheLoader.from(caller -> ClusterClient.toLeader(
-                        String.join(",", servers()), new HttpTransport(config.credential(), caller))));
+                        String.join(",", servers()), new ControlTransport(config.credential(), caller))));
         revocations.start();
     }
 

@@ -13,18 +13,18 @@ import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.UnavailableException;
 import shardproof.cluster.access.Credential;
-import shardproof.cluster.http.HttpTransport;
+import shardproof.cluster.http.ControlTransport;
 import shardproof.cluster.http.NodeHealth;
 import shardproof.cluster.http.Problem;
 import shardproof.cluster.http.Routes;
 
 /** Tells whether a local cluster answers, and all its nodes have joined it. */
 final class Readiness {
-    private final HttpTransport transport;
+    private final ControlTransport transport;
     private final ClusterClient client;
 
     Readiness(String servers, Credential credential) {
-        transport = new HttpTransport(credential);
+        transport = new ControlTransport(credential);
         client = ClusterClient.toLeader(servers, transport);
     }
 
@@ -74,7 +74,7 @@ final class Readiness {
     /** A node that gives no answer counts as waiting. */
     private NodeHealth health(String name, String url) {
         try {
-            HttpTransport.Response response = transport.get(URI.create(url), Routes.NODE);
+            ControlTransport.Response response = transport.get(URI.create(url), Routes.NODE);
             if (response.status() != HttpURLConnection.HTTP_OK) {
                 throw new IOException(response.parse(Problem.class).error());
             }

@@ -48,7 +48,7 @@ final class Edits {
             RowId id = folder.rowAt(slot);
             if (absent.isEmpty() || !absent.contains(id)) {
                 Row row = rows.row(id);
-                action.accept(folder instanceof ArchiveFolder ? asArchived(id, row) : row);
+                action.accept(folder instanceof WorkspaceFolder ? asArchived(id, row) : row);
             }
         }
         appendedTo(path).forEach(action);

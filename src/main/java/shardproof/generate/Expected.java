@@ -28,8 +28,8 @@ import tools.jackson.databind.JsonNode;
 public record Expected(
         int version,
         String job,
-        Table table,
-        Layout layout,
+        GeneratedTable table,
+        FileLayout layout,
         Damage damage,
         List<Shard> shards,
         List<Corruption> corruptions) {

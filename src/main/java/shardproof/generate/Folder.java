@@ -3,14 +3,14 @@ package shardproof.generate;
 import java.util.Locale;
 
 /** A shard's or a workspace's folder in the undamaged set: its rows in slots, and the slots cut evenly into files. */
-abstract sealed class Folder permits SourceFolder, ArchiveFolder {
+abstract sealed class Folder permits ShardFolder, WorkspaceFolder {
     private static final int WIDE_FILE_ROWS = 32_000;
     private static final int NARROW_FILE_ROWS = 160_000;
 
     private final long rowCount;
     private final long fileRows;
 
-    Folder(long rowCount, Table table, Layout layout) {
+    Folder(long rowCount, GeneratedTable table, FileLayout layout) {
         Integer chosen = layout.fileRows();
         int mostRows = chosen != null ? chosen : table.narrow() ? NARROW_FILE_ROWS : WIDE_FILE_ROWS;
         this.rowCount = rowCount;

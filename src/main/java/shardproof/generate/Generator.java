@@ -39,14 +39,14 @@ public final class Generator {
         this.rows = rows;
         this.edits = edits;
         this.listener = listener;
-        Table table = options.table();
+        GeneratedTable table = options.table();
         Iterator<Folder> folders = Iterators.concat(
                 Iterators.transform(
                         IntStream.range(0, table.shards()).iterator(),
-                        shard -> new SourceFolder(rows, options.layout(), shard)),
+                        shard -> new ShardFolder(rows, options.layout(), shard)),
                 Iterators.transform(
                         IntStream.rangeClosed(1, table.workspaces()).iterator(),
-                        workspace -> new ArchiveFolder(rows, options.layout(), workspace)));
+                        workspace -> new WorkspaceFolder(rows, options.layout(), workspace)));
         this.files = Iterators.concat(Iterators.transform(
                 folders,
                 folder -> Iterators.transform(
@@ -151,7 +151,7 @@ public final class Generator {
                 Folder folder = file.folder();
                 long number = file.number();
                 String path = folder.path(number);
-                ParquetEncoder.Encoded encoded = (folder instanceof SourceFolder ? source : archive)
+                ParquetEncoder.Encoded encoded = (folder instanceof ShardFolder ? source : archive)
                         .encode(schema(folder, path), action -> edits.forEachRow(rows, folder, number, action));
                 uploads.start(
                         options.out() + path,
@@ -165,7 +165,7 @@ public final class Generator {
     }
 
     private FileSchema schema(Folder folder, String path) {
-        if (!(folder instanceof ArchiveFolder archive)) {
+        if (!(folder instanceof WorkspaceFolder archive)) {
             return FileSchema.SOURCE;
         }
         boolean hasStranger = edits.appendedTo(path).stream().anyMatch(row -> row.workspace() != archive.workspace());

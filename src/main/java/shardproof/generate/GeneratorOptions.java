@@ -10,19 +10,19 @@ import shardproof.store.Stores;
  *
  * @param out a folder or an {@code s3://} URL; it is made absolute, and to end in a slash
  */
-public record GeneratorOptions(String out, Table table, Layout layout, Damage damage, Part part) {
+public record GeneratorOptions(String out, GeneratedTable table, FileLayout layout, Damage damage, Part part) {
     public GeneratorOptions {
         out = Locations.folder(out, Path.of(""));
     }
 
     /** Wide rows, sharded by workspace, with every kind of damage in a few shards. */
     public static GeneratorOptions of(String out, long rows, int workspaces, int shards, long seed) {
-        Table table =
-                new Table(rows, workspaces, shards, seed, Table.DEFAULT_WHALE_SHARE, false, Table.ShardBy.WORKSPACE);
-        return new GeneratorOptions(out, table, Layout.DEFAULT, Damage.fewOf(shards), Part.WHOLE);
+        GeneratedTable table =
+                new GeneratedTable(rows, workspaces, shards, seed, GeneratedTable.DEFAULT_WHALE_SHARE, false, GeneratedTable.ShardBy.WORKSPACE);
+        return new GeneratorOptions(out, table, FileLayout.DEFAULT, Damage.fewOf(shards), Part.WHOLE);
     }
 
-    public GeneratorOptions with(Layout other) {
+    public GeneratorOptions with(FileLayout other) {
         return new GeneratorOptions(out, table, other, damage, part);
     }
 

@@ -52,7 +52,7 @@ final class Injector {
         this.edits = new Edits(options.damage().everyRow());
         this.sourceRows = IntStream.range(0, options.table().shards())
                 .parallel()
-                .mapToLong(shard -> SourceFolder.rowCount(rows, shard))
+                .mapToLong(shard -> ShardFolder.rowCount(rows, shard))
                 .toArray();
         this.archiveRows = sourceRows.clone();
         this.damagedShards = chooseShards();
@@ -106,7 +106,7 @@ final class Injector {
     }
 
     private boolean inject(Corruption.Kind kind, int shard) {
-        SourceFolder folder = new SourceFolder(rows, options.layout(), shard);
+        ShardFolder folder = new ShardFolder(rows, options.layout(), shard);
         Optional<Corruption> done = findVictim(folder, row -> suits(kind, row)).flatMap(id -> switch (kind) {
             case SWAPPED_VALUES -> swapPayloads(folder, id);
             case LOST_HOUR -> Optional.of(cluster(kind, folder, id, folder.rowCount() / Rows.YEAR_HOURS));
@@ -130,7 +130,7 @@ final class Injector {
         };
     }
 
-    private Optional<RowId> findVictim(SourceFolder folder, Predicate<Row> suitable) {
+    private Optional<RowId> findVictim(ShardFolder folder, Predicate<Row> suitable) {
         long start = Mix.below(random.nextLong(), folder.rowCount());
         return LongStream.range(0, Math.min(MAX_TRIES, folder.rowCount()))
                 .mapToObj(step -> folder.rowAt((start + step) % folder.rowCount()))
@@ -138,10 +138,10 @@ final class Injector {
                 .findFirst();
     }
 
-    private Corruption damage(Corruption.Kind kind, SourceFolder source, RowId id) {
+    private Corruption damage(Corruption.Kind kind, ShardFolder source, RowId id) {
         victims.add(id);
         int shard = rows.shard(id);
-        ArchiveFolder archive = archive(id.workspace());
+        WorkspaceFolder archive = archive(id.workspace());
         Row row = kind == Corruption.Kind.EXTRA ? neverWritten(rows.row(id)) : rows.row(id);
         List<String> files = switch (kind) {
             case MISSING, LOST_HOUR -> {
@@ -160,7 +160,7 @@ final class Injector {
                 int host = damagedShards.get((damagedShards.indexOf(shard) + 1) % damagedShards.size());
                 offend(host, "misplaced", row);
                 offend(shard, "extra", row);
-                yield List.of(remove(source, id), append(new SourceFolder(rows, options.layout(), host), host, row));
+                yield List.of(remove(source, id), append(new ShardFolder(rows, options.layout(), host), host, row));
             }
             case MISPLACED_IN_ARCHIVE -> {
                 // The row stays in its shard, whichever directory holds it.
@@ -178,7 +178,7 @@ final class Injector {
     }
 
     /** Damages rows that follow each other in the source, as far as it reaches. */
-    private Corruption cluster(Corruption.Kind kind, SourceFolder source, RowId first, long length) {
+    private Corruption cluster(Corruption.Kind kind, ShardFolder source, RowId first, long length) {
         long start = source.slotOf(first);
         List<Corruption> hits = new ArrayList<>();
         for (long slot = start;
@@ -203,7 +203,7 @@ final class Injector {
         return Binary.fromString(whole.substring(0, whole.length() / 2));
     }
 
-    private Optional<Corruption> swapPayloads(SourceFolder folder, RowId firstId) {
+    private Optional<Corruption> swapPayloads(ShardFolder folder, RowId firstId) {
         Row first = rows.row(firstId);
         return findVictim(folder, row -> !row.payload().equals(first.payload())).map(secondId -> {
             Row second = rows.row(secondId);
@@ -260,11 +260,11 @@ final class Injector {
     }
 
     private long[] counts(Folder folder) {
-        return folder instanceof SourceFolder ? sourceRows : archiveRows;
+        return folder instanceof ShardFolder ? sourceRows : archiveRows;
     }
 
-    private ArchiveFolder archive(int workspace) {
-        return new ArchiveFolder(rows, options.layout(), workspace);
+    private WorkspaceFolder archive(int workspace) {
+        return new WorkspaceFolder(rows, options.layout(), workspace);
     }
 
     private void offend(int shard, String kind, Row row) {

@@ -17,7 +17,7 @@ public final class JobYaml {
 
     /** A local set names its folders relative to the job file, so that it can be moved. */
     static String text(GeneratorOptions options) {
-        Table table = options.table();
+        GeneratedTable table = options.table();
         String top = options.isRemote() ? Locations.literal(options.out()) : "";
         return """
                 %s
@@ -46,7 +46,7 @@ public final class JobYaml {
                         HEADER,
                         NAME,
                         table.shards(),
-                        table.shardBy() == Table.ShardBy.WORKSPACE ? "workspace_id" : "document_id",
+                        table.shardBy() == GeneratedTable.ShardBy.WORKSPACE ? "workspace_id" : "document_id",
                         scalar(top + "source/shard={shard}/"),
                         table.seed(),
                         scalar(top + "archive/workspace={workspace_id}/"),

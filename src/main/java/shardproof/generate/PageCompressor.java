@@ -19,13 +19,13 @@ public final class PageCompressor implements BytesInputCompressor {
     private static final byte[] GZIP_HEADER = {0x1f, (byte) 0x8b, 8, 0, 0, 0, 0, 0, 0, (byte) 0xff};
     private static final int GZIP_LEVEL = 3;
 
-    private final Layout.Codec codec;
+    private final FileLayout.Codec codec;
     private final ZstdCompressCtx zstd = new ZstdCompressCtx();
     private final Compressor deflate = DeflateCompressor.create(GZIP_LEVEL);
     private final Compressor snappy = SnappyCompressor.create();
     private final Compressor lz4 = Lz4Compressor.create();
 
-    public PageCompressor(Layout.Codec codec) {
+    public PageCompressor(FileLayout.Codec codec) {
         this.codec = codec;
     }
 

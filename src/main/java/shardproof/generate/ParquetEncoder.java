@@ -28,7 +28,7 @@ final class ParquetEncoder implements AutoCloseable {
 
     private final PageCompressor compressor;
 
-    ParquetEncoder(Layout.Codec codec) {
+    ParquetEncoder(FileLayout.Codec codec) {
         this.compressor = new PageCompressor(codec);
     }
 

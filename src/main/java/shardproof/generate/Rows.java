@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.apache.parquet.io.api.Binary;
 
 /**
- * The undamaged table. Each row is a pure function of the {@link Table}, the source's order and its {@link RowId}.
+ * The undamaged table. Each row is a pure function of the {@link GeneratedTable}, the source's order and its {@link RowId}.
  *
  * <p>The shard of a row is chosen first, and its document's UUID is then made to fit the rule. So a shard's rows can be
  * counted and reached by position without a pass over the table.
@@ -30,20 +30,20 @@ final class Rows {
             .toList();
     private static final ThreadLocal<byte[]> SCRATCH = ThreadLocal.withInitial(Prose::scratch);
 
-    private final Table table;
+    private final GeneratedTable table;
     private final long[] sizes;
     private final long twoTo64ModShards;
-    private final Layout layout;
-    private final Map<Integer, SourceFolder> sources = new ConcurrentHashMap<>();
+    private final FileLayout layout;
+    private final Map<Integer, ShardFolder> sources = new ConcurrentHashMap<>();
 
-    Rows(Table table, Layout layout) {
+    Rows(GeneratedTable table, FileLayout layout) {
         this.table = table;
         this.layout = layout;
         this.sizes = zipfSizes(table);
         this.twoTo64ModShards = (Long.remainderUnsigned(-1L, table.shards()) + 1) % table.shards();
     }
 
-    Table table() {
+    GeneratedTable table() {
         return table;
     }
 
@@ -52,7 +52,7 @@ final class Rows {
     }
 
     int shard(RowId id) {
-        return table.shardBy() == Table.ShardBy.WORKSPACE
+        return table.shardBy() == GeneratedTable.ShardBy.WORKSPACE
                 ? id.workspace() % table.shards()
                 : (int) ((id.workspace() + id.index() / REVISIONS) % table.shards());
     }
@@ -60,7 +60,7 @@ final class Rows {
     /** How many of a workspace's rows belong to a shard. */
     long count(int workspace, int shard) {
         long rows = count(workspace);
-        if (table.shardBy() == Table.ShardBy.WORKSPACE) {
+        if (table.shardBy() == GeneratedTable.ShardBy.WORKSPACE) {
             return workspace % table.shards() == shard ? rows : 0;
         }
         long turnRows = (long) REVISIONS * table.shards();
@@ -70,7 +70,7 @@ final class Rows {
 
     /** The row at {@code position} among those that {@link #count(int, int)} counts. */
     RowId find(int workspace, int shard, long position) {
-        if (table.shardBy() == Table.ShardBy.WORKSPACE) {
+        if (table.shardBy() == GeneratedTable.ShardBy.WORKSPACE) {
             return new RowId(workspace, position);
         }
         long document = position / REVISIONS * table.shards() + Math.floorMod(shard - workspace, table.shards());
@@ -79,7 +79,7 @@ final class Rows {
 
     /** The inverse of {@link #find(int, int, long)}. */
     long positionInWorkspaceAndShard(RowId id) {
-        return table.shardBy() == Table.ShardBy.WORKSPACE
+        return table.shardBy() == GeneratedTable.ShardBy.WORKSPACE
                 ? id.index()
                 : id.index() / REVISIONS / table.shards() * REVISIONS + id.index() % REVISIONS;
     }
@@ -121,7 +121,7 @@ final class Rows {
 
     /** In the order of time, each shard's rows are spread evenly over a year. */
     private long microsIntoTheYear(RowId id) {
-        SourceFolder source = sources.computeIfAbsent(shard(id), shard -> new SourceFolder(this, layout, shard));
+        ShardFolder source = sources.computeIfAbsent(shard(id), shard -> new ShardFolder(this, layout, shard));
         return source.slotOf(id) * (YEAR_HOURS * HOUR_MICROS / source.rowCount());
     }
 
@@ -132,7 +132,7 @@ final class Rows {
         long high = first48 << 16 | 0x4000 | (documentBits & 0xfff);
         // Bit 32 is clear, so that the addition below cannot carry into the variant.
         long low = (Mix.of(documentBits, -4) >>> 2 | Long.MIN_VALUE) & ~(1L << 32);
-        if (table.shardBy() == Table.ShardBy.DOCUMENT) {
+        if (table.shardBy() == GeneratedTable.ShardBy.DOCUMENT) {
             int shards = table.shards();
             long residue =
                     Long.remainderUnsigned(high, shards) * twoTo64ModShards + Long.remainderUnsigned(low, shards);
@@ -146,7 +146,7 @@ final class Rows {
     }
 
     /** One row each; then the whale's share; then the rest in proportion to 1/2, 1/3 and so on, in a random order. */
-    private static long[] zipfSizes(Table table) {
+    private static long[] zipfSizes(GeneratedTable table) {
         long[] sizes = new long[table.workspaces()];
         Arrays.fill(sizes, 1);
         long spare = table.rows() - sizes.length;

@@ -101,7 +101,7 @@ public record TrainingTable(
                 .withPageRowCountLimit(variant % 2 == 0 ? 20_000 : 3000)
                 .withBloomFilterNDV("c3", 10_000)
                 .build();
-        Layout.Codec[] codecs = Layout.Codec.values();
+        FileLayout.Codec[] codecs = FileLayout.Codec.values();
         try (ParquetEncoder encoder = new ParquetEncoder(codecs[variant % 3 == 0 ? 1 : variant % codecs.length])) {
             var type = MessageTypeParser.parseMessageType("message training {" + schema + "}");
             return encoder.encode(type, properties, (writers, endRow) -> {

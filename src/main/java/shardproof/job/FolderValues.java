@@ -32,7 +32,7 @@ final class FolderValues {
     }
 
     private @Nullable Column column(String spelt) {
-        String decoded = PathValues.percentDecode(spelt);
+        String decoded = FolderText.percentDecode(spelt);
         String name = decoded == null ? spelt : decoded;
         Column exact = byName.get(name);
         return exact != null ? exact : byLowerCaseName.get(name.toLowerCase(Locale.ROOT));
@@ -47,7 +47,7 @@ final class FolderValues {
             int equals = path.indexOf('=', start, end);
             Column column = equals < 0 || bound.contains(depth) ? null : column(path.substring(start, equals));
             if (column != null) {
-                byte[] value = PathValues.asEnginesRead(column.type(), path.substring(equals + 1, end));
+                byte[] value = FolderText.asEnginesRead(column.type(), path.substring(equals + 1, end));
                 values = values.isEmpty() ? new HashMap<>() : values;
                 values.merge(
                         column.name(),

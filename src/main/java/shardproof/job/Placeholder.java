@@ -26,7 +26,7 @@ sealed interface Placeholder {
 
         @Override
         public @Nullable PathMatch read(String text) {
-            boolean spelt = DIGIT.matchesAllOf(text) && (width == 0 || PathValues.isSpeltInt(text, width));
+            boolean spelt = DIGIT.matchesAllOf(text) && (width == 0 || FolderText.isSpeltInt(text, width));
             Integer shard = spelt ? Ints.tryParse(text) : null;
             return shard == null ? null : new PathMatch(shard, Map.of());
         }
@@ -36,7 +36,7 @@ sealed interface Placeholder {
     record Value(Column column, int width) implements Placeholder {
         @Override
         public @Nullable PathMatch read(String text) {
-            byte[] value = PathValues.asSpelt(column.type(), width, text);
+            byte[] value = FolderText.asSpelt(column.type(), width, text);
             return value == null ? null : new PathMatch(-1, Map.of(column.name(), value));
         }
     }

@@ -27,12 +27,12 @@ final class ColumnKeys {
     /** For the pieces of a payload that has a stand-in. */
     final NhKey pieces;
 
-    final List<Column> columns = new ArrayList<>();
+    final List<OfColumn> columns = new ArrayList<>();
 
     /** The negative of what a NULL in every column without a slot would add. */
     final long[] minusAddedNulls = new long[TERM_WORDS];
 
-    static final class Column {
+    static final class OfColumn {
         /** For a value's first pair. */
         final NhKey head;
 
@@ -40,7 +40,7 @@ final class ColumnKeys {
         final long[] nullTerm = new long[TERM_WORDS];
         final long[] minusNull;
 
-        private Column(LongBuffer words) {
+        private OfColumn(LongBuffer words) {
             head = new NhKey(words, 1);
             tail = new NhKey(words, PAIRS);
             for (int pass = 0; pass < NhKey.PASSES; pass++) {
@@ -56,9 +56,9 @@ final class ColumnKeys {
         for (String name : names) {
             int slot = slots.indexOf(name);
             if (slot >= 0) {
-                columns.add(new Column(words.position(NhKey.words(PAIRS) + slot * COLUMN_WORDS)));
+                columns.add(new OfColumn(words.position(NhKey.words(PAIRS) + slot * COLUMN_WORDS)));
             } else {
-                columns.add(new Column(secrets.words("column/" + Sha256.hex(name.getBytes(UTF_8)), COLUMN_WORDS)));
+                columns.add(new OfColumn(secrets.words("column/" + Sha256.hex(name.getBytes(UTF_8)), COLUMN_WORDS)));
                 NhSums.add(columns.getLast().minusNull, 0, minusAddedNulls, 0);
             }
         }

@@ -42,8 +42,8 @@ final class RowHash {
     private static final int AES_BYTES = 16;
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-    private static final class Column {
-        final ColumnKeys.Column keys;
+    private static final class ColumnTerms {
+        final ColumnKeys.OfColumn keys;
 
         /** The dictionary of which {@link #terms} has each entry's term, less a NULL's. */
         @Nullable
@@ -51,14 +51,14 @@ final class RowHash {
 
         long[] terms = new long[0];
 
-        Column(ColumnKeys.Column keys) {
+        ColumnTerms(ColumnKeys.OfColumn keys) {
             this.keys = keys;
         }
     }
 
     private final ColumnKeys keys;
     private final ValueHash valueHash;
-    private final Column[] columns;
+    private final ColumnTerms[] columns;
     private final Cipher innerCipher;
     private final Cipher outerCipher;
     private final NhSums sums = new NhSums();
@@ -84,7 +84,7 @@ final class RowHash {
     RowHash(Secrets secrets, List<String> names, List<String> slots) {
         keys = ColumnKeys.of(secrets, names, slots);
         valueHash = new ValueHash(new StandIns(keys.pieces, secrets.hmac("long")));
-        columns = keys.columns.stream().map(Column::new).toArray(Column[]::new);
+        columns = keys.columns.stream().map(ColumnTerms::new).toArray(ColumnTerms[]::new);
         innerCipher = secrets.aes("inner");
         outerCipher = secrets.aes("outer");
     }
@@ -98,7 +98,7 @@ final class RowHash {
 
     /** Adds one of the job's columns to each row. Entries that are no dictionary have room for a whole batch. */
     void add(int index, ColumnValues values) {
-        Column column = columns[index];
+        ColumnTerms column = columns[index];
         Object dictionary = values.dictionary();
         if (dictionary == null && values.count() * SPARSE >= rows) {
             ColumnVector all = values.isPlain()
@@ -135,21 +135,21 @@ final class RowHash {
     /** Lets go of what a file's dictionaries took. */
     void release() {
         slices.values().forEach(ColumnVector::clear);
-        for (Column column : columns) {
+        for (ColumnTerms column : columns) {
             column.dictionary = null;
             column.terms = column.terms.length > KEPT_ENTRIES * TERM_WORDS ? new long[0] : column.terms;
         }
     }
 
     /** Returns each value's term, less a NULL's, in an array that the next call overwrites. */
-    private long[] hashApart(Column column, ColumnVector values) {
+    private long[] hashApart(ColumnTerms column, ColumnVector values) {
         apart.fill(values.size(), column.keys.minusNull);
         valueHash.add(values, column.keys.head, column.keys.tail, kernel, apart);
         apart.merge(values.size());
         return apart.terms;
     }
 
-    private void hashEntries(Column column, ColumnVector entries) {
+    private void hashEntries(ColumnTerms column, ColumnVector entries) {
         if (column.terms.length < entries.size() * TERM_WORDS) {
             column.terms = new long[entries.size() * TERM_WORDS];
         }

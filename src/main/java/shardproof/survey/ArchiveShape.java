@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import shardproof.common.BadInputException;
 import shardproof.job.Locations;
-import shardproof.job.PathValues;
+import shardproof.job.FolderText;
 import shardproof.row.ColumnType;
 
 /**
@@ -192,7 +192,7 @@ record ArchiveShape(String pattern, List<String> columns) {
     }
 
     private static String valueOf(TypeGuess column, Sighting folder) {
-        byte[] value = PathValues.asEnginesRead(column.type(), folder.text());
+        byte[] value = FolderText.asEnginesRead(column.type(), folder.text());
         return value == null ? NO_VALUE : Excerpt.text(column.column(), value);
     }
 

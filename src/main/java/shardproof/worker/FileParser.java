@@ -147,10 +147,10 @@ final class FileParser implements AutoCloseable {
             RowScanner scanner, FileContent content, FileRole.Data role, RowGroups groups, Consumer<RowBatch> sink) {
         // A second read hands over few of its rows, so there they count when the file ends.
         Consumer<RowBatch> counted =
-                filter != null ? sink : sink.andThen(batch -> context.tally.readRows(batch.size()));
+                filter != null ? sink : sink.andThen(batch -> context.counters.readRows(batch.size()));
         try {
             RowScanner.Result result = scanner.scan(content, role, groups, filter, counted);
-            context.tally.readRows(filter != null ? result.rows() : result.outsideRows());
+            context.counters.readRows(filter != null ? result.rows() : result.outsideRows());
             return new Part(result, null);
         } catch (FileFault fault) {
             return new Part(null, fault);

@@ -10,7 +10,7 @@ import shardproof.format.FileContent;
 import shardproof.format.FileFault;
 import shardproof.format.RowReader;
 import shardproof.job.FileRole;
-import shardproof.job.PathValues;
+import shardproof.job.FolderText;
 import shardproof.reconcile.Digest;
 import shardproof.row.ColumnType;
 import shardproof.row.InvalidValueException;
@@ -63,8 +63,8 @@ final class FormerReading implements AutoCloseable {
     private byte[] asText(String column, byte[] value) {
         ColumnType type = context.job.typeOf(column);
         try {
-            return Arrays.equals(value, PathValues.asEnginesRead(type, PathValues.NULL_FOLDER))
-                    ? Values.parse(type, PathValues.NULL_FOLDER)
+            return Arrays.equals(value, FolderText.asEnginesRead(type, FolderText.NULL_FOLDER))
+                    ? Values.parse(type, FolderText.NULL_FOLDER)
                     : value;
         } catch (InvalidValueException noTextType) {
             return value;

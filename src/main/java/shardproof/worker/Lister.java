@@ -125,7 +125,7 @@ final class Lister {
             dataFiles.merge(owner, 1, Integer::sum);
         }
         seen.add(file.path());
-        context.tally.listed(1);
+        context.counters.listed(1);
         if (owner != FileRole.NO_SHARD) {
             for (Task.Known known : knownByFirst.get(file.path())) {
                 knownUntil = Math.max(knownUntil, files.size() + known.span().files());

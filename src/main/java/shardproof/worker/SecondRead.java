@@ -84,12 +84,12 @@ record SecondRead(TaskContext context, TaskStores stores, InputReader reader) {
     }
 
     Result.Done confirmPlacement(Task.ConfirmPlacement task) throws IOException {
-        Placement placement = new Placement(context, task);
+        DecidingColumns deciding = new DecidingColumns(context, task);
         read(
                 Target.all(context, stores, task.scans(), ImmutableMultiset.of()).stream()
-                        .filter(target -> !placement.columns(target.scanned()).isEmpty())
+                        .filter(target -> !deciding.of(target.scanned()).isEmpty())
                         .toList(),
-                (target, content, _) -> ColumnBytes.fetch(content.get(), placement.columns(target.scanned())));
+                (target, content, _) -> ColumnBytes.fetch(content.get(), deciding.of(target.scanned())));
         return new Result.Done();
     }
 

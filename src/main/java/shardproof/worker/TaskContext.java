@@ -44,7 +44,7 @@ public final class TaskContext {
     private static final long MOST_BUDGET_BYTES = 512 << 20;
     private static final long MOST_BUFFER_BYTES = 128 << 20;
 
-    public final ProgressCounters tally;
+    public final ProgressCounters counters;
 
     final Job job;
     final Layout layout;
@@ -86,7 +86,7 @@ public final class TaskContext {
         this.context = context;
         this.folder = folder;
         whole = this;
-        tally = new ProgressCounters();
+        counters = new ProgressCounters();
         scanners = new ConcurrentLinkedDeque<>();
         job = context.context().job();
         this.store = store.withProfiles(job.profiles());
@@ -109,7 +109,7 @@ public final class TaskContext {
         this.whole = whole;
         context = whole.context;
         folder = whole.folder;
-        tally = whole.tally;
+        counters = whole.counters;
         scanners = whole.scanners;
         job = whole.job;
         store = whole.store;
@@ -141,7 +141,7 @@ public final class TaskContext {
     }
 
     SpillDirectory newOwnDisk() {
-        return new SpillDirectory(store, folder, tally::readScratch);
+        return new SpillDirectory(store, folder, counters::readScratch);
     }
 
     TaskStores newStores() {
@@ -151,7 +151,7 @@ public final class TaskContext {
                         writeProbe,
                         context.workFolder(),
                         context.context().id(),
-                        tally::readScratch),
+                        counters::readScratch),
                 new EvidenceStore(workStore, writeProbe, context.workFolder()));
     }
 

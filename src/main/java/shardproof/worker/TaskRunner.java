@@ -99,7 +99,7 @@ public final class TaskRunner {
             case Task.Sweep task -> {
                 Set<String> live = Set.copyOf(task.live());
                 yield new Result.Named(scratch.dead(task.prefix(), name -> {
-                    context.tally.listed(1);
+                    context.counters.listed(1);
                     return live.contains(name);
                 }));
             }

@@ -179,7 +179,7 @@ public final class Worker implements AutoCloseable {
                 slots,
                 freePlaces(),
                 List.copyOf(held),
-                Map.copyOf(Maps.transformValues(taskContexts, each -> each.whole.tally.activity())),
+                Map.copyOf(Maps.transformValues(taskContexts, each -> each.whole.counters.activity())),
                 store.throttling().orElse(null)));
         dropped.clear();
         dropped.addAll(reply.dropped());
@@ -200,7 +200,7 @@ public final class Worker implements AutoCloseable {
         Report report;
         try {
             TaskContext taskContext = taskContext(assignment);
-            try (var files = taskContext.tally.new TaskFiles(assignment.task())) {
+            try (var files = taskContext.counters.new TaskFiles(assignment.task())) {
                 report = runner.run(assignment, taskContext, path -> {
                     beforeFile(assignment, path);
                     files.begin();

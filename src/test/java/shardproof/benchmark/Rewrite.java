@@ -22,7 +22,7 @@ import org.apache.parquet.io.LocalInputFile;
 import org.apache.parquet.io.LocalOutputFile;
 import org.apache.parquet.io.RecordReader;
 import org.apache.parquet.schema.MessageType;
-import shardproof.generate.Layout;
+import shardproof.generate.FileLayout;
 import shardproof.generate.PageCompressor;
 
 /**
@@ -38,7 +38,7 @@ final class Rewrite {
             rewrite(
                     Path.of(words.get(0)),
                     Path.of(words.get(1)),
-                    new Codecs(new PageCompressor(Layout.Codec.valueOf(words.get(2)))),
+                    new Codecs(new PageCompressor(FileLayout.Codec.valueOf(words.get(2)))),
                     WriterVersion.fromString(words.get(3)));
             IO.println("written");
         }

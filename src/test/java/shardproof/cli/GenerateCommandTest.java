@@ -17,8 +17,8 @@ import shardproof.common.Jvm;
 import shardproof.generate.Corruption;
 import shardproof.generate.Damage;
 import shardproof.generate.Expected;
-import shardproof.generate.Layout;
-import shardproof.generate.Table;
+import shardproof.generate.FileLayout;
+import shardproof.generate.GeneratedTable;
 import shardproof.job.JobFile;
 import shardproof.store.S3Server;
 
@@ -38,8 +38,8 @@ class GenerateCommandTest {
                 .expect(0);
 
         Expected expected = Expected.read(folder.resolve("set/expected.json"));
-        assertThat(expected.table()).isEqualTo(new Table(500, 20, 4, 9, 0.5, true, Table.ShardBy.DOCUMENT));
-        assertThat(expected.layout()).isEqualTo(new Layout(true, true, false, Layout.Codec.LZ4, Layout.Codec.NONE, 50));
+        assertThat(expected.table()).isEqualTo(new GeneratedTable(500, 20, 4, 9, 0.5, true, GeneratedTable.ShardBy.DOCUMENT));
+        assertThat(expected.layout()).isEqualTo(new FileLayout(true, true, false, FileLayout.Codec.LZ4, FileLayout.Codec.NONE, 50));
         assertThat(expected.damage())
                 .isEqualTo(
                         new Damage(3, List.of(Corruption.Kind.DUPLICATE_ON_BOTH_SIDES, Corruption.Kind.EXTRA), false));

@@ -26,7 +26,7 @@ import shardproof.cluster.access.Credential;
 import shardproof.cluster.access.Token;
 import shardproof.cluster.http.ApiServer;
 import shardproof.cluster.http.Backend;
-import shardproof.cluster.http.HttpTransport;
+import shardproof.cluster.http.ControlTransport;
 import shardproof.cluster.http.NodeHealth;
 
 /** Three real HTTPS servers with real credentials, whose leader and answers the test chooses. */
@@ -150,7 +150,7 @@ final class FakeControls implements Closeable {
 
         @Override
         public Api leader(Token caller) {
-            return ClusterClient.toLeader(String.join(",", urls()), new HttpTransport(credential, caller));
+            return ClusterClient.toLeader(String.join(",", urls()), new ControlTransport(credential, caller));
         }
 
         @Override

@@ -12,7 +12,7 @@ import shardproof.api.Api;
 import shardproof.api.Role;
 import shardproof.cli.Result;
 import shardproof.cluster.access.Credential;
-import shardproof.cluster.http.HttpTransport;
+import shardproof.cluster.http.ControlTransport;
 
 /** A local cluster of real processes, driven through {@code ./shardproof} as an operator would. */
 public final class TestCluster implements AutoCloseable {
@@ -87,7 +87,7 @@ public final class TestCluster implements AutoCloseable {
         List<ClusterFile.Node> controls =
                 file().nodes().stream().filter(ClusterFile.Node::isControl).toList();
         var finder = new LeaderFinder(
-                new HttpTransport(credential(Role.READER)),
+                new ControlTransport(credential(Role.READER)),
                 controls.stream().map(node -> URI.create(node.url())).toList(),
                 false);
         String url = String.valueOf(finder.find(Duration.ofMinutes(1)));

@@ -19,7 +19,7 @@ import shardproof.api.JobStatus;
 import shardproof.api.Request;
 import shardproof.format.TestColumn;
 import shardproof.format.TestFile;
-import shardproof.job.PathValues;
+import shardproof.job.FolderText;
 import shardproof.reconcile.Verdict;
 import shardproof.workstore.MemoryStore;
 
@@ -30,7 +30,7 @@ import shardproof.workstore.MemoryStore;
 class FormerReadingsTest extends OnSite {
     private static final Path KEPT = Path.of("src/test/resources/format-2-0.3.0/terms");
     private static final String INPUT = "s3://example/";
-    private static final List<String> KINDS = List.of(PathValues.NULL_FOLDER, "a", "a");
+    private static final List<String> KINDS = List.of(FolderText.NULL_FOLDER, "a", "a");
 
     private final MemoryStore store = new MemoryStore();
     private LocalService service;
@@ -73,7 +73,7 @@ class FormerReadingsTest extends OnSite {
                 INPUT + "export/shard=3/part",
                 new TestFile(id, TestColumn.text("kind", new Object[] {null}), TestColumn.text("day", "infinity"))
                         .bytes());
-        archive(3, PathValues.NULL_FOLDER, Integer.MAX_VALUE);
+        archive(3, FolderText.NULL_FOLDER, Integer.MAX_VALUE);
 
         JobStatus status = site.finish(site.start(List.of(3), false, true));
 

@@ -17,7 +17,7 @@ import shardproof.reconcile.Offender;
 
 class ExpectedTest {
     private final GeneratorOptions oneShard = GeneratorOptions.of("unused", 1500, 1, 1, 3);
-    private final Rows rows = new Rows(oneShard.table(), Layout.DEFAULT);
+    private final Rows rows = new Rows(oneShard.table(), FileLayout.DEFAULT);
 
     @Test
     void namesEachWayInWhichAnAnswerIsWrong() {
@@ -48,7 +48,7 @@ class ExpectedTest {
                 .toList();
         Row first = rows.row(new RowId(1, 0));
         Row ofAnotherSeed =
-                new Rows(GeneratorOptions.of("unused", 1500, 1, 1, 4).table(), Layout.DEFAULT).row(new RowId(1, 0));
+                new Rows(GeneratorOptions.of("unused", 1500, 1, 1, 4).table(), FileLayout.DEFAULT).row(new RowId(1, 0));
 
         assertThat(differences(expected, 1500, all)).isEmpty();
         assertThat(differences(expected, 1500, all.reversed())).isEmpty();

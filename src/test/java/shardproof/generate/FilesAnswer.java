@@ -18,8 +18,8 @@ final class FilesAnswer {
     private FilesAnswer() {}
 
     /** Defines the tables {@code source} and {@code archive}, each row with its shard and whether it is misplaced. */
-    static void load(DuckDb duck, Path folder, Table table) throws SQLException {
-        String rule = table.shardBy() == Table.ShardBy.WORKSPACE
+    static void load(DuckDb duck, Path folder, GeneratedTable table) throws SQLException {
+        String rule = table.shardBy() == GeneratedTable.ShardBy.WORKSPACE
                 ? "(workspace_id % " + table.shards() + ")::INT"
                 : "(document_id::UHUGEINT % " + table.shards() + "::UHUGEINT)::INT";
         String content = "revision::INT AS revision, author_id::BIGINT AS author_id,"
@@ -39,7 +39,7 @@ final class FilesAnswer {
                 """.formatted(rule, content, quote(folder + "/archive/*/*"), options));
     }
 
-    static JobStatus of(Path folder, Table table) throws SQLException {
+    static JobStatus of(Path folder, GeneratedTable table) throws SQLException {
         try (DuckDb duck = new DuckDb(2)) {
             load(duck, folder, table);
             duck.execute("""

@@ -48,16 +48,16 @@ class GeneratorTest {
         int workspaces = 1 + random.nextInt(seed % 3 == 0 ? 3 : 40);
         int rows = workspaces + random.nextInt(seed % 5 == 0 ? 10 : 6000);
         int shards = 1 + random.nextInt(8);
-        Layout.Codec[] codecs = Layout.Codec.values();
-        var table = new Table(
+        FileLayout.Codec[] codecs = FileLayout.Codec.values();
+        var table = new GeneratedTable(
                 rows,
                 workspaces,
                 shards,
                 seed,
                 random.nextDouble(),
                 random.nextBoolean(),
-                List.of(Table.ShardBy.values()).get(random.nextInt(2)));
-        var layout = new Layout(
+                List.of(GeneratedTable.ShardBy.values()).get(random.nextInt(2)));
+        var layout = new FileLayout(
                 random.nextBoolean(),
                 random.nextBoolean(),
                 false,
@@ -198,7 +198,7 @@ class GeneratorTest {
 
     @Test
     void anUnsortedSourceHasNoOrder() throws Exception {
-        var options = options("set").with(new Layout(true, false, false, Layout.Codec.GZIP, Layout.Codec.ZSTD, null));
+        var options = options("set").with(new FileLayout(true, false, false, FileLayout.Codec.GZIP, FileLayout.Codec.ZSTD, null));
         run(options);
 
         try (DuckDb duck = new DuckDb(2)) {
@@ -208,15 +208,15 @@ class GeneratorTest {
     }
 
     @ParameterizedTest
-    @EnumSource(Table.ShardBy.class)
-    void aSourceInTimeOrderIsDamagedInClusters(Table.ShardBy shardBy) throws Exception {
-        var table = new Table(120_000, 50, 3, 5, 0.5, true, shardBy);
+    @EnumSource(GeneratedTable.ShardBy.class)
+    void aSourceInTimeOrderIsDamagedInClusters(GeneratedTable.ShardBy shardBy) throws Exception {
+        var table = new GeneratedTable(120_000, 50, 3, 5, 0.5, true, shardBy);
         var kinds = List.of(
                 Corruption.Kind.COLUMN_CUT_SHORT, Corruption.Kind.LOST_HOUR, Corruption.Kind.BATCH_WRITTEN_TWICE);
         Expected expected = run(new GeneratorOptions(
                 folder.toString(),
                 table,
-                new Layout(false, false, true, Layout.Codec.SNAPPY, Layout.Codec.ZSTD, 10_000),
+                new FileLayout(false, false, true, FileLayout.Codec.SNAPPY, FileLayout.Codec.ZSTD, 10_000),
                 new Damage(2, kinds, false),
                 GeneratorOptions.Part.WHOLE));
 
@@ -272,7 +272,7 @@ class GeneratorTest {
 
     private static GeneratorOptions optionsAt(String out) {
         return GeneratorOptions.of(out, 5000, 60, 12, 7)
-                .with(new Layout(false, false, false, Layout.Codec.GZIP, Layout.Codec.ZSTD, 200));
+                .with(new FileLayout(false, false, false, FileLayout.Codec.GZIP, FileLayout.Codec.ZSTD, 200));
     }
 
     private static Expected run(GeneratorOptions options) throws IOException {

@@ -36,7 +36,7 @@ import shardproof.cluster.ClusterClient;
 import shardproof.cluster.ClusterFile;
 import shardproof.cluster.CredentialSet;
 import shardproof.cluster.LocalCluster;
-import shardproof.cluster.http.HttpTransport;
+import shardproof.cluster.http.ControlTransport;
 import shardproof.cluster.http.NodeHealth;
 import shardproof.cluster.http.Routes;
 import shardproof.job.Job;
@@ -273,7 +273,7 @@ final class ControlPlaneLoad implements Callable<Integer> {
     }
 
     private void kill(CredentialSet credentials, NodeHealth.State state) throws IOException {
-        var wire = new HttpTransport(credentials.of(Role.READER));
+        var wire = new ControlTransport(credentials.of(Role.READER));
         for (ClusterFile.Node node : ClusterFile.read(cluster()).orElseThrow().nodes()) {
             URI url = URI.create(Objects.requireNonNull(node.url()));
             if (wire.get(url, Routes.NODE).parse(NodeHealth.class).state() == state) {

@@ -70,7 +70,7 @@ final class Fleet implements AutoCloseable {
                     SLOTS,
                     Executors.newVirtualThreadPerTaskExecutor(),
                     (assignment, taskContext, beforeFile) ->
-                            run(assignment, computing, taskContext.tally, beforeFile)));
+                            run(assignment, computing, taskContext.counters, beforeFile)));
         }
     }
 
@@ -90,7 +90,7 @@ final class Fleet implements AutoCloseable {
     }
 
     private Report run(
-            Assignment assignment, AtomicInteger computing, ProgressCounters tally, Consumer<String> beforeFile) {
+            Assignment assignment, AtomicInteger computing, ProgressCounters counters, Consumer<String> beforeFile) {
         Task<?> task = assignment.task();
         Result result = costs.answers().of(task);
         Costs.Cost cost = costs.of(task, result);
@@ -99,12 +99,12 @@ final class Fleet implements AutoCloseable {
             listings.add(listing.pass());
             long listed = Costs.listedFiles((Result.Listed) result);
             double pageSeconds = Math.max(cost.waitSeconds(), queueFor(listing.folder(), Costs.pages(listed)));
-            sleep(pageSeconds, listed, tally::listed);
+            sleep(pageSeconds, listed, counters::listed);
             sleep(Math.max(0, waitSeconds - pageSeconds));
         } else if (task instanceof Task.Sweep sweep) {
-            sleep(waitSeconds, sweep.live().size(), tally::listed);
+            sleep(waitSeconds, sweep.live().size(), counters::listed);
         } else {
-            sleep(waitSeconds, cost.scratchBytes(), tally::readScratch);
+            sleep(waitSeconds, cost.scratchBytes(), counters::readScratch);
         }
         // Equal chunks still differ by a fifth either way.
         double left = cost.coreSeconds() * new SplittableRandom(assignment.id().hashCode()).nextDouble(0.8, 1.2);
@@ -130,7 +130,7 @@ final class Fleet implements AutoCloseable {
                 left -= seconds * speed;
                 for (; begun < files * Math.min(1, 1 - left / total); begun++) {
                     beforeFile.accept("a file");
-                    tally.readRows(fileRows);
+                    counters.readRows(fileRows);
                 }
             }
         } finally {

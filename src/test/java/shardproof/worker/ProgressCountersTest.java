@@ -29,7 +29,7 @@ import shardproof.workstore.Scratch;
 class ProgressCountersTest {
     private static final Task.Scan SCAN = new Task.Scan(new Chunk(0, new Span("", 2, "/a", "/b"), 9), new Ref("", 4));
 
-    private final ProgressCounters tally = new ProgressCounters();
+    private final ProgressCounters counters = new ProgressCounters();
 
     @Test
     void aSweepListsAndCountsOnlyTheNamesWithItsPrefix(@TempDir Path folder) throws IOException {
@@ -41,7 +41,7 @@ class ProgressCountersTest {
             TaskContext taskContext = taskContext(store, folder);
 
             assertThat(run(new Task.Sweep("a", List.of("a0")), taskContext)).isEqualTo(new Result.Named(List.of("af")));
-            assertThat(taskContext.tally.activity().total().listedFiles()).isEqualTo(2);
+            assertThat(taskContext.counters.activity().total().listedFiles()).isEqualTo(2);
         }
     }
 
@@ -53,24 +53,24 @@ class ProgressCountersTest {
             Ref object = scratch.putWhole(new byte[100]);
 
             Scratch.Index index = scratch.open(object);
-            assertThat(taskContext.tally.activity().total().scratchBytes()).isEqualTo(object.indexBytes());
+            assertThat(taskContext.counters.activity().total().scratchBytes()).isEqualTo(object.indexBytes());
             index.read(0);
-            assertThat(taskContext.tally.activity().total().scratchBytes()).isEqualTo(object.indexBytes() + 100);
+            assertThat(taskContext.counters.activity().total().scratchBytes()).isEqualTo(object.indexBytes() + 100);
         }
     }
 
     @Test
     void onlyTheFilesOfRunningScansCountAsBegun() {
-        try (var running = tally.new TaskFiles(SCAN);
-                var other = tally.new TaskFiles(new Task.Inspect("node", 0, 1))) {
+        try (var running = counters.new TaskFiles(SCAN);
+                var other = counters.new TaskFiles(new Task.Inspect("node", 0, 1))) {
             running.begin();
             other.begin();
-            try (var ending = tally.new TaskFiles(SCAN)) {
+            try (var ending = counters.new TaskFiles(SCAN)) {
                 ending.begin();
                 ending.begin();
-                assertThat(tally.activity().filesBegun()).isEqualTo(3);
+                assertThat(counters.activity().filesBegun()).isEqualTo(3);
             }
-            assertThat(tally.activity().filesBegun()).isEqualTo(1);
+            assertThat(counters.activity().filesBegun()).isEqualTo(1);
         }
     }
 

@@ -45,7 +45,7 @@ final class ChunkCheck {
     private final Memory.Buffer columnIndexBuffer;
 
     /** Null if the chunk is not checked. */
-    private @Nullable Chunk chunk;
+    private @Nullable StoredChunk chunk;
 
     private @Nullable StoredColumn column;
     private boolean totalOrder;
@@ -59,7 +59,7 @@ final class ChunkCheck {
     private @Nullable PageIndex pageIndex;
 
     /** The first page, until the indexes are loaded. */
-    private @Nullable Page firstPage;
+    private @Nullable StoredPage firstPage;
 
     private @Nullable Claims pageClaims;
     private boolean pageWithinChunk;
@@ -78,7 +78,7 @@ final class ChunkCheck {
         columnIndexBuffer = context.memory.new Buffer();
     }
 
-    void open(Chunk newChunk, Conversion conversion, boolean inTotalOrder) {
+    void open(StoredChunk newChunk, Conversion conversion, boolean inTotalOrder) {
         chunk = context.checksReadBack() && newChunk.values > 0 ? newChunk : null;
         StoredColumn stored = conversion.stored();
         if (chunk != null && !stored.equals(column)) {
@@ -103,7 +103,7 @@ final class ChunkCheck {
     }
 
     /** Takes each data page, whether or not it will be decoded. */
-    void page(Page page) throws FileFault {
+    void page(StoredPage page) throws FileFault {
         if (chunk != null && context.checksReadBack()) {
             try {
                 if (!loaded && firstPage == null) {
@@ -119,7 +119,7 @@ final class ChunkCheck {
     }
 
     /** Takes entries of the last page, of which {@code count} have a value or a dictionary index. */
-    void entries(Page page, int entries, int count, StoredValues decoded) throws FileFault {
+    void entries(StoredPage page, int entries, int count, StoredValues decoded) throws FileFault {
         if (chunk != null && context.checksReadBack()) {
             try {
                 load();
@@ -158,7 +158,7 @@ final class ChunkCheck {
             return;
         }
         loaded = true;
-        Chunk pages = requireNonNull(chunk);
+        StoredChunk pages = requireNonNull(chunk);
         StoredColumn stored = requireNonNull(column);
         if (pages.statistics != null) {
             try {
@@ -176,8 +176,8 @@ final class ChunkCheck {
         checkPage(requireNonNull(firstPage));
     }
 
-    private void checkPage(Page page) throws FileFault {
-        Chunk pages = requireNonNull(chunk);
+    private void checkPage(StoredPage page) throws FileFault {
+        StoredChunk pages = requireNonNull(chunk);
         if (!page.isIndexed() && page.values > 0 && page.offset > pages.start && pages.claimsOnlyDictionary()) {
             throw FileFault.damaged(
                     "the footer says that all its values are in its dictionary, and they are not" + MISSES);
@@ -210,7 +210,7 @@ final class ChunkCheck {
     }
 
     /** An entry that no row uses may fail, so a check that the dictionary fails is repeated on the rows. */
-    private void checkIndexes(Page page, int[] indexes, int count) throws FileFault {
+    private void checkIndexes(StoredPage page, int[] indexes, int count) throws FileFault {
         if (chunkChecks == null) {
             chunkChecks = failedByDictionary(OF_CHUNK);
         }

@@ -26,14 +26,14 @@ final class ChunkReader {
     private final boolean flat;
 
     private @Nullable StoredColumn column;
-    private @Nullable Chunk chunk;
+    private @Nullable StoredChunk chunk;
     private boolean expands;
     private long nextPageOffset;
     private long entriesInPages;
-    private @Nullable Page dictionaryPage;
+    private @Nullable StoredPage dictionaryPage;
     private boolean dictionaryLoaded;
 
-    private @Nullable Page page;
+    private @Nullable StoredPage page;
     private int entriesLeft;
     private int entriesSkipped;
     private @Nullable DataPage content;
@@ -54,7 +54,7 @@ final class ChunkReader {
     }
 
     /** Goes to the chunk's first page, and tells the reader's memory what it will take. It takes none yet. */
-    void open(Chunk newChunk, Conversion conversion, boolean totalOrder) throws FileFault {
+    void open(StoredChunk newChunk, Conversion conversion, boolean totalOrder) throws FileFault {
         chunk = newChunk;
         column = conversion.stored();
         expands = conversion.expands();
@@ -113,7 +113,7 @@ final class ChunkReader {
 
     /** The bytes of the current page's longest value if it has a dictionary, and else of its average one. */
     private int valueBytes() throws FileFault {
-        Page current = requireNonNull(page);
+        StoredPage current = requireNonNull(page);
         return isIndexed() && dictionaryPage != null ? dictionary().longest() : current.contentBytes / current.values;
     }
 
@@ -181,8 +181,8 @@ final class ChunkReader {
     }
 
     private void nextPage() throws FileFault {
-        Chunk pages = requireNonNull(chunk);
-        Page next = Page.read(context.file, nextPageOffset, pages.end);
+        StoredChunk pages = requireNonNull(chunk);
+        StoredPage next = StoredPage.read(context.file, nextPageOffset, pages.end);
         if (!next.is(PageType.DICTIONARY_PAGE)) {
             entriesInPages += next.values;
             if (entriesInPages > pages.values) {
@@ -218,7 +218,7 @@ final class ChunkReader {
 
     private DataPage content() throws FileFault {
         if (content == null) {
-            Page header = requireNonNull(page);
+            StoredPage header = requireNonNull(page);
             Cursor bytes = header.content(
                     context.file, context.codecs, requireNonNull(chunk).codec(), pageBuffer);
             content = new DataPage(header, bytes, requireNonNull(column), assemblyBuffer);

@@ -24,7 +24,7 @@ public final class ColumnBytes {
         }
     }
 
-    private static void fetch(FileContent file, Chunk chunk) {
+    private static void fetch(FileContent file, StoredChunk chunk) {
         for (long at = chunk.start; at < chunk.end; at += STEP_BYTES) {
             var _ = file.slice(at, Math.min(STEP_BYTES, chunk.end - at));
         }

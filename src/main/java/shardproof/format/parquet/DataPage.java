@@ -19,7 +19,7 @@ final class DataPage {
     private final @Nullable ValueDecoder decoder;
 
     /** Takes a {@code buffer} for encodings that must assemble their arrays. */
-    DataPage(Page header, Cursor content, StoredColumn column, Memory.Buffer buffer) throws FileFault {
+    DataPage(StoredPage header, Cursor content, StoredColumn column, Memory.Buffer buffer) throws FileFault {
         this.column = column;
         cursor = content;
         boolean version2 = header.is(PageType.DATA_PAGE_V2);

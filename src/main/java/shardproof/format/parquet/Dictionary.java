@@ -27,14 +27,14 @@ final class Dictionary {
         startsBuffer = memory.new Buffer();
     }
 
-    static void expect(Page header, StoredColumn column, Memory memory) {
+    static void expect(StoredPage header, StoredColumn column, Memory memory) {
         memory.expect(header.contentBytes);
         if (column.physical() == Type.BYTE_ARRAY) {
             memory.expect(Math.min(header.values, header.contentBytes / Integer.BYTES) * Integer.BYTES);
         }
     }
 
-    void load(Page header, StoredColumn column, Chunk chunk, ReadContext context) throws FileFault {
+    void load(StoredPage header, StoredColumn column, StoredChunk chunk, ReadContext context) throws FileFault {
         Cursor cursor = header.content(context.file, context.codecs, chunk.codec(), pageBuffer);
         cursor.require(header.encoding() == Encoding.PLAIN || header.encoding() == Encoding.PLAIN_DICTIONARY);
         page = cursor.bytes;

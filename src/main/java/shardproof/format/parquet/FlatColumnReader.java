@@ -45,7 +45,7 @@ final class FlatColumnReader implements ColumnReader {
     private ColumnVector converted;
     private Object dictionaryIdentity = new Object();
     private Lookup lookup = Lookup.UNDECIDED;
-    private Plan.@Nullable Flat plan;
+    private ColumnPlan.@Nullable Flat plan;
     private boolean placesRows;
     private long rowsInGroup;
 
@@ -62,7 +62,7 @@ final class FlatColumnReader implements ColumnReader {
     }
 
     /** If the column {@code places} rows in shards, each of its values may cost a search of the shard map. */
-    void open(Plan.Flat newPlan, Footer footer, Footer.RowGroup group, long firstRow, boolean places) throws FileFault {
+    void open(ColumnPlan.Flat newPlan, Footer footer, Footer.RowGroup group, long firstRow, boolean places) throws FileFault {
         placesRows = places;
         plan = newPlan;
         row = firstRow;
@@ -198,7 +198,7 @@ final class FlatColumnReader implements ColumnReader {
     }
 
     private void convert(StoredValues values, int count, int[] present, ColumnVector out) throws FileFault {
-        Plan.Flat conversions = requireNonNull(plan);
+        ColumnPlan.Flat conversions = requireNonNull(plan);
         try {
             conversions.conversion().convert(values, count, out);
         } catch (InvalidValueException strict) {

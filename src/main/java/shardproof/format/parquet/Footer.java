@@ -25,7 +25,7 @@ record Footer(Schema schema, long rows, List<RowGroup> rowGroups, Writer writer,
     private static final String WHAT = "the footer";
 
     /** Has a chunk for each leaf of the schema. */
-    record RowGroup(long rows, List<Chunk> chunks) {}
+    record RowGroup(long rows, List<StoredChunk> chunks) {}
 
     static Footer read(FileWindow file, Schemas schemas) throws FileFault {
         Cursor cursor = locate(file);
@@ -51,7 +51,7 @@ record Footer(Schema schema, long rows, List<RowGroup> rowGroups, Writer writer,
                 case 5 -> keyValues = in.later();
                 case 6 -> createdBy = in.later();
                 case 7 -> readOrders(in, totalOrders);
-                case 8 -> throw new FileFault(Code.FILE_UNSUPPORTED, Chunk.ENCRYPTED);
+                case 8 -> throw new FileFault(Code.FILE_UNSUPPORTED, StoredChunk.ENCRYPTED);
                 default -> in.skip();
             }
         }
@@ -76,7 +76,7 @@ record Footer(Schema schema, long rows, List<RowGroup> rowGroups, Writer writer,
         }
         int head = size < MAGIC_BYTES ? 0 : file.isWhole() ? file.intAt(0) : PAR1;
         if (head != PAR1) {
-            throw head == PARE ? new FileFault(Code.FILE_UNSUPPORTED, Chunk.ENCRYPTED) : OtherFormats.refusal(file);
+            throw head == PARE ? new FileFault(Code.FILE_UNSUPPORTED, StoredChunk.ENCRYPTED) : OtherFormats.refusal(file);
         }
         if (size < MAGIC_BYTES + TAIL_BYTES || file.intAt(size - MAGIC_BYTES) != PAR1) {
             throw FileFault.damaged("the footer is cut short");
@@ -102,7 +102,7 @@ record Footer(Schema schema, long rows, List<RowGroup> rowGroups, Writer writer,
 
     private static RowGroup rowGroup(Thrift in, Schema schema, long pagesEnd) throws FileFault {
         List<StoredColumn> leaves = schema.leaves();
-        List<Chunk> chunks = List.of();
+        List<StoredChunk> chunks = List.of();
         long rows = -1;
         for (int id = in.first(); id != STOP; id = in.next(id)) {
             switch (id) {
@@ -125,16 +125,16 @@ record Footer(Schema schema, long rows, List<RowGroup> rowGroups, Writer writer,
         return new RowGroup(rows, chunks);
     }
 
-    private static List<Chunk> chunks(Thrift in, Schema schema, long pagesEnd) throws FileFault {
+    private static List<StoredChunk> chunks(Thrift in, Schema schema, long pagesEnd) throws FileFault {
         int leaves = schema.leaves().size();
         int count = in.list(Thrift.STRUCT);
         if (count != leaves) {
             throw FileFault.damaged("counts disagree: the schema has %d columns and a row group has %d", leaves, count);
         }
-        List<Chunk> chunks = new ArrayList<>(leaves);
+        List<StoredChunk> chunks = new ArrayList<>(leaves);
         for (int leaf = 0; leaf < leaves; leaf++) {
             try {
-                chunks.add(Chunk.read(in, schema, leaf, pagesEnd));
+                chunks.add(StoredChunk.read(in, schema, leaf, pagesEnd));
             } catch (FileFault e) {
                 throw e.inColumn(schema.leaves().get(leaf).name());
             }

@@ -48,7 +48,7 @@ final class LeafCursor {
         copies = context.memory.new Share();
     }
 
-    void open(Chunk pages, Conversion newConversion, boolean totalOrder) throws FileFault {
+    void open(StoredChunk pages, Conversion newConversion, boolean totalOrder) throws FileFault {
         conversion = newConversion;
         entries = 0;
         entry = 0;

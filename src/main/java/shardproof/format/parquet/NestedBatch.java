@@ -25,7 +25,7 @@ final class NestedBatch {
     /** Sums stop here, above any batch that is assembled, so that they cannot overflow. */
     private static final int TOO_MANY_BYTES = 2 * ColumnReader.BATCH_BYTES;
 
-    final Node node;
+    final NestedNode node;
     final NestedBatch[] children;
     private final LeafCursor[] leaves;
     private final int tag;
@@ -47,20 +47,20 @@ final class NestedBatch {
     private boolean dense;
 
     /** A column's rows, as the elements of a list. */
-    static NestedBatch ofRows(Node root, LeafCursor[] leaves) {
-        Node rows = new Node(Node.Kind.REPEATED, root.column(), "", 0, 0, 0, 0, leaves.length, new Node[] {root});
+    static NestedBatch ofRows(NestedNode root, LeafCursor[] leaves) {
+        NestedNode rows = new NestedNode(NestedNode.Kind.REPEATED, root.column(), "", 0, 0, 0, 0, leaves.length, new NestedNode[] {root});
         return new NestedBatch(rows, leaves, new int[0]);
     }
 
-    private NestedBatch(Node node, LeafCursor[] leaves, int[] filledAbove) {
+    private NestedBatch(NestedNode node, LeafCursor[] leaves, int[] filledAbove) {
         this.node = node;
         this.leaves = leaves;
         tag = Encoding.tag(node.column().type());
         int[] filled = filledAbove;
-        if (node.kind() == Node.Kind.REPEATED) {
+        if (node.kind() == NestedNode.Kind.REPEATED) {
             filled = Arrays.copyOf(filled, node.repetition() + 1);
             filled[node.repetition()] = node.filled();
-        } else if (node.kind() == Node.Kind.VALUE) {
+        } else if (node.kind() == NestedNode.Kind.VALUE) {
             leaves[node.firstLeaf()].setFilledLevels(filled);
         }
         children = new NestedBatch[node.children().length];
@@ -68,7 +68,7 @@ final class NestedBatch {
             children[i] = new NestedBatch(node.children()[i], leaves, filled);
         }
         mismatched =
-                node.kind() == Node.Kind.MISMATCH || Arrays.stream(children).anyMatch(child -> child.mismatched);
+                node.kind() == NestedNode.Kind.MISMATCH || Arrays.stream(children).anyMatch(child -> child.mismatched);
         int room = children.length > 0 ? BATCH_ROWS + 1 : 0;
         tags = new int[room];
         owners = new int[room];
@@ -140,9 +140,9 @@ final class NestedBatch {
         }
     }
 
-    private boolean measureGroup(Node parent, int slots) throws FileFault {
+    private boolean measureGroup(NestedNode parent, int slots) throws FileFault {
         LeafCursor leaf = leaves[node.firstLeaf()];
-        dense = node.kind() == Node.Kind.STRUCT
+        dense = node.kind() == NestedNode.Kind.STRUCT
                 && leaf.repetition() == node.repetition()
                 && leaf.valuesUpTo(leaf.selectedEnd) == slots;
         if (dense) {
@@ -182,7 +182,7 @@ final class NestedBatch {
         return element;
     }
 
-    private boolean measureLeaf(Node parent, int slots) throws FileFault {
+    private boolean measureLeaf(NestedNode parent, int slots) throws FileFault {
         LeafCursor leaf = leaves[node.firstLeaf()];
         if (!leaf.convert()) {
             return false;

@@ -32,7 +32,7 @@ final class NestedColumnReader implements ColumnReader {
     private final Memory.Buffer buffer;
     private final Memory.Share share;
     private LeafCursor[] leaves = new LeafCursor[0];
-    private Plan.@Nullable Nested plan;
+    private ColumnPlan.@Nullable Nested plan;
     private @Nullable NestedBatch batch;
     private Encoder out = new Encoder();
     private int countedBytes;
@@ -63,7 +63,7 @@ final class NestedColumnReader implements ColumnReader {
         share = context.memory.new Share();
     }
 
-    void open(Plan.Nested newPlan, Footer footer, Footer.RowGroup group, long firstRow) throws FileFault {
+    void open(ColumnPlan.Nested newPlan, Footer footer, Footer.RowGroup group, long firstRow) throws FileFault {
         nextRow = firstRow;
         endRow = firstRow + group.rows();
         assembled = 0;
@@ -94,7 +94,7 @@ final class NestedColumnReader implements ColumnReader {
     @Override
     public int available() throws FileFault {
         if (handedOut == assembled) {
-            Plan.Nested nested = requireNonNull(plan);
+            ColumnPlan.Nested nested = requireNonNull(plan);
             try {
                 assemble(requireNonNull(batch));
             } catch (InvalidValueException e) {
@@ -205,19 +205,19 @@ final class NestedColumnReader implements ColumnReader {
      * @param least the definition level at which the value's parent was found to hold it
      */
     private void value(NestedBatch part, int repetition, int least) throws FileFault {
-        Node node = part.node;
+        NestedNode node = part.node;
         LeafCursor first = leaves[node.firstLeaf()];
         int definition = first.definition(repetition);
         if (definition < node.defined()) {
             putNull(node, repetition, definition, least);
-        } else if (node.kind() == Node.Kind.VALUE) {
+        } else if (node.kind() == NestedNode.Kind.VALUE) {
             first.copyValue(out);
         } else {
             group(part, first, repetition, definition);
         }
     }
 
-    private void putNull(Node node, int repetition, int definition, int least) throws FileFault {
+    private void putNull(NestedNode node, int repetition, int definition, int least) throws FileFault {
         if (definition < least) {
             throw LeafCursor.disagreement();
         }
@@ -226,8 +226,8 @@ final class NestedColumnReader implements ColumnReader {
     }
 
     private void group(NestedBatch part, LeafCursor first, int repetition, int definition) throws FileFault {
-        Node node = part.node;
-        if (node.kind() == Node.Kind.MISMATCH) {
+        NestedNode node = part.node;
+        if (node.kind() == NestedNode.Kind.MISMATCH) {
             throw Conversion.mismatch(node.storedAs(), node.column());
         }
         out.begin(node.column().type());
@@ -239,18 +239,18 @@ final class NestedColumnReader implements ColumnReader {
                 for (NestedBatch child : part.children) {
                     value(child, level, node.filled());
                 }
-                if (node.kind() == Node.Kind.REPEATED) {
+                if (node.kind() == NestedNode.Kind.REPEATED) {
                     part.appendElements(mostAtOnce, BATCH_BYTES, out);
                 }
                 count();
                 level = node.repetition();
-            } while (node.kind() == Node.Kind.REPEATED && first.repeats(level));
+            } while (node.kind() == NestedNode.Kind.REPEATED && first.repeats(level));
         }
         out.end();
     }
 
     /** A NULL or an empty list has one entry in each of its leaves. */
-    private void skipAbsent(Node node, int repetition, int definition) throws FileFault {
+    private void skipAbsent(NestedNode node, int repetition, int definition) throws FileFault {
         for (int leaf = node.firstLeaf(); leaf < node.endLeaf(); leaf++) {
             if (leaves[leaf].definition(repetition) != definition) {
                 throw LeafCursor.disagreement();

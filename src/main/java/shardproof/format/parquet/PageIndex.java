@@ -30,7 +30,7 @@ final class PageIndex {
 
     /** Readers cannot use a column index without an offset index. */
     PageIndex(
-            Chunk chunk,
+            StoredChunk chunk,
             StoredColumn column,
             boolean totalOrder,
             FileWindow file,
@@ -49,7 +49,7 @@ final class PageIndex {
 
     /** Holds the next entry to its page, and returns what it claims of the page's values, if anything. */
     @Nullable
-    Claims next(Page page, long firstRow) throws FileFault {
+    Claims next(StoredPage page, long firstRow) throws FileFault {
         Thrift start = locations.copy();
         long offset = -1;
         long bytes = -1;

@@ -25,7 +25,7 @@ public final class ParquetReader implements RowReader {
     private final Schemas schemas = new Schemas();
     private final Deque<Planned> recent = new ArrayDeque<>();
 
-    private record Planned(Planner planner, List<Plan> plans) {}
+    private record Planned(ColumnPlanner planner, List<ColumnPlan> plans) {}
 
     public ParquetReader(List<Column> columns) {
         this(columns, -1);
@@ -95,9 +95,9 @@ public final class ParquetReader implements RowReader {
         FileFault tableFormat = footer.writer().tableFormatFault();
         refuseOrDefer(tableFormat, options);
         refuseOrDefer(checksWhole ? UnlistedPages.between(context.file, footer) : null, options);
-        List<Plan> plan;
+        List<ColumnPlan> plan;
         try {
-            plan = plan(new Planner(
+            plan = plan(new ColumnPlanner(
                     footer.schema(), footer.writer(), options, path.bound().keySet()));
         } catch (FileFault e) {
             // A table format adds and renames columns, and no setting would help.
@@ -136,7 +136,7 @@ public final class ParquetReader implements RowReader {
         }
     }
 
-    private List<Plan> plan(Planner planner) throws FileFault {
+    private List<ColumnPlan> plan(ColumnPlanner planner) throws FileFault {
         for (Planned known : recent) {
             if (known.planner.equals(planner)) {
                 return known.plans;

@@ -42,7 +42,7 @@ final class RowGroupReader implements RowReader.Batch {
     private int size;
 
     /** A row group of a file, by its own number and that of its first row. */
-    record Place(Footer footer, int index, long firstRow, List<Plan> plans, PathValues path) {
+    record Place(Footer footer, int index, long firstRow, List<ColumnPlan> plans, PathValues path) {
         Footer.RowGroup group() {
             return footer.rowGroups().get(index);
         }
@@ -89,7 +89,7 @@ final class RowGroupReader implements RowReader.Batch {
 
     @Override
     public boolean isStored(int index) {
-        return !(requireNonNull(place).plans().get(index) instanceof Plan.Absent);
+        return !(requireNonNull(place).plans().get(index) instanceof ColumnPlan.Absent);
     }
 
     @Override
@@ -209,15 +209,15 @@ final class RowGroupReader implements RowReader.Batch {
         }
     }
 
-    private void open(int column, Plan plan, Footer footer, Footer.RowGroup group, long firstRow) throws FileFault {
-        if (plan instanceof Plan.Flat flat) {
+    private void open(int column, ColumnPlan plan, Footer footer, Footer.RowGroup group, long firstRow) throws FileFault {
+        if (plan instanceof ColumnPlan.Flat flat) {
             FlatColumnReader reader = flatReaders[column];
             reader = reader != null
                     ? reader
                     : new FlatColumnReader(columns.get(column).type(), context);
             readers[column] = flatReaders[column] = reader;
             reader.open(flat, footer, group, firstRow, column == shardColumn);
-        } else if (plan instanceof Plan.Nested nested) {
+        } else if (plan instanceof ColumnPlan.Nested nested) {
             NestedColumnReader reader = nestedReaders[column];
             reader = reader != null ? reader : new NestedColumnReader(context);
             readers[column] = nestedReaders[column] = reader;

@@ -24,7 +24,7 @@ final class UnlistedPages {
     static @Nullable FileFault between(FileWindow file, Footer footer) throws FileFault {
         long listed = MAGIC_BYTES;
         for (Footer.RowGroup group : footer.rowGroups()) {
-            for (Chunk chunk : group.chunks()) {
+            for (StoredChunk chunk : group.chunks()) {
                 listed += chunk.listedBytes();
             }
         }
@@ -42,7 +42,7 @@ final class UnlistedPages {
     }
 
     private static @Nullable FileFault search(FileWindow file, Footer footer) throws FileFault {
-        List<Chunk> chunks = new ArrayList<>();
+        List<StoredChunk> chunks = new ArrayList<>();
         footer.rowGroups().forEach(group -> chunks.addAll(group.chunks()));
         chunks.sort(Comparator.comparingLong(chunk -> chunk.start));
         FileFault fault = null;
@@ -80,7 +80,7 @@ final class UnlistedPages {
         try {
             return end - offset > Integer.BYTES
                     && (file.intAt(offset) & 0xff00ff) == NEXT_I32 * 0x010001
-                    && Page.read(file, offset, end).values > 0;
+                    && StoredPage.read(file, offset, end).values > 0;
         } catch (FileFault e) {
             return false;
         }

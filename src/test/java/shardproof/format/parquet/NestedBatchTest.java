@@ -28,13 +28,13 @@ class NestedBatchTest {
         for (int seed = 0; seed < CASES; seed++) {
             RandomNestedFiles.Written written = new RandomNestedFiles(seed, true).next(30, 1 + seed % 3);
             Random random = new Random(seed);
-            List<Chunk> chunks = footer(written.file(), new FileWindow())
+            List<StoredChunk> chunks = footer(written.file(), new FileWindow())
                     .rowGroups()
                     .getFirst()
                     .chunks();
             for (int mutant = 0; mutant < 100; mutant++) {
                 byte[] file = written.file().clone();
-                Chunk chunk = chunks.get(random.nextInt(chunks.size()));
+                StoredChunk chunk = chunks.get(random.nextInt(chunks.size()));
                 // The levels follow a page's header.
                 file[(int) random.nextLong(chunk.start, Math.min(chunk.end, chunk.start + 120))] ^=
                         (byte) (1 << random.nextInt(8));
@@ -54,8 +54,8 @@ class NestedBatchTest {
         try (ReadContext context = new ReadContext(MemoryBudget.PROCESS)) {
             Footer footer = footer(file, context.file);
             Footer.RowGroup group = footer.rowGroups().getFirst();
-            for (Plan plan : new Planner(footer.schema(), footer.writer(), ReadOptions.PLAIN, Set.of()).plan(columns)) {
-                if (plan instanceof Plan.Nested nested) {
+            for (ColumnPlan plan : new ColumnPlanner(footer.schema(), footer.writer(), ReadOptions.PLAIN, Set.of()).plan(columns)) {
+                if (plan instanceof ColumnPlan.Nested nested) {
                     var reader = new NestedColumnReader(context, mostAtOnce);
                     reader.open(nested, footer, group, 0);
                     var vector = new ColumnVector(nested.root().column().type(), BATCH_ROWS);

@@ -102,9 +102,9 @@ final class RatisMachine extends BaseStateMachine {
         SingleFileSnapshotInfo snapshot = storage.getLatestSnapshot();
         load(snapshot);
         Position covered = snapshot == null ? Position.EMPTY : Position.of(snapshot.getTermIndex());
-        Segments.joinTo(raftStorage, covered.index());
+        LogSegments.joinTo(raftStorage, covered.index());
         TermFile.raise(raftStorage, covered.term());
-        TermFile.raise(raftStorage, Segments.last(raftStorage).term());
+        TermFile.raise(raftStorage, LogSegments.last(raftStorage).term());
     }
 
     @Override
@@ -175,7 +175,7 @@ final class RatisMachine extends BaseStateMachine {
         try (Stream<Path> files = Files.walk(Objects.requireNonNull(incoming))) {
             dropDraft();
             RaftLog log = getServer().join().getDivision(getGroupId()).getRaftLog();
-            Segments.awaitFlushed(log);
+            LogSegments.awaitFlushed(log);
             lastBeforeSwap = last(log);
             for (Path file : files.toList()) {
                 PrivateFiles.sync(file);

@@ -18,7 +18,7 @@ import shardproof.common.Json;
 import tools.jackson.core.JacksonException;
 
 /** Single HTTPS exchanges with control nodes, on kept connections. Interrupting a thread ends its exchange. */
-public final class HttpTransport {
+public final class ControlTransport {
     /** Short, since the peer's kernel answers however busy its JVM is. Fail-over waits for neither limit. */
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
 
@@ -38,12 +38,12 @@ public final class HttpTransport {
     private final SSLSocketFactory sockets;
     private final Token token;
 
-    public HttpTransport(Credential credential) {
+    public ControlTransport(Credential credential) {
         this(credential, credential.token());
     }
 
     /** Trusts whom the credential trusts, but shows another token. */
-    public HttpTransport(Credential credential, Token token) {
+    public ControlTransport(Credential credential, Token token) {
         this.token = token;
         sockets = new InterruptibleSockets(credential.clientTls().getSocketFactory());
     }

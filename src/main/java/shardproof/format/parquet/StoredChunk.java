@@ -13,7 +13,7 @@ import shardproof.format.FileFault;
  * The pages of one leaf in one row group, as the footer describes them. The numbers in the switches are the field ids of
  * parquet.thrift.
  */
-final class Chunk {
+final class StoredChunk {
     static final String ENCRYPTED = "the file is encrypted, and Parquet encryption is not supported";
 
     long start = -1;
@@ -37,10 +37,10 @@ final class Chunk {
     private @Nullable Thrift encodingStats;
     private int codecNumber = -1;
 
-    private Chunk() {}
+    private StoredChunk() {}
 
-    static Chunk read(Thrift in, Schema schema, int leaf, long pagesEnd) throws FileFault {
-        Chunk chunk = new Chunk();
+    static StoredChunk read(Thrift in, Schema schema, int leaf, long pagesEnd) throws FileFault {
+        StoredChunk chunk = new StoredChunk();
         for (int id = in.first(); id != STOP; id = in.next(id)) {
             switch (id) {
                 case 1 -> {
@@ -89,7 +89,7 @@ final class Chunk {
                     if (id == 1) {
                         data = in.i32() != PageType.DICTIONARY_PAGE.getValue();
                     } else if (id == 2 && data) {
-                        boolean indexes = Page.isIndexed(in.i32());
+                        boolean indexes = StoredPage.isIndexed(in.i32());
                         indexed |= indexes;
                         other |= !indexes;
                     } else {

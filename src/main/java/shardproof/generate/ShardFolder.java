@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's export. It takes 12 bytes of memory for each workspace in the shard, and none for a row. */
-final class SourceFolder extends Folder {
+final class ShardFolder extends Folder {
     private final Rows rows;
     private final int shard;
     private final int[] workspaces;
@@ -14,7 +14,7 @@ final class SourceFolder extends Folder {
     private final @Nullable Shuffle shuffle;
     private final String extension;
 
-    SourceFolder(Rows rows, Layout layout, int shard) {
+    ShardFolder(Rows rows, FileLayout layout, int shard) {
         int[] members = workspaces(rows, shard).toArray();
         long[] positions = new long[members.length + 1];
         for (int member = 0; member < members.length; member++) {
@@ -28,7 +28,7 @@ final class SourceFolder extends Folder {
         this.shuffle = layout.shuffledSource() || layout.timeOrder()
                 ? new Shuffle(rowCount(), Mix.of(Mix.of(rows.table().seed(), 2), shard))
                 : null;
-        this.extension = layout.sourceCodec() == Layout.Codec.GZIP ? ".gz.parquet" : ".parquet";
+        this.extension = layout.sourceCodec() == FileLayout.Codec.GZIP ? ".gz.parquet" : ".parquet";
     }
 
     /** The same as {@link #rowCount()}, without building the folder. */
@@ -39,8 +39,8 @@ final class SourceFolder extends Folder {
     }
 
     private static IntStream workspaces(Rows rows, int shard) {
-        Table table = rows.table();
-        int step = table.shardBy() == Table.ShardBy.WORKSPACE ? table.shards() : 1;
+        GeneratedTable table = rows.table();
+        int step = table.shardBy() == GeneratedTable.ShardBy.WORKSPACE ? table.shards() : 1;
         return IntStream.iterate(
                         shard % step, workspace -> workspace <= table.workspaces(), workspace -> workspace + step)
                 .filter(workspace -> workspace > 0 && rows.count(workspace, shard) > 0);

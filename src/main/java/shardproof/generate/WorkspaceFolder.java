@@ -3,11 +3,11 @@ package shardproof.generate;
 import org.jspecify.annotations.Nullable;
 
 /** A workspace's directory. Its order is never the source's: keys fall, or are shuffled. */
-final class ArchiveFolder extends Folder {
+final class WorkspaceFolder extends Folder {
     private final int workspace;
     private final @Nullable Shuffle shuffle;
 
-    ArchiveFolder(Rows rows, Layout layout, int workspace) {
+    WorkspaceFolder(Rows rows, FileLayout layout, int workspace) {
         super(rows.count(workspace), rows.table(), layout);
         this.workspace = workspace;
         this.shuffle = layout.shuffledArchive()

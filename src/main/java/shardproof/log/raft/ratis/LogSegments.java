@@ -15,11 +15,11 @@ import org.apache.ratis.server.storage.RaftStorage;
 import shardproof.log.raft.Position;
 
 /** Keeps Ratis's log files in step with its snapshots. */
-final class Segments {
+final class LogSegments {
     private static final Duration POLL = Duration.ofMillis(50);
     private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(30);
 
-    private Segments() {}
+    private LogSegments() {}
 
     /**
      * For use before the log is loaded. A crash, or a copy of a running node, can leave segments that end before the

@@ -8,7 +8,7 @@ import shardproof.common.BadInputException;
  * @param whaleShare the part of the rows that the largest workspace gets, once every workspace has one row
  * @param narrow rows of about 60 bytes, not 550
  */
-public record Table(
+public record GeneratedTable(
         long rows, int workspaces, int shards, long seed, double whaleShare, boolean narrow, ShardBy shardBy) {
     public static final double DEFAULT_WHALE_SHARE = 0.1;
 
@@ -16,7 +16,7 @@ public record Table(
     private static final int MAX_WORKSPACES = 50_000_000;
     private static final int MAX_SHARDS = 10_000;
 
-    public Table {
+    public GeneratedTable {
         requireWithin("rows", rows, MAX_ROWS);
         requireWithin("workspaces", workspaces, MAX_WORKSPACES);
         requireWithin("shards", shards, MAX_SHARDS);

@@ -4,17 +4,17 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Where one of the job's columns lies in files of one schema and writer, and how its values are converted. */
-sealed interface Plan {
+sealed interface ColumnPlan {
     /** The file leaves the column to its path, or lacks an optional one. */
-    record Absent() implements Plan {}
+    record Absent() implements ColumnPlan {}
 
     /**
      * One leaf, with one entry a row.
      *
      * @param lenient in the archive, reads what earlier releases read and {@code conversion} refuses
      */
-    record Flat(int leaf, Conversion conversion, @Nullable Conversion lenient) implements Plan {}
+    record Flat(int leaf, Conversion conversion, @Nullable Conversion lenient) implements ColumnPlan {}
 
     /** Has a conversion for each of the column's leaves. */
-    record Nested(String name, int firstLeaf, List<Conversion> conversions, Node root) implements Plan {}
+    record Nested(String name, int firstLeaf, List<Conversion> conversions, NestedNode root) implements ColumnPlan {}
 }

@@ -11,19 +11,19 @@ import shardproof.common.BadInputException;
  * @param timeOrder the source is as a database appends it: workspaces are mixed, and {@code created_at} rises
  * @param fileRows the most rows in an undamaged file; null gives files of about 5 MB
  */
-public record Layout(
+public record FileLayout(
         boolean shuffledSource,
         boolean shuffledArchive,
         boolean timeOrder,
         Codec sourceCodec,
         Codec archiveCodec,
         @Nullable Integer fileRows) {
-    public static final Layout DEFAULT = new Layout(false, false, false, Codec.GZIP, Codec.ZSTD, null);
+    public static final FileLayout DEFAULT = new FileLayout(false, false, false, Codec.GZIP, Codec.ZSTD, null);
 
     // A file is built in memory.
     private static final int MAX_FILE_ROWS = 2_000_000;
 
-    public Layout {
+    public FileLayout {
         if (shuffledSource && timeOrder) {
             throw new BadInputException("a source is either unsorted or in the order of time");
         }

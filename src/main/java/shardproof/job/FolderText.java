@@ -13,13 +13,13 @@ import shardproof.row.InvalidValueException;
 import shardproof.row.Values;
 
 /** Reads a column's value from a folder's name. Each method gives the canonical encoding, or null for no such value. */
-public final class PathValues {
+public final class FolderText {
     /** The name under which Hive, Spark and DuckDB file the rows whose partition column is NULL. */
     public static final String NULL_FOLDER = "__HIVE_DEFAULT_PARTITION__";
 
     private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
 
-    private PathValues() {}
+    private FolderText() {}
 
     /** As a placeholder matches it: an int must be padded with zeros to {@code width}, and no further. */
     static byte @Nullable [] asSpelt(ColumnType type, int width, String text) {

@@ -16,18 +16,18 @@ import shardproof.row.ColumnType;
  *
  * @param inPath the columns that the file may leave to its path
  */
-record Planner(Schema schema, Writer writer, ReadOptions options, Set<String> inPath) {
-    private static final Node[] NO_CHILDREN = {};
+record ColumnPlanner(Schema schema, Writer writer, ReadOptions options, Set<String> inPath) {
+    private static final NestedNode[] NO_CHILDREN = {};
 
-    List<Plan> plan(List<Column> columns) throws FileFault {
+    List<ColumnPlan> plan(List<Column> columns) throws FileFault {
         int[] positions = ColumnMatch.positions(
                 columns, schema.columns().stream().map(Field::name).toList(), options, inPath);
-        List<Plan> plans = new ArrayList<>();
+        List<ColumnPlan> plans = new ArrayList<>();
         List<String> differences = new ArrayList<>();
         for (int index = 0; index < positions.length; index++) {
             plans.add(
                     positions[index] == ColumnMatch.ABSENT
-                            ? new Plan.Absent()
+                            ? new ColumnPlan.Absent()
                             : plan(schema.columns().get(positions[index]), columns.get(index), differences));
         }
         if (!differences.isEmpty()) {
@@ -38,7 +38,7 @@ record Planner(Schema schema, Writer writer, ReadOptions options, Set<String> in
         return plans;
     }
 
-    private Plan plan(Field field, Column column, List<String> differences) throws FileFault {
+    private ColumnPlan plan(Field field, Column column, List<String> differences) throws FileFault {
         for (StoredColumn leaf : schema.leaves().subList(field.firstLeaf(), field.endLeaf())) {
             if (leaf.meaning() == Meaning.INVALID) {
                 throw FileFault.damaged(
@@ -47,7 +47,7 @@ record Planner(Schema schema, Writer writer, ReadOptions options, Set<String> in
         }
         int first = field.firstLeaf();
         if (field.isLeaf() && !field.isRepeated()) {
-            return new Plan.Flat(
+            return new ColumnPlan.Flat(
                     first,
                     conversion(first, column, false),
                     options.archive() ? conversion(first, column, true) : null);
@@ -59,8 +59,8 @@ record Planner(Schema schema, Writer writer, ReadOptions options, Set<String> in
             throw e.inColumn(field.name());
         }
         Pairing pairing = new Pairing(field, differences);
-        Node root = pairing.node(shape, column);
-        return new Plan.Nested(field.name(), first, List.of(pairing.conversions), root);
+        NestedNode root = pairing.node(shape, column);
+        return new ColumnPlan.Nested(field.name(), first, List.of(pairing.conversions), root);
     }
 
     private Conversion conversion(int leaf, Column column, boolean lenient) {
@@ -83,20 +83,20 @@ record Planner(Schema schema, Writer writer, ReadOptions options, Set<String> in
             Arrays.setAll(conversions, i -> conversion(top.firstLeaf() + i, new Column("", ColumnType.BYTES), false));
         }
 
-        Node node(Shape shape, Column column) {
+        NestedNode node(Shape shape, Column column) {
             int firstLeaf = shape.field().firstLeaf() - top.firstLeaf();
-            Node[] children = children(shape, column);
-            Node.Kind kind = children.length == 0 ? Node.Kind.MISMATCH : Node.Kind.REPEATED;
+            NestedNode[] children = children(shape, column);
+            NestedNode.Kind kind = children.length == 0 ? NestedNode.Kind.MISMATCH : NestedNode.Kind.REPEATED;
             if (shape.kind() == Shape.Kind.VALUE) {
-                kind = Node.Kind.VALUE;
+                kind = NestedNode.Kind.VALUE;
                 conversions[firstLeaf] = conversion(shape.field().firstLeaf(), column, false);
             } else if (shape.kind() == Shape.Kind.STRUCT && children.length > 0) {
-                kind = Node.Kind.STRUCT;
+                kind = NestedNode.Kind.STRUCT;
             }
-            return new Node(
+            return new NestedNode(
                     kind,
                     column,
-                    kind == Node.Kind.MISMATCH ? "a " + shape.kind() : "",
+                    kind == NestedNode.Kind.MISMATCH ? "a " + shape.kind() : "",
                     shape.defined(),
                     shape.repeated().definition(),
                     shape.repeated().repetition(),
@@ -106,7 +106,7 @@ record Planner(Schema schema, Writer writer, ReadOptions options, Set<String> in
         }
 
         /** None if the type does not fit. */
-        private Node[] children(Shape shape, Column column) {
+        private NestedNode[] children(Shape shape, Column column) {
             if (shape.kind() == Shape.Kind.STRUCT) {
                 return column.type() == ColumnType.STRUCT ? fields(shape, column) : NO_CHILDREN;
             }
@@ -115,13 +115,13 @@ record Planner(Schema schema, Writer writer, ReadOptions options, Set<String> in
             }
             Shape element = shape.parts().getFirst();
             if (column.type() == ColumnType.LIST) {
-                return new Node[] {node(element, column.children().getFirst())};
+                return new NestedNode[] {node(element, column.children().getFirst())};
             }
             if (column.type() != ColumnType.MAP) {
                 return NO_CHILDREN;
             }
             if (shape.kind() == Shape.Kind.MAP) {
-                return new Node[] {
+                return new NestedNode[] {
                     node(element.parts().getFirst(), column.children().getFirst()),
                     node(element.parts().getLast(), column.children().getLast())
                 };
@@ -133,7 +133,7 @@ record Planner(Schema schema, Writer writer, ReadOptions options, Set<String> in
                     : NO_CHILDREN;
         }
 
-        private Node[] fields(Shape struct, Column column) {
+        private NestedNode[] fields(Shape struct, Column column) {
             List<String> stored = names(struct);
             List<String> listed = Column.names(column.children());
             String place = "the struct " + FileFault.quote(struct.field().name())
@@ -151,7 +151,7 @@ record Planner(Schema schema, Writer writer, ReadOptions options, Set<String> in
             }
             return column.children().stream()
                     .map(child -> node(struct.parts().get(stored.indexOf(child.name())), child))
-                    .toArray(Node[]::new);
+                    .toArray(NestedNode[]::new);
         }
 
         private static List<String> names(Shape struct) {

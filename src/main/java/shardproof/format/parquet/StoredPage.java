@@ -13,7 +13,7 @@ import shardproof.format.FileFault;
 import shardproof.format.codec.Codecs;
 
 /** A page's header, and the way to its content. The numbers in the switches are the field ids of parquet.thrift. */
-final class Page {
+final class StoredPage {
     private static final String WHAT = "a page";
     private static final int USUAL_HEADER_BYTES = 4 << 10;
 
@@ -43,17 +43,17 @@ final class Page {
     int repetitionBytes;
     int definitionBytes;
 
-    private Page(long offset) {
+    private StoredPage(long offset) {
         this.offset = offset;
     }
 
     /** Reads the header at {@code offset}, in a column chunk that ends at {@code end}. */
-    static Page read(FileWindow file, long offset, long end) throws FileFault {
+    static StoredPage read(FileWindow file, long offset, long end) throws FileFault {
         int most = (int) Math.min(end - offset, Limits.PAGE_HEADER_BYTES);
         // Nothing says how long a header is, so a failure may only mean that more bytes are needed.
         for (int length = Math.min(USUAL_HEADER_BYTES, most); ; length = Math.min(length * 16, most)) {
             Cursor cursor = file.read(offset, length, "a page's header");
-            Page page = new Page(offset);
+            StoredPage page = new StoredPage(offset);
             try {
                 page.parse(new Thrift(cursor));
             } catch (FileFault e) {

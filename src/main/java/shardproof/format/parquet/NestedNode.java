@@ -12,7 +12,7 @@ import shardproof.row.Column;
  * @param children in the order of their encoding
  */
 @SuppressWarnings("ArrayRecordComponent") // It is never compared, and the array is walked for every value.
-record Node(
+record NestedNode(
         Kind kind,
         Column column,
         String storedAs,
@@ -21,7 +21,7 @@ record Node(
         int repetition,
         int firstLeaf,
         int endLeaf,
-        Node[] children) {
+        NestedNode[] children) {
     enum Kind {
         VALUE,
         STRUCT,

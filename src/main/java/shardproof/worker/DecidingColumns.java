@@ -15,13 +15,13 @@ import shardproof.task.Task;
  * @param lacking the shards in which it may lie under another key
  * @param unexplained the shards to which it may have moved
  */
-record Placement(TaskContext context, Set<Integer> lacking, Set<Integer> unexplained) {
-    Placement(TaskContext context, Task.ConfirmPlacement task) {
+record DecidingColumns(TaskContext context, Set<Integer> lacking, Set<Integer> unexplained) {
+    DecidingColumns(TaskContext context, Task.ConfirmPlacement task) {
         this(context, Set.copyOf(task.lacking()), Set.copyOf(task.unexplained()));
     }
 
     /** By their names in the file; none if it cannot have hidden a row that the task asks about. */
-    Set<String> columns(ScannedFile file) {
+    Set<String> of(ScannedFile file) {
         Set<String> columns = new HashSet<>();
         if (!file.record().checkedByStore()
                 && context.layout.classify(file.entry().file()) instanceof FileRole.Data role) {
