@@ -15,11 +15,11 @@ import shardproof.common.BadInputException;
 import shardproof.generate.Corruption;
 import shardproof.generate.Damage;
 import shardproof.generate.Expected;
+import shardproof.generate.FileLayout;
+import shardproof.generate.GeneratedTable;
 import shardproof.generate.Generator;
 import shardproof.generate.GeneratorOptions;
 import shardproof.generate.JobYaml;
-import shardproof.generate.FileLayout;
-import shardproof.generate.GeneratedTable;
 import shardproof.store.Store;
 import shardproof.store.Stores;
 

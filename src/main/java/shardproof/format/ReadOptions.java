@@ -14,8 +14,8 @@ import shardproof.job.SideSettings;
  * @param optional the job's columns that are NULL in a file that lacks them
  * @param archive whether the files are the archive's. They are checked for what would make a query engine hide or
  *     change a row, and what an earlier release accepted is still read, with a deferred fault.
- * @param formerMeanings whether a stored infinity and Hive's old dates are read as 0.3.0 read them. A job with a release
- *     from then needs this, since the digests that it keeps rest on those meanings.
+ * @param formerMeanings whether a stored infinity and Hive's old dates are read as 0.3.0 read them, to compare
+ *     the archive with a digest that a release kept then
  */
 public record ReadOptions(
         Map<String, String> names,

@@ -17,8 +17,14 @@ public record GeneratorOptions(String out, GeneratedTable table, FileLayout layo
 
     /** Wide rows, sharded by workspace, with every kind of damage in a few shards. */
     public static GeneratorOptions of(String out, long rows, int workspaces, int shards, long seed) {
-        GeneratedTable table =
-                new GeneratedTable(rows, workspaces, shards, seed, GeneratedTable.DEFAULT_WHALE_SHARE, false, GeneratedTable.ShardBy.WORKSPACE);
+        GeneratedTable table = new GeneratedTable(
+                rows,
+                workspaces,
+                shards,
+                seed,
+                GeneratedTable.DEFAULT_WHALE_SHARE,
+                false,
+                GeneratedTable.ShardBy.WORKSPACE);
         return new GeneratorOptions(out, table, FileLayout.DEFAULT, Damage.fewOf(shards), Part.WHOLE);
     }
 

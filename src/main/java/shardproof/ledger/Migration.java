@@ -59,7 +59,7 @@ public final class Migration {
                 state.holding());
     }
 
-    /** A VERIFIED of 0.4.0 needs a review only if one bad read could have hidden a row from it. Its lists all do. */
+    /** A VERIFIED of 0.4.0 needs a review only if one bad read could have hidden a row from it. Every MISMATCH does. */
     static ShardState withReader(ShardState state, Job job) {
         return state.verdict() == Verdict.VERIFIED
                         && Objects.requireNonNull(state.decision()).reader() == 1

@@ -113,7 +113,7 @@ public final class Comparer {
         }
         boolean decoded = difference.complete() || named.size() > cap || repeated.size() >= enough;
         named.addAll(known);
-        List<Long> uneven = spareContent(difference, sourceTotal, archiveTotal)
+        List<Long> uneven = canSkipContent(difference, sourceTotal, archiveTotal)
                 ? named.stream()
                         .filter(key -> difference.isOdd(key) && !known.contains(key))
                         .toList()
@@ -135,7 +135,7 @@ public final class Comparer {
      * Whether keys of odd weight can be joined without their content. A key that then lies once on each side stays
      * undecided, so the table must be up to date, and a complete list must be unlikely to meet a shared fingerprint.
      */
-    private boolean spareContent(DifferenceTable.Difference difference, Digest sourceTotal, Digest archiveTotal) {
+    private boolean canSkipContent(DifferenceTable.Difference difference, Digest sourceTotal, Digest archiveTotal) {
         long pairs = difference.weights().size() * Math.max(sourceTotal.count(), archiveTotal.count());
         return difference.totalWeight() == DifferenceTable.weightOf(sourceTotal.minus(archiveTotal))
                 && (pairs < FEW_PAIRS || !difference.isJoinedWhole(cap));

@@ -43,7 +43,7 @@ public record FileRecord(
         return cells.detail() == FileCells.Detail.DIGESTS;
     }
 
-    @SuppressWarnings("EnumOrdinal") // Scratch never outlives the build that wrote it.
+    @SuppressWarnings("EnumOrdinal") // A change of this format must change JobContext.RESULTS.
     public static Block block(List<FileRecord> records) {
         Packer out = new Packer();
         writeList(records, out, file -> {

@@ -31,7 +31,7 @@ final class NumberText {
     static void parseInt(byte[] text, int from, int to, boolean lenient, ValueWriter out) {
         if (!lenient && !isPlain(text, from, to)) {
             matching(INTEGER, text, from, to, "is not an integer");
-            throw InvalidValueException.noLongerAccepted(
+            throw InvalidValueException.of(
                     "has a plus sign, a leading zero or a minus zero, which an int would lose; use the type string");
         }
         if (!parseShort(text, from, to, ColumnType.INT, out)) {
@@ -136,7 +136,7 @@ final class NumberText {
 
     private static void requireShort(int digits, boolean lenient) {
         if (digits > ValueWriter.MAX_DIGITS && !lenient) {
-            throw InvalidValueException.noLongerAccepted(TOO_LONG);
+            throw InvalidValueException.of(TOO_LONG);
         }
     }
 

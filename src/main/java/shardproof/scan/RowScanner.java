@@ -3,16 +3,13 @@ package shardproof.scan;
 import static shardproof.format.RowReader.BATCH_ROWS;
 
 import com.google.common.primitives.Ints;
-import java.lang.foreign.MemorySegment;
 import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.format.ColumnValues;
@@ -26,7 +23,6 @@ import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.job.RangeBounds;
 import shardproof.job.ShardRule;
-import shardproof.job.SideSettings;
 import shardproof.row.Column;
 import shardproof.row.ColumnVector;
 import shardproof.row.Encoder;
@@ -76,7 +72,7 @@ public final class RowScanner implements AutoCloseable {
     public interface RowFilter {
         boolean wants(int cell, long keyFingerprint);
 
-        /** Asked of a wanted row. Without it, see {@link RowBatch#hasContent}. */
+        /** Asked of a wanted row. If false, only its key is read: see {@link RowBatch#hasContent}. */
         default boolean wantsContent(int cell, long keyFingerprint) {
             return true;
         }
@@ -154,14 +150,9 @@ public final class RowScanner implements AutoCloseable {
             throws FileFault {
         unmapped.clear();
         outsideRows = 0;
-        SideSettings side = job.settingsOf(role.owner());
         boolean firstReadOfArchive = role.owner() == FileRole.ARCHIVE && filter == null;
-        ReadOptions options = new ReadOptions(
-                side.names(),
-                Set.copyOf(side.uncompared()),
-                Set.copyOf(job.optional()),
-                role.owner() == FileRole.ARCHIVE,
-                formerMeanings);
+        ReadOptions today = ReadOptions.of(job, role.owner());
+        ReadOptions options = formerMeanings ? today.withFormerMeanings() : today;
         PathValues path = new PathValues(role.pathValues(), firstReadOfArchive ? role.folderValues() : Map.of());
         RowReader.BatchSink batches = batch -> scan(batch, role, sink);
         try {
@@ -173,28 +164,6 @@ public final class RowScanner implements AutoCloseable {
             hash.release();
             rows.release();
         }
-    }
-
-    /**
-     * Scans one of {@code parts} parts of a whole file, which together hold every row once, and returns how many rows the
-     * part has. A row that the rule cannot place is a fault here.
-     */
-    public long scan(
-            MemorySegment file,
-            FileRole.Data role,
-            int part,
-            int parts,
-            @Nullable IntPredicate wantedCells,
-            Consumer<RowBatch> sink)
-            throws FileFault {
-        RowFilter filter = wantedCells == null ? null : (cell, _) -> wantedCells.test(cell);
-        Result result = scan(FileContent.of(file), role, RowReader.RowGroups.part(part, parts), filter, sink);
-        if (!unmapped.isEmpty()) {
-            throw new FileFault(
-                    Code.UNMAPPED_VALUE,
-                    noEntryFor(job, unmapped.keySet().iterator().next()));
-        }
-        return result.rows();
     }
 
     /** Says that the shard map lacks a value. */

@@ -13,8 +13,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import shardproof.common.BadInputException;
-import shardproof.job.Locations;
 import shardproof.job.FolderText;
+import shardproof.job.Locations;
 import shardproof.row.ColumnType;
 
 /**

@@ -8,7 +8,7 @@ package shardproof.task;
  * @param light it is small and mostly waits for a store, so it takes only one share of a task's place and memory
  */
 public record Assignment(String id, String job, String revision, Task<?> task, boolean careful, boolean light) {
-    /** So many light tasks run in the place of one other. */
+    /** A place is a worker's room for one ordinary task, or for this many light ones. */
     public static final int SHARES_A_PLACE = 4;
 
     public Assignment(String id, String job, String revision, Task<?> task, boolean careful) {

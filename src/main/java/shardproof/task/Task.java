@@ -97,11 +97,7 @@ public sealed interface Task<R extends Result> {
 
     /** Adds up summaries, for the shards from {@code fromShard} to before {@code toShard}. */
     @JsonTypeName("merge")
-    record Merge(List<Ref> summaries, int fromShard, int toShard) implements Kept<Result.Merged> {
-        public Merge(List<Ref> summaries) {
-            this(summaries, 0, Integer.MAX_VALUE);
-        }
-    }
+    record Merge(List<Ref> summaries, int fromShard, int toShard) implements Kept<Result.Merged> {}
 
     /** Compares the summaries of a shard's sides. {@code repeats} and {@code repeated} come from its uniqueness checks. */
     @JsonTypeName("compare")

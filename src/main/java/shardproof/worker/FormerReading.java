@@ -40,8 +40,7 @@ final class FormerReading implements AutoCloseable {
             values.replaceAll(this::asText);
         }
         FileRole.Data then = new FileRole.Data(role.owner(), role.pathShard(), values);
-        scanner.scan(
-                file, then, RowReader.RowGroups.part(0, 1), (cell, _) -> cell / BUCKETS == task.shard(), this::add);
+        scanner.scan(file, then, RowReader.RowGroups.ALL, (cell, _) -> cell / BUCKETS == task.shard(), this::add);
     }
 
     Result.Redigested result() {

@@ -213,7 +213,7 @@ final class InputReader {
                 : Sha256.hex(digest, fetched.buffer.bytes());
     }
 
-    /** Reads twice more what has given two checksums. The content is then the last read's. */
+    /** Reads a file that has given two different checksums twice more. The content is then the last read's. */
     Stability stability(Fetched fetched, String before, String later) throws IOException {
         String third = fetchAgain(fetched) == null ? checksum(fetched) : "";
         if (fetchAgain(fetched) != null || !checksum(fetched).equals(third)) {

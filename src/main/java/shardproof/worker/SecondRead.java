@@ -164,7 +164,7 @@ record SecondRead(TaskContext context, TaskStores stores, InputReader reader) {
         }
     }
 
-    /** Unless the file has merely changed, a failure also disowns the scan, so that the file counts as unread. */
+    /** Unless the file has merely changed, a failure also discards the scan, so that the file counts as unread. */
     private static RefusalException contradiction(Target target, Refusal failure) {
         return new RefusalException(
                 failure.code() == Code.FILE_CHANGED

@@ -64,7 +64,7 @@ public final class TaskContext {
     /** How many tasks should run at once. */
     final int capacity;
 
-    /** Takes what a task finds before it ends. */
+    /** Is told of a bad file at once, while the task that met it goes on. */
     volatile BiConsumer<Chunk, Refusal> findings = (_, _) -> {};
 
     private final Reply.Context context;

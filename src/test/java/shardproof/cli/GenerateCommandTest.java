@@ -38,8 +38,10 @@ class GenerateCommandTest {
                 .expect(0);
 
         Expected expected = Expected.read(folder.resolve("set/expected.json"));
-        assertThat(expected.table()).isEqualTo(new GeneratedTable(500, 20, 4, 9, 0.5, true, GeneratedTable.ShardBy.DOCUMENT));
-        assertThat(expected.layout()).isEqualTo(new FileLayout(true, true, false, FileLayout.Codec.LZ4, FileLayout.Codec.NONE, 50));
+        assertThat(expected.table())
+                .isEqualTo(new GeneratedTable(500, 20, 4, 9, 0.5, true, GeneratedTable.ShardBy.DOCUMENT));
+        assertThat(expected.layout())
+                .isEqualTo(new FileLayout(true, true, false, FileLayout.Codec.LZ4, FileLayout.Codec.NONE, 50));
         assertThat(expected.damage())
                 .isEqualTo(
                         new Damage(3, List.of(Corruption.Kind.DUPLICATE_ON_BOTH_SIDES, Corruption.Kind.EXTRA), false));

@@ -36,7 +36,9 @@ import shardproof.api.UnavailableException;
 import shardproof.common.BadInputException;
 import shardproof.common.Sha256;
 import shardproof.control.WatchedStore.Moment;
+import shardproof.format.FileContent;
 import shardproof.format.FileFault;
+import shardproof.format.RowReader;
 import shardproof.format.TestColumn;
 import shardproof.format.TestFile;
 import shardproof.job.FileRole;
@@ -125,10 +127,9 @@ class VerdictRulesTest extends OnSite {
         List<Integer> cells = new ArrayList<>();
         try (var scanner = new RowScanner(site.job(), ShardRule.of(site.job(), null), new byte[32])) {
             scanner.scan(
-                    Row.file(rows).segment(),
+                    FileContent.of(Row.file(rows).segment()),
                     new FileRole.Data(1, 1, Map.of()),
-                    0,
-                    1,
+                    RowReader.RowGroups.ALL,
                     null,
                     batch -> Arrays.stream(batch.cells(), 0, batch.size()).forEach(cells::add));
         }

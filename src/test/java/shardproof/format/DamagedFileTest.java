@@ -11,6 +11,7 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import shardproof.common.Code;
+import shardproof.format.parquet.ParquetReader;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
 
@@ -140,6 +142,28 @@ class DamagedFileTest {
         assertThatThrownBy(() -> Tables.read(
                         new TestFile(longs("key", 1), longs("id", 2)).segment(), columns, options, PathValues.NONE))
                 .hasMessageContaining("'id' that the job does not list");
+    }
+
+    @Test
+    void aChosenRowGroupIsReadThoughTheOthersAreDamaged() throws FileFault {
+        byte[] bytes = ids().rowGroups(1, 2, 1).bytes();
+        // The first page's header follows the magic number.
+        Arrays.fill(bytes, 4, 12, (byte) 0xff);
+        FileContent file = FileContent.of(MemorySegment.ofArray(bytes));
+        List<Long> seen = new ArrayList<>();
+        RowReader.BatchSink sink = batch -> seen.addAll(List.of(
+                (long) batch.rowGroup(),
+                batch.column(0).firstWords()[0],
+                batch.column(0).firstWords()[1]));
+        try (RowReader reader = new ParquetReader(COLUMNS)) {
+            assertThat(reader.read(file, ReadOptions.PLAIN, PathValues.NONE, (group, _) -> group == 1, sink)
+                            .rows())
+                    .isEqualTo(2);
+            assertThat(seen).containsExactly(1L, 2L, 3L);
+            assertThatThrownBy(
+                            () -> reader.read(file, ReadOptions.PLAIN, PathValues.NONE, RowReader.RowGroups.ALL, sink))
+                    .isInstanceOf(FileFault.class);
+        }
     }
 
     @Test

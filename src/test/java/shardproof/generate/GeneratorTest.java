@@ -198,7 +198,8 @@ class GeneratorTest {
 
     @Test
     void anUnsortedSourceHasNoOrder() throws Exception {
-        var options = options("set").with(new FileLayout(true, false, false, FileLayout.Codec.GZIP, FileLayout.Codec.ZSTD, null));
+        var options = options("set")
+                .with(new FileLayout(true, false, false, FileLayout.Codec.GZIP, FileLayout.Codec.ZSTD, null));
         run(options);
 
         try (DuckDb duck = new DuckDb(2)) {

@@ -28,6 +28,7 @@ class TrainingTableTest {
             int each = table.damagedRows() / table.shards();
             assertThat(Json.MAPPER.readTree(out.toString()).path("shards"))
                     .hasSize(table.shards())
+                    .allMatch(shard -> shard.path("verdict").asString().equals("MISMATCH"))
                     .allSatisfy(shard -> assertThat(shard.path("totals"))
                             .as("%s: %s", table.name(), shard.path("reason"))
                             .hasToString("{\"missing\":%s,\"altered\":%s}".formatted(each, each)));

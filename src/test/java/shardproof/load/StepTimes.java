@@ -98,7 +98,7 @@ final class StepTimes {
         List<Ref> group = new ArrayList<>();
         Ref scan = summary(ESTATE.shards(), ESTATE.rows() / ARCHIVE_SCANS);
         group.addAll(Collections.nCopies(ARCHIVE_SCANS / GROUPS, scan));
-        var merged = (Result.Merged) time("Merge", new Task.Merge(group));
+        var merged = (Result.Merged) time("Merge", new Task.Merge(group, 0, ESTATE.shards()));
         time(
                 "Compare",
                 new Task.Compare(

@@ -149,6 +149,8 @@ class ComparerTest {
 
         Comparison comparison = compare();
 
+        assertThat(stored(source).differenceFrom(stored(archive), SHARD).estimate())
+                .isBetween(12_000L, 30_000L);
         assertThat(leads(comparison, 0).buckets()).hasSizeBetween(1, CAP * 3 / 4);
         assertThat(join(comparison, 0).totals().get(Offender.Kind.ALTERED)).isGreaterThan(CAP);
     }

@@ -114,7 +114,8 @@ class NestedTextTest {
                 assertThat(lenient.toByteArray()).isEqualTo(Values.parse(type, "7"));
             }
             assertThatThrownBy(() -> encode(new Column("c", ColumnType.INT), bytes))
-                    .matches(fault -> ((InvalidValueException) fault).onceAccepted());
+                    .isInstanceOf(InvalidValueException.class)
+                    .hasMessageContaining("which an int would lose");
         }
         assertThatThrownBy(() ->
                         encode(Column.parse("c", "decimal"), "7".repeat(149_000).getBytes(UTF_8)))

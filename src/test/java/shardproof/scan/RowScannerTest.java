@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import shardproof.format.FileContent;
 import shardproof.format.FileFault;
 import shardproof.format.ReadOptions;
 import shardproof.format.RowReader;
@@ -126,14 +127,13 @@ class RowScannerTest {
                 longs("id", 1, 2, 3, 4, 5),
                 longs("year", 2019, 2020, null, 2023, 2024));
 
-        assertThat(scan(mixed, ARCHIVE, 0, 1, null, rows)).isEqualTo(5);
+        assertThat(scan(mixed, ARCHIVE, 0, 1, null, rows)).isEqualTo(new RowScanner.Result(5, 3, Map.of(), null));
 
         assertThat(rows).hasSize(2).isEqualTo(inside);
-        for (TestFile faulty : List.of(
-                new TestFile(longs("tenant", 9, 9), longs("id", 1, 2), longs("year", 2019, 2020)),
-                new TestFile(longs("tenant", 1), longs("id", NULL), longs("year", 2019)))) {
-            assertThatThrownBy(() -> scan(faulty, ARCHIVE, 0, 1, null, rows)).isInstanceOf(FileFault.class);
-        }
+        TestFile unmapped = new TestFile(longs("tenant", 9, 9), longs("id", 1, 2), longs("year", 2019, 2020));
+        assertThat(scan(unmapped, ARCHIVE, 0, 1, null, rows).unmapped()).isEqualTo(Map.of("9", 1L));
+        TestFile nullKey = new TestFile(longs("tenant", 1), longs("id", NULL), longs("year", 2019));
+        assertThatThrownBy(() -> scan(nullKey, ARCHIVE, 0, 1, null, rows)).isInstanceOf(FileFault.class);
     }
 
     @Test
@@ -230,14 +230,15 @@ class RowScannerTest {
     }
 
     @Test
-    void aRowThatTheMapLacksIsAFault() throws Exception {
+    void aRowThatTheMapLacksIsCountedAndNotHandedOver() throws Exception {
         Files.writeString(folder.resolve("map.csv"), "value,shard\n13,7\n");
         scanner.close();
         scanner = scanner("rule: map, map: map.csv", 0);
         assertThat(only(row(13, "a", "b"), ARCHIVE).shard()).isEqualTo(7);
-        assertThatThrownBy(() -> scan(row(14, "a", "b"), ARCHIVE))
-                .isInstanceOf(FileFault.class)
-                .hasMessage("the shard map has no entry for workspace '14'");
+        List<Row> rows = new ArrayList<>();
+        assertThat(scan(row(14, "a", "b"), ARCHIVE, 0, 1, null, rows).unmapped())
+                .isEqualTo(Map.of("14", 1L));
+        assertThat(rows).isEmpty();
     }
 
     @Test
@@ -302,7 +303,7 @@ class RowScannerTest {
             List<Row> rows = new ArrayList<>();
             long counted = 0;
             for (int part = 0; part < parts; part++) {
-                counted += scan(file, ARCHIVE, part, parts, null, rows);
+                counted += scan(file, ARCHIVE, part, parts, null, rows).rows();
             }
             assertThat(rows).isEqualTo(whole);
             assertThat(counted).isEqualTo(5000);
@@ -316,7 +317,7 @@ class RowScannerTest {
         for (IntPredicate wanted :
                 List.<IntPredicate>of(cell -> cell % 3 == 0, cell -> cell == whole.get(4000).cell, _ -> false)) {
             List<Row> rows = new ArrayList<>();
-            assertThat(scan(file, directory(1), 0, 1, wanted, rows)).isEqualTo(5000);
+            assertThat(scan(file, directory(1), 0, 1, wanted, rows).rows()).isEqualTo(5000);
             assertThat(rows)
                     .isEqualTo(
                             whole.stream().filter(row -> wanted.test(row.cell)).toList());
@@ -401,21 +402,24 @@ class RowScannerTest {
 
     private List<Row> scan(TestFile file, FileRole.Data role) throws FileFault {
         List<Row> rows = new ArrayList<>();
-        assertThat(scan(file, role, 0, 1, null, rows)).isEqualTo(rows.size());
+        assertThat(scan(file, role, 0, 1, null, rows).rows()).isEqualTo(rows.size());
         return rows;
     }
 
-    private long scan(TestFile file, FileRole.Data role, int part, int parts, IntPredicate wanted, List<Row> rows)
+    private RowScanner.Result scan(
+            TestFile file, FileRole.Data role, int part, int parts, IntPredicate wanted, List<Row> rows)
             throws FileFault {
-        return scanner.scan(file.segment(), role, part, parts, wanted, batch -> {
-            assertThat(batch.anyMisplaced())
-                    .isEqualTo(IntStream.range(0, batch.size()).anyMatch(batch::misplaced));
-            long[] fingerprints = batch.keyFingerprints();
-            for (int row = 0; row < batch.size(); row++) {
-                BigInteger hash = RowHashTest.number(batch.hashes()[2 * row], batch.hashes()[2 * row + 1]);
-                String key = HexFormat.of().formatHex(batch.key(row));
-                rows.add(new Row(batch.cells()[row], hash, fingerprints[row], batch.misplaced(row), key));
-            }
-        });
+        RowScanner.RowFilter filter = wanted == null ? null : (cell, _) -> wanted.test(cell);
+        return scanner.scan(
+                FileContent.of(file.segment()), role, RowReader.RowGroups.part(part, parts), filter, batch -> {
+                    assertThat(batch.anyMisplaced())
+                            .isEqualTo(IntStream.range(0, batch.size()).anyMatch(batch::misplaced));
+                    long[] fingerprints = batch.keyFingerprints();
+                    for (int row = 0; row < batch.size(); row++) {
+                        BigInteger hash = RowHashTest.number(batch.hashes()[2 * row], batch.hashes()[2 * row + 1]);
+                        String key = HexFormat.of().formatHex(batch.key(row));
+                        rows.add(new Row(batch.cells()[row], hash, fingerprints[row], batch.misplaced(row), key));
+                    }
+                });
     }
 }

@@ -197,7 +197,8 @@ class ScanPropertyTest {
 
     private static List<Row> scan(RowScanner scanner, TestFile file, IntPredicate wanted) throws FileFault {
         List<Row> rows = new ArrayList<>();
-        scanner.scan(file.segment(), ROLE, 0, 1, wanted, batch -> add(batch, rows));
+        RowScanner.RowFilter filter = wanted == null ? null : (cell, _) -> wanted.test(cell);
+        scanner.scan(FileContent.of(file.segment()), ROLE, RowReader.RowGroups.ALL, filter, batch -> add(batch, rows));
         return rows;
     }
 

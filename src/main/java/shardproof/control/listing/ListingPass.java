@@ -63,13 +63,8 @@ public final class ListingPass {
     /** A folder's first ranges, and the known chunks that are no part's own. */
     private record Cut(String folder, List<Part> parts, List<Task.Known> unplaced) {}
 
-    /** {@code keep} names the owners whose unscanned chunks get a list of files. */
-    public ListingPass(Session session, List<Integer> keep) {
-        this(session, keep, true);
-    }
-
-    /** The same, but only of the archive unless {@code withSources}. */
-    ListingPass(Session session, List<Integer> keep, boolean withSources) {
+    /** {@code keep} names the owners whose unscanned chunks get a list of files. Without {@code withSources}, only the archive is listed. */
+    public ListingPass(Session session, List<Integer> keep, boolean withSources) {
         this.withSources = withSources;
         this.session = session;
         this.keep = keep;
@@ -108,7 +103,10 @@ public final class ListingPass {
                 });
     }
 
-    /** Tells {@code listener} each chunk that is listed from now on, so that it can scan a new job's sources ahead. The archive follows them while the listing lasts. */
+    /**
+     * Tells {@code listener} each chunk that is listed from now on, so that it can scan a new job's sources ahead. Once it
+     * has, the archive's chunks are scanned ahead too while the listing lasts.
+     */
     public void tell(Consumer<Task.Files> listener) {
         this.listener = listener;
         scansAhead = true;

@@ -1,2 +1,5 @@
-/** The parts of answering operators that need no leader: what a job exports, what its certificates say, and how its shards are shown. */
+/**
+ * The parts of the service that stand apart from a job's runs: what a job exports, what its certificates say, how its
+ * shards are shown, and the removal of unused scratch and evidence.
+ */
 package shardproof.control.service;

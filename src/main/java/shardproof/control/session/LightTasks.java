@@ -7,7 +7,7 @@ import shardproof.store.Stores;
 import shardproof.task.Task;
 
 /**
- * Tells the tasks whose time is a few round trips to a remote store, and whose input fits a share of a task's memory.
+ * Picks out the tasks whose time is a few round trips to a remote store, and whose input fits a share of a task's memory.
  * A job has some for each shard, and workers would otherwise stand idle through them.
  */
 record LightTasks(boolean remote) {

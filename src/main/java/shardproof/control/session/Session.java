@@ -33,7 +33,6 @@ import shardproof.task.Task;
 public final class Session {
     public final Job job;
     public final String revision;
-    final String hashKey;
     public final Environment environment;
     public final Ledger ledger;
     public final Log log;
@@ -52,7 +51,6 @@ public final class Session {
     public Session(JobState state, Environment environment, Ledger ledger, Log log, Scheduler scheduler) {
         this.job = state.job();
         this.revision = state.revision();
-        this.hashKey = state.context().hashKey();
         this.environment = environment;
         this.ledger = ledger;
         this.log = log;

@@ -41,7 +41,7 @@ record HiddenRows(ScanStage sides, ScanStage.Scans archive, Collection<ShardComp
         return confirm(sides, found.shard(), found.source().scans(), List.of(), List.of());
     }
 
-    /** The same, and its keys too if the list may have left out the misread one. */
+    /** Also confirms the source's keys if the list of offenders is incomplete, and so may lack the misread row. */
     private CompletableFuture<Void> confirmSource(ShardComparison found, DrillDown.Outcome joined) {
         List<Integer> unexplained = joined.exact() ? List.of() : List.of(found.shard());
         return confirm(sides, found.shard(), found.source().scans(), unexplained, unexplained);
@@ -125,7 +125,7 @@ record HiddenRows(ScanStage sides, ScanStage.Scans archive, Collection<ShardComp
                 .thenRun(() -> {});
     }
 
-    /** Ends with the drill-down, and fails only if a scan may have been disowned, which takes another round anyway. */
+    /** Waits for a drill-down. Only a loss is passed on, since it may have discarded a scan and forces another round. */
     private static CompletableFuture<Void> unlessLost(CompletableFuture<DrillDown.Outcome> outcome) {
         return outcome.thenRun(() -> {})
                 .exceptionallyCompose(failure -> TaskFailedException.of(failure) instanceof Result.Lost

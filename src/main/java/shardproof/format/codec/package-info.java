@@ -1,2 +1,2 @@
-/** Decompression of pages. */
+/** Decompression of pages. Start at {@code Codecs}. */
 package shardproof.format.codec;

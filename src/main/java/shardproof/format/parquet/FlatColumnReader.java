@@ -62,7 +62,8 @@ final class FlatColumnReader implements ColumnReader {
     }
 
     /** If the column {@code places} rows in shards, each of its values may cost a search of the shard map. */
-    void open(ColumnPlan.Flat newPlan, Footer footer, Footer.RowGroup group, long firstRow, boolean places) throws FileFault {
+    void open(ColumnPlan.Flat newPlan, Footer footer, Footer.RowGroup group, long firstRow, boolean places)
+            throws FileFault {
         placesRows = places;
         plan = newPlan;
         row = firstRow;
@@ -145,7 +146,7 @@ final class FlatColumnReader implements ColumnReader {
         }
     }
 
-    /** Copies the indexes' entries to {@code out}, or leaves them in {@code values} as stored, or does neither. */
+    /** Puts the indexes' entries into {@code out} if COPIED, and into {@code values} if STORED. SHARED needs only the indexes. */
     private Lookup lookUp(StoredValues values, int count, ColumnVector out) throws FileFault {
         Dictionary dictionary = chunk.dictionary();
         if (lookup == Lookup.UNDECIDED) {

@@ -76,7 +76,9 @@ record Footer(Schema schema, long rows, List<RowGroup> rowGroups, Writer writer,
         }
         int head = size < MAGIC_BYTES ? 0 : file.isWhole() ? file.intAt(0) : PAR1;
         if (head != PAR1) {
-            throw head == PARE ? new FileFault(Code.FILE_UNSUPPORTED, StoredChunk.ENCRYPTED) : OtherFormats.refusal(file);
+            throw head == PARE
+                    ? new FileFault(Code.FILE_UNSUPPORTED, StoredChunk.ENCRYPTED)
+                    : OtherFormats.refusal(file);
         }
         if (size < MAGIC_BYTES + TAIL_BYTES || file.intAt(size - MAGIC_BYTES) != PAR1) {
             throw FileFault.damaged("the footer is cut short");

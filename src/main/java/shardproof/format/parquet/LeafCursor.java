@@ -221,7 +221,7 @@ final class LeafCursor {
         return converted.size() == values;
     }
 
-    /** Of the payloads. */
+    /** The length of each value's payload. */
     int[] lengths() {
         return requireNonNull(conversion).keepsArrays()
                 ? window.lengths

@@ -48,7 +48,8 @@ final class NestedBatch {
 
     /** A column's rows, as the elements of a list. */
     static NestedBatch ofRows(NestedNode root, LeafCursor[] leaves) {
-        NestedNode rows = new NestedNode(NestedNode.Kind.REPEATED, root.column(), "", 0, 0, 0, 0, leaves.length, new NestedNode[] {root});
+        NestedNode rows = new NestedNode(
+                NestedNode.Kind.REPEATED, root.column(), "", 0, 0, 0, 0, leaves.length, new NestedNode[] {root});
         return new NestedBatch(rows, leaves, new int[0]);
     }
 
@@ -67,8 +68,8 @@ final class NestedBatch {
         for (int i = 0; i < children.length; i++) {
             children[i] = new NestedBatch(node.children()[i], leaves, filled);
         }
-        mismatched =
-                node.kind() == NestedNode.Kind.MISMATCH || Arrays.stream(children).anyMatch(child -> child.mismatched);
+        mismatched = node.kind() == NestedNode.Kind.MISMATCH
+                || Arrays.stream(children).anyMatch(child -> child.mismatched);
         int room = children.length > 0 ? BATCH_ROWS + 1 : 0;
         tags = new int[room];
         owners = new int[room];

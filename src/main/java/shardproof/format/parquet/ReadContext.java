@@ -7,7 +7,7 @@ import shardproof.format.codec.Codecs;
 
 /** What all columns of one reader share. */
 final class ReadContext implements AutoCloseable {
-    /** This many take 14 MB. Sharing only saves time, so it must not be why a file needs more memory than there is. */
+    /** This many entries take 14 MB. Sharing only saves time, so it must not be why a file needs more memory than there is. */
     private static final int MOST_SHARED_ENTRIES = 1 << 17;
 
     final FileWindow file = new FileWindow();

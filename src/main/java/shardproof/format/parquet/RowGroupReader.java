@@ -209,7 +209,8 @@ final class RowGroupReader implements RowReader.Batch {
         }
     }
 
-    private void open(int column, ColumnPlan plan, Footer footer, Footer.RowGroup group, long firstRow) throws FileFault {
+    private void open(int column, ColumnPlan plan, Footer footer, Footer.RowGroup group, long firstRow)
+            throws FileFault {
         if (plan instanceof ColumnPlan.Flat flat) {
             FlatColumnReader reader = flatReaders[column];
             reader = reader != null

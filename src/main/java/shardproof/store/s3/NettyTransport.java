@@ -36,7 +36,7 @@ final class NettyTransport implements HttpTransport {
 
     private static final int LARGEST_HEAD_BYTES = 64 << 10;
 
-    /** They serve the whole process. One takes in about 1 GB a second, and fewer find more to do at each wake-up. */
+    /** Shared by the whole process. Each thread takes in about 1 GB a second, and fewer threads wake up less often. */
     private static final EventLoopGroup LOOPS = new MultiThreadIoEventLoopGroup(
             Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 3),
             new DefaultThreadFactory("s3", true),

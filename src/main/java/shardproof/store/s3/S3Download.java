@@ -21,7 +21,7 @@ final class S3Download implements HttpTransport.Sink {
     private long filled;
     private @Nullable ObjectChecksum checksum;
 
-    /** Fed as the bytes arrive, while they are in the cache. A digest would hold up the transport's few threads. */
+    /** Fed as the bytes arrive, while they are in the cache. Only for a CRC: a SHA would hold up the transport's few threads. */
     private @Nullable SdkChecksum running;
 
     S3Download(ListedObject object, long offset, MemorySegment into) {

@@ -54,7 +54,8 @@ class NestedBatchTest {
         try (ReadContext context = new ReadContext(MemoryBudget.PROCESS)) {
             Footer footer = footer(file, context.file);
             Footer.RowGroup group = footer.rowGroups().getFirst();
-            for (ColumnPlan plan : new ColumnPlanner(footer.schema(), footer.writer(), ReadOptions.PLAIN, Set.of()).plan(columns)) {
+            for (ColumnPlan plan :
+                    new ColumnPlanner(footer.schema(), footer.writer(), ReadOptions.PLAIN, Set.of()).plan(columns)) {
                 if (plan instanceof ColumnPlan.Nested nested) {
                     var reader = new NestedColumnReader(context, mostAtOnce);
                     reader.open(nested, footer, group, 0);

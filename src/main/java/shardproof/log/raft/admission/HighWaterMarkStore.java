@@ -132,7 +132,7 @@ public final class HighWaterMarkStore implements AutoCloseable {
         }
     }
 
-    /** Whether this node can read marks now. If so, a failure to write one is most likely the store's, and every node's. */
+    /** Whether this node can read marks now. If so, a failure to write one is most likely the store's fault, and would hit any leader. */
     public boolean reachesStore() {
         try {
             return read().byNode().values().stream().anyMatch(mark -> mark.term() != null);
