@@ -28,7 +28,7 @@ WATCHDOG_S = 60
 HOUR_S = 3600
 # The last two lie outside the certificates' validity.
 JUMPS_S = (HOUR_S, -HOUR_S, 400 * 24 * HOUR_S, -400 * 24 * HOUR_S, 5000 * 24 * HOUR_S)
-# Too large for a worker to hold in memory.
+# In one page, which is too large for a worker to hold in memory. Smaller pages of a local file need no disk.
 LARGE_FILE_MEBIBYTES = 70
 # These make a snapshot of about 5 MB: a few chunks, which a leader can send again and again without waiting for an answer.
 WIDE_JOBS = 20
@@ -323,7 +323,7 @@ class Hardships:
         aside = Recorder(self._folder / f"{name}.jsonl")
         data = Dataset(name, self._inputs, aside, self._folder)
         rows = [(0, -1 - n, "x" * (1 << 20), 0) for n in range(LARGE_FILE_MEBIBYTES)]
-        large = parquet.encode(list(data.table.columns), rows, page_rows=1)
+        large = parquet.encode(list(data.table.columns), rows, page_rows=len(rows))
         paths = [f"{name}/{side}/large.parquet" for side in ("source/shard=0", "archive/workspace=0")]
         for path in paths:
             self._inputs.put(path, large)
