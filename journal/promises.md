@@ -67,7 +67,11 @@ A name in quotes is a rule of the [fault runs](../docs/faults.md#what-is-checked
 | Each refusal has its code | "no refusal without a cause" and "void kept" match codes |
 | A recovery voids every verdict | "a recovery voids all" |
 | A node that has named a newer log does not recover | "no answer without a majority", in `recover on the wrong node` |
-| A machine can be replaced under a new name | "progress". **Broken once**: see below. |
+| A machine can be replaced under a new name | "progress", in `lose … and replace` |
+| … with no restart of the others, or of workers | "progress", in `replace … without restarts` |
+| With a node down and a work store that takes no writes, reads go on and writes fail | "a majority answers" and "progress", in `fill work store beside …`. The 10 s are not timed. The reply names the work store; only the leader's log has the store's own error. |
+| A manifest stays while a verdict, a release or an event names it | "manifest kept": each run ends by reading every node that a history names, and no gate may say `manifest-lost`. A job that met a wipe is excused from then on. |
+| `forget` deletes a job's manifests, but no page that another job shares or that is released meanwhile | "progress" and "manifest kept", in `… amid forget` |
 | A majority that is killed or paused answers nothing | "no answer without a majority" |
 | A majority carries a whole job while the others stay down, cut off or hung | "progress", in `… for a whole job` |
 | A follower acknowledges nothing that still waits for its disk | The "kept" rules, in `slow disks and outvote` |
@@ -153,12 +157,19 @@ On `0fdc21d` these three did not. The manual or the product has since been chang
 | An overloaded store gets fewer requests | `OverloadTest` |
 | Leases end after 5 s, the last tasks run twice, and a task that kills workers is refused by name | `LostWorkerTest`, `SchedulerTest` |
 | Dead scratch is removed | `DamagedStateTest` |
+| A run removes the manifests that have left a history; nothing is removed after a restore or recovery | `EvidenceRemovalTest`. Under the load some other job nearly always has a run, so little is removed there. |
+| A bad archive file, or other bytes under one version, puts every job with that file in doubt | `SharedFindingsTest`. The fault runs have no store that fails a read or changes bytes under a version. |
+| A leader that alone cannot reach the work store gives way | `MajorityTest` |
+| An old member cannot overwrite a recovered node's mark; a node that moves with its disk is not followed | `LostDiskTest`, `ReplacementTest` |
+| One wrong bit hides no row from a list of keys | `HiddenRowsTest` |
+| A copied `--state` counts as restored; a copied or renamed released folder is recognised | `CopiedFoldersTest` |
+| What 0.4.0 stored opens, and its kept scans are not reused | `UpgradeTest`, `StoredFormatsTest`, `OldBundleTest` |
 | S3's lost pages, short bodies and silences | `S3FaultsTest` |
 | A released shard passes again on the proofs that rest on a manifest | `ReleasedShardTest`, `SimulationTest` |
 | `--state` survives a power loss | `LocalLogTest`. One real loss, just after a release and a void, was last tried on `0fdc21d`. |
 | What a control node's wrong clock costs against S3 | **Nothing** on this commit. A worker's was tried on separate machines, and it was set aside. |
 | A revocation takes effect at once | `RevocationTest` |
-| `restore`, `forget`, and edits of the key, `optional` or `names` | `RandomOperatorTest`, `RestoreOnClusterTest`, `ProtectedRowsTest`. The fault runs do none of these. |
+| `restore`, and edits of the key, `optional` or `names` | `RandomOperatorTest`, `RestoreOnClusterTest`, `ProtectedRowsTest`. The fault runs do none of these. |
 | A store that returns wrong bytes, throttles or expires objects | `SimulationTest`, `AmazonTest`, `DeletableFilesTest` |
 | A task that was handed back on SIGTERM counts against no file | The fault runs' tasks last milliseconds, so they seldom meet that. |
 | Recoveries, and replacements under a new name, on separate machines | **Nothing.** They ran on one. |

@@ -22,19 +22,29 @@ findings come from reading (model-reviewed). [Earlier rounds](changed-tests.md) 
 | `S3FaultsTest` | A lasting 500 in place of a lasting 503; a 301 is no longer refused; one more request for the checksum | Follows documented changes. `AmazonTest` has throttling and regions. |
 | `OutageTest`, `OverloadTest` | An exact type of exception; new names | Stricter; as strict. |
 
-The checker of the fault runs changed too. [Its changes](fault-runs.md#rules-that-were-replaced) still need a second reader.
-
 ## A second reading of the checker's own replaced rules
 
 A model that had written none of them read the rules that [the fault runs](fault-runs.md) list as replaced. It ran nothing. Five follow their changes of
-the product, and the fix of `losses.py` is as strict. **Three are weaker than they need be, and are still so:**
+the product, and the fix of `losses.py` is as strict. **Three were weaker than they need be.** All are mended since, each with a planted bug that the earlier checker missed.
 
-| Rule | What can now pass unseen | Cure |
+| Rule | What could pass unseen | Cure |
 |---|---|---|
 | History is kept | An event that is lost or rewritten between overlapping reads, since only adjacent replies are compared | Compare each reply with every one that returned before it began. |
-| A release is kept | A count of releases that falls from 2 to 1, or `released` vanishing while the source is unchanged | Compare the counts. |
+| A release is kept | A count of releases that falls from 2 to 1, or `released` vanishing while the source is unchanged | Compare the counts, and demand a write to the source since the release's generation began. |
 | A verdict is kept, under `live` | A stale `file-damaged` after a repair, until the calm phase | End the excuse at the first listing after the repair. |
 
 `LostDiskTest`'s case for a recovery's mark is now two. One stops the recovered node's old namesake and writes the mark once. The other leaves the namesake
 running, and keeps the recovered node's writer open. Neither covers a namesake that overwrites the mark of a recovered node which then stops. That was the
-failure on two cores, by reading, and it is a limit of the product: a mark is written without being read first.
+failure on two cores, by reading, and it was a fault of the product, [mended since](replacing-a-node.md#one-writer-for-each-mark).
+
+## The changes since 0.4.0
+
+Again a model that wrote none of the product read them (`git log -p 0bdfc5e..fcc4516 -- src/test`), and ran none.
+
+| Test | Change | Finding |
+|---|---|---|
+| The simulation's deletions | "Only scratch is deleted" became "no part of any verdict's manifest is deleted" | It follows the product, and such a deletion excuses nothing. **Weaker than it need be:** it judges a deletion only against verdicts that are committed by then, and passes any deletion in `evidence/removing/`. A page that goes just before its verdict, or whose only copy is dropped, is left to `EvidenceRemovalTest` and to the fault runs' "manifest kept". Reading each verdict's manifest from the store at the end would close that. |
+| `SimulationPromises.checkVerdict` | An audit under `released-terms-differ` is held to the released count of rows (seed 2854) | The old demand was wrong. The new one takes that count from the product's own decision and not from the model, so a wrong count there would pass. Such a verdict still may never pass the gate. |
+| `MajorityTest`, an entry before its mark | The leader must not have applied it, where before it had and a read waited | As strict, with `anEntryThatASnapshotTakesInIsNotShownBeforeItsMark`, which now holds the waiting read. Alone it would be weaker: its `settled()` is asked only once the leader is deposed. |
+| `TestCluster` | A node's link to itself leads nowhere until it has moved | As strict: it keeps a learnt address from being a way round a frozen link. A moved node has that way, so no test may count on cutting one off. Those of `ReplacementTest` do not. |
+| `SnappyTest` | 75 cases in place of 1,500 for the vector decoder, without 512-bit vectors | As strict wherever the product can choose that decoder, since both ask `suitsProcessor`. A change to it must be tested on such a processor. |
