@@ -95,3 +95,20 @@ vector. Since a trial is cheaper, it now begins after 32 MB, not 128.
 
 The native libraries that stay in the temporary folder, such as `deflate*.tmp`, are aircompressor's. It registers them for deletion at exit, so
 a process that is killed leaves them behind. We did not change that.
+
+## The removed flags came back
+
+The table's last four rows were measured at 0.4 of full size, on a machine with a load of 40 to 200. At full size on idle 8-core VMs, the build without those
+eleven flags (`b96b275`) was slower than one from before their removal (`97d4054`) on five of seven workloads, and level on two. On `audit` it was 110 CPU seconds against 97, in five
+runs in turn. We then ran one build under three sets of flags, four times in turn:
+
+| CPU seconds | Without them | With the flag for AES | With all |
+|---|---|---|---|
+| `invoices` | 110.7 | 107.0 | 103.8 |
+| `columns` | 95.4 | 93.1 | 90.9 |
+| `audit` | 90.7 | 100.2 | 87.1 |
+| `nested` | 120.9 | 117.6 | 123.1 |
+| `readings` | 90.9 | 99.8 | 94.5 |
+
+`938504f` restored them on the first three rows, which finished first, and its message claims 4 to 6%. Over all five the gain is 2%, and within the noise. They stay,
+since the first series points the same way. The lesson is that a flag worth 2% cannot be judged on these hosts in under ten runs.
