@@ -62,3 +62,16 @@ stores used 77,583, the routers 14,521, SeaweedFS 41,059, and the two surviving 
 ## Not done
 
 The comparison with 0.3.0 on 7 million directories, and the efficiency of just-started workers from 4 to 32 machines, were not run.
+
+## A twentieth, on 0.5.0
+
+The budget did not allow the full run again. `938504f` ran 10,049,552,384 rows in 35,000 workspaces on 10 workers and 6 stores, three of which also held the control nodes, with
+`--faults 70`. It gave exactly the 7,608 expected keys in 507 s: 26 of listing, 234 of scanning, 24 for the new leader's listing, 189 more of scanning, 7 to compare and 23 to name the keys. The tenths took 83,
+62, 28, 50, 31, 60, 72, 29, 33 and 25 s. The nine surviving workers used 23,856 CPU s, and we added 1,650 for the killed one. The machines were 77% busy over the whole job, the dead one included.
+
+It has 51 bad rows a shard, not 1,000, so it does not show whether the long drill-down of the full run is cured.
+
+The full run's tenths, which the manual gave before, were 115, 101, 114, 115 and 108 s for the source, 121 and 129 under the faults, and 83, 83 and 83 for the archive. While throttled it read 98% of what the store allowed.
+
+`scripts/control-plane-load` ran on the same commit. Its default is 3 damaged shards, and we forgot to turn that off, so there is no clean run to hold the 444 s of the fully damaged one against.
+Its limit of 50 ms for the 99th percentile of `status` was missed in both runs, by 5.9 and 10.8 s, with everything on 8 cores. We did not show that the shared cores are the cause.
