@@ -76,3 +76,21 @@ The same for `wide`, in nanoseconds for each source row, both sides read. The fi
 - **A cold process pays 17 to 22 s for compilers and the rest** on nearly every table, which is half of `blobs`.
 - **On narrow rows the aids are the largest part,** 190 ns a row on `readings`. On `audit`, searching the archive's index (`ArchiveIndex.countMatches`) takes 13 s and `DigestTable.add` 11. Those are the next things to try.
 - **On `nested` and `columns` it is decoding,** spread over many loops.
+
+## The warm worker, and 32 cores
+
+These are of `b96b275`, without the restored flags, in turn with `22c1161` on an idle 32-core VM, with seed 23.
+
+| 48 million wide rows | 0.3.0 | Now | Goal |
+|---|---|---|---|
+| Warm, over TLS: CPU seconds | 163, 149, 153 | 151, 159, 152 | 1.3 times: **missed, at 1.01** |
+| Wall seconds; cores busy | 22.7, 20.5, 21.1; 90% | 21.7, 23.1, 21.7; 87% | 90%: **missed** |
+| Peak GB | 4.3 | 3.3 | |
+| Warm, local: CPU seconds | 123, 119, 119 | 119, 114, 117 | TLS at most 15% dearer: **missed, at 30%** |
+| Cold and clean, on 32 cores: CPU seconds | 165, 165, 172 | 181, 180, 181 | At most 3% more: **missed, at 9%** |
+| Wall seconds; peak GB | 6.9, 6.8, 7.2; 1.8 | 8.2, 8.1, 8.3; 4.0 to 5.3 | |
+
+So the target's own case has gained nothing since 0.3.0. What faster hashing and decoding won went to the read-back checks, the key indexes and the difference tables, we think, but no
+profile compares the two. [A trial on crowded cores](netty-transport.md) had shown 1.56 times over TLS; this idle run contradicts it, and is the one to believe. The loss on 32 cores was 19% in 0.4.0, and is still not explained.
+
+Against `baseline` (`8641ca5`), cold on 8 cores at 0.4 of full size, in CPU seconds: `wide` took 73, 62 and 78 against 197, 213 and 201, and `wide-time` 66, 77 and 77 against 323, 280 and 271.
