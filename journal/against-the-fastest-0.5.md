@@ -91,6 +91,6 @@ These are of `b96b275`, without the restored flags, in turn with `22c1161` on an
 | Wall seconds; peak GB | 6.9, 6.8, 7.2; 1.8 | 8.2, 8.1, 8.3; 4.0 to 5.3 | |
 
 So the target's own case has gained nothing since 0.3.0. What faster hashing and decoding won went to the read-back checks, the key indexes and the difference tables, we think, but no
-profile compares the two. [A trial on crowded cores](netty-transport.md) had shown 1.56 times over TLS; this idle run contradicts it, and is the one to believe. The loss on 32 cores was 19% in 0.4.0, and is still not explained.
+profile compares the two. [A trial on crowded cores](netty-transport.md) showed 1.56 times over TLS, but on `wide-time`, where 0.3.0 reads most files twice. The loss on 32 cores was 19% in 0.4.0, and is still not explained.
 
 Against `baseline` (`8641ca5`), cold on 8 cores at 0.4 of full size, in CPU seconds: `wide` took 73, 62 and 78 against 197, 213 and 201, and `wide-time` 66, 77 and 77 against 323, 280 and 271.
