@@ -94,3 +94,6 @@ So the target's own case has gained nothing since 0.3.0. What faster hashing and
 profile compares the two. [A trial on crowded cores](netty-transport.md) showed 1.56 times over TLS, but on `wide-time`, where 0.3.0 reads most files twice. The loss on 32 cores was 19% in 0.4.0, and is still not explained.
 
 Against `baseline` (`8641ca5`), cold on 8 cores at 0.4 of full size, in CPU seconds: `wide` took 73, 62 and 78 against 197, 213 and 201, and `wide-time` 66, 77 and 77 against 323, 280 and 271.
+
+An archive in which every row differs took 117, 123 and 114 CPU seconds against a clean one's 68, 70 and 67, which is 1.73 times, and read 1.94 times the bytes. That was `938504f` on 20 million of the generator's
+rows, on 8 cores of a busy machine. Every shard listed 1,000 keys; the keys themselves were not checked.
