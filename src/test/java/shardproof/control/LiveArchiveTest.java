@@ -16,9 +16,11 @@ import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import shardproof.api.Reply;
 import shardproof.api.Event;
 import shardproof.api.JobStatus;
 import shardproof.common.Code;
@@ -52,6 +54,27 @@ class LiveArchiveTest extends OnSite {
         assertThat(site.verify(0).shards().getFirst().offenders())
                 .map(Offender::archiveCopy)
                 .containsExactly(Offender.Copy.EQUAL);
+    }
+
+    @Test
+    void aCheckBetweenARunsListingAndItsRoundCostsNoFurtherScan() throws IOException {
+        site.write(LATE, List.of(Row.of(2, 9)));
+        long scans = site.counter("scanTasks");
+        var checked = new CompletableFuture<Reply.Outcome>();
+        // The run inspects its manifests beside its listing, and begins its round only after both.
+        site.store.once(Moment.BEFORE_EVIDENCE_READ, "/evidence/", 1, () -> {
+            Site.await(() -> site.status().shards().get(2).verdict() == VOID);
+            site.write(LATE + "r", List.of(Row.of(2, 10)));
+            checked.completeAsync(() -> site.check(1, certificate));
+            Site.await(() -> site.counter("scanTasks") == scans + 2);
+        });
+
+        assertThat(verdicts(site.verify())).containsExactly(VERIFIED, VERIFIED, MISMATCH);
+
+        assertThat(checked.join().refusal()).isNull();
+        assertThat(site.check(1, certificate).refusal()).isNull();
+        assertThat(site.counter("scanTasks")).isEqualTo(scans + 2);
+        assertThat(site.takeReads()).containsOnly(LATE, LATE + "r");
     }
 
     @Test

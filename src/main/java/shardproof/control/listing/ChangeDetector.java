@@ -149,7 +149,7 @@ public final class ChangeDetector {
 
     private CompletableFuture<ListingSnapshot> record(ListingPass listed, Scope scope, String by) {
         ListingSnapshot listing =
-                new ListingSnapshot(listed.chunks, listed.digests, listed.refusals(), scope.sources(), session.state());
+                new ListingSnapshot(listed.chunks, listed.digests, listed.refusals(), scope.sources(), session.state(), Map.of());
         List<Integer> shards = scope.sources() ? session.job.shards() : List.of();
         Map<Integer, String> causes = new TreeMap<>();
         CompletableFuture<Optional<Command.LiveArchive>> archive = session.job.live()
@@ -184,7 +184,7 @@ public final class ChangeDetector {
                         voided -> archive.join().map(Command.LiveArchive::files).isPresent()
                                 ? Findings.resolve(session, listing.state())
                                 : Futures.done())
-                .thenApply(committed -> listing.withState(session.state()));
+                .thenApply(committed -> listing.recorded(session.state(), LiveArchive.finishedScans(session, listing)));
     }
 
     /** The next listing may begin at once, and must cut these files into the same chunks, or they would be read twice. */

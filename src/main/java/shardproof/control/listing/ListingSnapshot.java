@@ -7,6 +7,8 @@ import shardproof.common.Refusal;
 import shardproof.job.FileRole;
 import shardproof.ledger.JobState;
 import shardproof.reconcile.Digest;
+import shardproof.task.Chunk;
+import shardproof.task.Result;
 import shardproof.task.Task;
 
 /**
@@ -17,13 +19,15 @@ import shardproof.task.Task;
  * @param refusals what the names alone refuse, by owner, such as an export that never finished
  * @param sourcesListed false if only the archive was listed, as for an audit whose sources cannot be
  * @param state the job just after the listing was recorded, with the generations that these files have
+ * @param scans of a live archive's chunks, as they were by then. A later listing's scans may take their place in the ledger.
  */
 public record ListingSnapshot(
         ListMultimap<Integer, Task.Files> chunks,
         Map<Integer, Digest> digests,
         Map<Integer, Refusal> refusals,
         boolean sourcesListed,
-        JobState state) {
+        JobState state,
+        Map<Chunk, Result.Scanned> scans) {
 
     public long bytes() {
         return chunks.values().stream()
@@ -40,7 +44,7 @@ public record ListingSnapshot(
         return refusals.getOrDefault(FileRole.ARCHIVE, refusals.get(shard));
     }
 
-    ListingSnapshot withState(JobState recorded) {
-        return new ListingSnapshot(chunks, digests, refusals, sourcesListed, recorded);
+    ListingSnapshot recorded(JobState after, Map<Chunk, Result.Scanned> finished) {
+        return new ListingSnapshot(chunks, digests, refusals, sourcesListed, after, finished);
     }
 }

@@ -1,5 +1,6 @@
 package shardproof.control.listing;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -50,6 +51,17 @@ public final class LiveArchive {
                     throw new TaskFailedException(
                             trouble instanceof Result.Lost ? new Result.Lost(List.copyOf(failures.lost)) : trouble);
                 });
+    }
+
+    /** The scans that a listing's chunks have by now. Only in a live archive can a check replace them during a run. */
+    static Map<Chunk, Result.Scanned> finishedScans(Session session, ListingSnapshot listing) {
+        Map<Chunk, Result.Scanned> scans = new HashMap<>();
+        if (session.job.live()) {
+            for (Task.Files files : listing.chunks().get(FileRole.ARCHIVE)) {
+                scans.computeIfAbsent(files.chunk(), session.scans::scanned);
+            }
+        }
+        return scans;
     }
 
     /** Some faults let a file's rows be compared, as an audit needs, though it may hide a copy of any key. */

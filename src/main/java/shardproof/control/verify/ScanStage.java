@@ -355,9 +355,14 @@ public record ScanStage(
         return faults;
     }
 
+    private CompletableFuture<Result.ScanOutcome> scan(Task.Files files) {
+        Result.Scanned listed = listing.scans().get(files.chunk());
+        return listed != null ? CompletableFuture.completedFuture(listed) : session.scans.scan(files);
+    }
+
     private CompletableFuture<Scans> scan(int owner) {
         List<CompletableFuture<Result.ScanOutcome>> started = listing.chunks().get(owner).stream()
-                .map(files -> meter.count(files.chunk(), session.scans.scan(files)))
+                .map(files -> meter.count(files.chunk(), scan(files)))
                 .toList();
         // Faulty files are reported together with those that could not be read.
         CompletableFuture<List<Result.Scanned>> sound = Futures.each(
