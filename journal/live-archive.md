@@ -41,3 +41,11 @@ a second to another shard. Seconds include the client's start.
 
 Every command succeeded, and 10.4 MB were read for the 11.0 MB that had been added by the end. With the pages in scratch, a second run (`50000 3`) added no evidence
 in three written rounds, and about 2 MB of scratch a round after a first step from 37 to 120 MB. That script has since been replaced, and [a million files](live-archive-load.md) showed a miss that these figures hid.
+
+## A check between a run's listing and its round
+
+A fault run (seed 801) counted five scans where three were called for, the last of them of a whole chunk. The run had listed a chunk, a check then listed it with one more file, and the check's
+scan replaced the run's. The round, still on its own listing, scanned the older chunk again, inheriting backwards, which dropped the check's scan. Tidying removed the older one, and none was left.
+
+Keeping both scans in the ledger was rejected: a read that is later contradicted would survive in the other one. Keeping the last scan during tidying would have cut the cost, but not the repeat. A listing
+now carries the scans that it made, so the round behaves as if it had asked before the check. Our first test put the check inside the round, and showed nothing; `LiveArchiveTest` holds the round back instead.

@@ -148,8 +148,8 @@ public final class ChangeDetector {
     }
 
     private CompletableFuture<ListingSnapshot> record(ListingPass listed, Scope scope, String by) {
-        ListingSnapshot listing =
-                new ListingSnapshot(listed.chunks, listed.digests, listed.refusals(), scope.sources(), session.state(), Map.of());
+        ListingSnapshot listing = new ListingSnapshot(
+                listed.chunks, listed.digests, listed.refusals(), scope.sources(), session.state(), Map.of());
         List<Integer> shards = scope.sources() ? session.job.shards() : List.of();
         Map<Integer, String> causes = new TreeMap<>();
         CompletableFuture<Optional<Command.LiveArchive>> archive = session.job.live()
