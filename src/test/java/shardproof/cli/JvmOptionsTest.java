@@ -3,7 +3,6 @@ package shardproof.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.ClassPath;
-import java.lang.classfile.CodeBuilder;
 import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +26,7 @@ class JvmOptionsTest {
         List<String> classes = Stream.concat(
                         ClassPath.from(getClass().getClassLoader()).getAllClasses().stream()
                                 .map(ClassPath.ClassInfo::getName),
-                        Stream.of(CodeBuilder.class.getName()))
+                        Stream.of("java.lang.classfile.CodeBuilder", "com.sun.crypto.provider.ElectronicCodeBook"))
                 .filter(name -> !name.endsWith("Test"))
                 .toList();
 
