@@ -5,6 +5,25 @@
 The log's own tests and the simulation each see one layer. A false pass would show only at the outside: in what a client is
 told while files change and nodes fail. So the run uses real processes, and the checker reads only the record.
 
+## The load and the faults
+
+Clients use the API and the command line. One reader stays with each control node, so a deposed leader keeps being asked. A new job starts every 25 s; half have a
+live archive, and half a range. The careless operator edits its own job's paths, sides, name, columns, range, map and shard count. It deletes what `release` prints, removes each
+`extra` row unless told to keep it, and now and then loses a row and runs `audit`. `FaultRunTest` is a short run with `plant`.
+
+| Fault | What happens |
+|---|---|
+| `kill`, `pause`, `terminate` | A signal reaches the leader, a minority, a majority, workers or all nodes. |
+| `cut off`, `mute`, `deafen` | Proxies hold back a node's traffic, in both directions or in one. |
+| `roll back`, `wipe`, `damage` | A minority gets old disks, empty disks or flipped bits. The work store is wiped or damaged too. |
+| `… and outvote` | The running majority lacks the last entries, and so must not answer. |
+| `… one beside …` | A node restarts while a minority is away, and the majority must certify a job. |
+| `lose …`, `wipe majority …` | An outage ends only by `--recover` or by new machines. |
+| `fill …`, `slow disk …`, `hang disk …` | Disks are full, or writes to the log take up to 1 s or never end. |
+| `jump clock …` | A node's clock moves by up to 5,000 days. |
+| `… for minutes`, `… for a whole job`, `… snapshot…` | Nodes stay away for long. |
+| `recover on the wrong node` | An empty node gets `--recover`, and must refuse. |
+
 ## How the checker knows the right answer
 
 The generator's `expected.json` describes one state of the files. Under a mutator there are hundreds, and damage overlaps.
@@ -83,6 +102,80 @@ The schedule allowed 7 s, so some faults hit a cluster that was still starting, 
 found none; those are not counted. Eight times a node reported damaged files and started empty. Each followed a rollback
 whose copy had not been synced before the next power loss.
 
+## The runs after 0.4.0
+
+There are now 124 kinds. The lists that seeds 801 to 806 had last time were never written down, and a seed only shuffles its list. So **seed 802's old
+sequence could not be repeated.** The fault that stalled is unchanged, and is again the fourth of 20 on five nodes. This is the new deal:
+
+- Take the list that a wrong `--kinds` prints, without the six new kinds. Seed 801 gets every sixth from the second on, 802 from the third on, and so
+  round to 806 from the first on. In 802's list, `lose minority with leader and replace` and `roll back leader` change places.
+- Seeds 807 and 808 get the six new kinds, in the printed order. Seeds 822 to 827 get the lists of 801 to 806, and so the other size of cluster.
+- `--faults` is the length of the list, and even seeds have five control nodes.
+
+Up to eight runs shared 24 cores, with up to 140 threads waiting on the machine. The builds had their JVM caches. Every run is listed.
+
+| Commit | Seeds | Faults | Result |
+|---|---|---|---|
+| `fcc4516`, without caches | 800, a rehearsal | 2 of 5 | "progress": the new fault asked for more than the manual promises, namely the store's own error in a failed write's reply. It now asks that the work store is named. |
+| | 800, with other kinds | 3 | No violation. Nor had 45 s of `load` against MinIO, in a rehearsal for separate machines. |
+| `b96b275` | 801 to 808 | 123 of 130 | **Seed 801 broke "progress"** at its 13th fault, which was outdated. |
+| | 809, then 801 and 806 again, with that fault replaced | 42 | No violation |
+| | 811, `kill leader amid forget` alone | 1 | No violation |
+| | 822 to 827 | 118 | No violation |
+| `50a4453` | 801 to 808 | 130 | **Seed 801 broke "finished tasks not redone"** once, and ran to its end. |
+| | 831, on eight machines | 29, on two clusters at once | No violation |
+| `4d9503e` | 801 to 808 | 130 | No violation |
+
+The longest silence of a running majority was 15.1 s on `b96b275`, 14.6 s on `50a4453` and 15.5 s on `4d9503e`. In most runs the longest followed a restart beside absent nodes.
+
+### A live archive's chunk was read again
+
+In a live job with a range, three writes called for three scans, and there were five. No fault began or ended near that time.
+
+| Seconds | In the record | Scans | Files read |
+|---|---|---|---|
+| 352.72 to 353.23 | A new archive file, a `verify`, a changed source file, a `check`, and another new archive file | | |
+| 353.39 | The run compares | +3 | +3 |
+| 353.62 | The run still compares | +1 | 0 |
+| 353.85 | A second `check` has overlapped the run's tidying | +1 | **+23** |
+
+The run lists before the last write, and the check after it. The check's scan
+inherits from the older chunk's, which `ScanCache.finished` drops. The run then asks for the older chunk, inherits backwards, and drops the newer scan. The
+ledger lists only the newer chunk, so `Housekeeping.forgetUnused` forgets the older scan too, and the next listing reads the chunk whole. 0.4.0 drops bases in the same way.
+
+It cost a second read of each chunk that changed between the two listings, and no answer was wrong. It showed once in the load of over 400 faults.
+[`bfca133` cures it](live-archive.md#a-check-between-a-runs-listing-and-its-round). At that rate a clean repeat says little, so the evidence is `LiveArchiveTest`, which failed before.
+
+### The fault that was outdated
+
+`fill all workers` demands that a job with a file of 70 MiB stalls. Since `024e92e`, a large local file needs no copy on disk, so the job was VERIFIED in 3 s, and `fill worker`
+passed without meeting a full disk. The file now has one page of that size, which exceeds a task's memory. The demands are the same, and a second model read the change.
+No run fills a worker's disk under a large file in S3.
+
+### The new faults
+
+| Kind | Demands |
+|---|---|
+| `replace … without restarts` | Lost nodes come back empty under new host names, nobody else is restarted, and a job is certified. |
+| `fill work store beside …` | With followers dead or paused, a write fails and names the work store, and statuses go on for 25 s more. |
+| `… leader amid forget` | A forgotten twin's root goes, and the pages that it shares with a released job stay. Then, four times, the leader is harmed once a copy shows in `evidence/removing/`, and its successor verifies and releases the same files. |
+
+Nothing is removed while another job has a run, so the last of these has the load only read. In every case that was looked at, one copy existed at the harm: that of the archive's
+node, which goes first. The later batches are left to `EvidenceRemovalTest`.
+
+### On separate machines
+
+**These were not repeated on `4d9503e`,** which differs by that cure. Five VMs of four cores held the control nodes of a cluster of three and one of five, two the
+workers, and one MinIO and the clients, for 545 s of load. There were eight power losses (two of all control nodes, and one of a majority), seven partitions (two one way),
+four pauses, three rolled-back and two wiped disks, a killed leader, a terminated worker, lost packets and a slow disk. Only the cluster of five had its work store wiped, so
+the other was held to every manifest. In an outvote, the rolled-back node read in the marks that it lacked entries, and waited 20 s for the old leader. The 20 s of a majority
+were checked from the plan's times. No clock was set, and no machine was replaced.
+
+### Fail-over
+
+On `50a4453`, with three nodes on eight cores and five trials each, the next status came at worst 1.1 s after the leader was killed, and 1.5 to 1.7 s after it was paused,
+muted, deafened or cut off. A passed check took up to 2.0 s. Five trials are too few to say that the deafened leader's 2.5 s are gone.
+
 ## The runs after 0.3.0
 
 The 118 kinds were dealt into six runs of about equal length, seeds 801 to 806, with five control nodes for the even ones. So each
@@ -94,7 +187,7 @@ kind ran once, on one size of cluster. The builds had no JVM caches, and up to 9
 | `ce67a85` | Eight machines, seed 811 | 25, on two clusters at once | No violation |
 | `3ed3149` | One machine, the same seeds | 102 | **Seed 802 broke "progress"** at its fourth fault of 20, and ended there. The other five runs had no violation. |
 
-**Open: a replacement that stalls.** In `lose minority with leader and replace`, on five nodes, the leader and a follower were lost with their
+**A replacement that stalled,** [since cured](replacing-a-node.md). In `lose minority with leader and replace`, on five nodes, the leader and a follower were lost with their
 marks, and a third node restarted and waited for them. The two came back empty under new host names. The fault then restarts the survivors one at a
 time with the new addresses, and waits for the health of each. The first said "catching up" for 120 s, and nobody led. The same fault had passed on
 `ce67a85`, with the same server. From the logs alone: that node's log was probably behind the floor, so only the two other survivors could lead, and
@@ -135,7 +228,7 @@ off 1.5 s; **deafened 2.5 s**, which misses the two seconds aimed at, as it did 
 
 ### Rules that were replaced
 
-Each follows a change of the product. No second model has read these yet.
+Each follows a change of the product. [A second model](replaced-fault-tests.md) has read them since.
 
 | Rule | Before | Now |
 |---|---|---|

@@ -4,7 +4,7 @@
 
 The fault checker was written with the system, and so could share its blind spots. Before each release,
 a model that had not read `src/main` listed the promises of the README and `docs/`, and then held that list
-against what the checker reads. This is the latest list, checked on commit `3ed3149`, and on separate machines on `ce67a85`, which differs in names and in the command line's `status`. It was made from the last one and the manual's changes since.
+against what the checker reads. This is the latest list, checked on commit `4d9503e`, and on separate machines on `50a4453`, which lacks one cure. It was made from the last one and the manual's changes since.
 This time the model wrote none of the product, but it did read the rules' source, to tell a violation from an outdated check.
 
 A name in quotes is a rule of the [fault runs](../docs/faults.md#what-is-checked), as `tools/faults` prints it. A class is a test of the suite; those were matched by their names and by
@@ -24,7 +24,7 @@ A name in quotes is a rule of the [fault runs](../docs/faults.md#what-is-checked
 | 3. A verdict survives the crash, pause or partition of a minority | "verdict kept", "no void without a change" | |
 | … and reads the same afterwards | "re-reads agree", "same certificate", "linearizable reads" | |
 | 4. Never wrongly VERIFIED under failures | "no wrong VERIFIED" | `SimulationTest` |
-| Finished work is not redone | "finished tasks not redone": scans only, by the product's own counter | `RestartTest`, `LostWorkerTest`, `SimulationTest` |
+| Finished work is not redone | "finished tasks not redone": scans only, by the product's own counter. Broken once, and mended: see below. | `RestartTest`, `LostWorkerTest`, `SimulationTest` |
 
 ## What failures may cost
 
@@ -83,16 +83,16 @@ A name in quotes is a rule of the [fault runs](../docs/faults.md#what-is-checked
 | A file that does not parse leaves its shard, or in the archive every shard, without a verdict | "no wrong VERIFIED", "right offenders" |
 | No secret is in a log, a reply or the work store | "no secret shown" |
 | Exit codes fit the verdicts; no request crashes a node | "exit code", "no crash" |
-| Fail-over takes under two seconds; a node without a majority says so | Timed by `tools/faults failover`; no rule holds a run to it. **Missed** for a deafened leader: see below. |
+| Fail-over takes under two seconds; a node without a majority says so | Timed by `tools/faults failover`; no rule holds a run to it. It was missed for a deafened leader in earlier timings: see below. |
 
-The checker caught all 52 planted bugs in the record of seed 801 on `ce67a85`. These doctor the record, not the product.
+The checker caught all 58 planted bugs in the record of seed 807 on `4d9503e`. These doctor the record, not the product.
 [Two bugs in the product](fault-runs.md#two-bugs-planted-in-the-product) were caught too.
 
 ## What earlier releases stored
 
 The fixtures in the suite were written once. So a script, which is not kept, also had real builds of 0.1.0 (`f9fe302`), 0.2.0 (`1098d63`) and
 0.3.0 (`22c1161`) each make a `--state` and a cluster, with a MISMATCH, a void, a released and deleted shard, certificates and a bundle.
-`3ed3149` then opened them, in 70 steps for each release, and all passed.
+`3ed3149` then opened them, in 70 steps for each release, and all passed. **That was not repeated on `4d9503e`,** where only the suite's fixtures show it.
 
 - The status and the public key were the same. `check` asked for one `verify`, and then passed the old certificate, byte for byte.
 - The void certificate stayed void. The old MISMATCH was voided and given again, with the same manifest and keys.
@@ -103,7 +103,7 @@ The first try, on `78d675c`, found that `inspect-evidence` knew a bundle only by
 ## Promises that were tried through the command line
 
 These need a failing store, a lost entry or an idle cluster, which the fault runs do not offer. A script, which is not kept, tried
-each on `c79f52f`, mostly against `cluster up`. All held. **They were not repeated on `3ed3149`.**
+each on `c79f52f`, mostly against `cluster up`. All held. **They have not been repeated since.**
 
 | Promise | Trial |
 |---|---|
@@ -131,7 +131,9 @@ each on `c79f52f`, mostly against `cluster up`. All held. **They were not repeat
 
 ## What did not hold as written
 
-The runs after 0.3.0 found [four faults](fault-runs.md#the-runs-after-030). Three are mended. **A replacement of two lost nodes under new host names stalled once, and that is open.** On `ce67a85`, fail-over from a deafened leader still took over two seconds.
+On `50a4453`, a finished scan of a live archive [was redone once](fault-runs.md#a-live-archives-chunk-was-read-again). That is mended.
+
+The runs after 0.3.0 found [four faults](fault-runs.md#the-runs-after-030), which are mended. On `ce67a85`, fail-over from a deafened leader still took over two seconds.
 
 On `c79f52f`, fail-over from a deafened leader took 2.3 s at worst on three nodes, and 2.1 s on five. Under load,
 harm to a minority [three times cost 6 to 10 s](fault-runs.md#still-open).

@@ -48,3 +48,5 @@ Again a model that wrote none of the product read them (`git log -p 0bdfc5e..fcc
 | `MajorityTest`, an entry before its mark | The leader must not have applied it, where before it had and a read waited | As strict, with `anEntryThatASnapshotTakesInIsNotShownBeforeItsMark`, which now holds the waiting read. Alone it would be weaker: its `settled()` is asked only once the leader is deposed. |
 | `TestCluster` | A node's link to itself leads nowhere until it has moved | As strict: it keeps a learnt address from being a way round a frozen link. A moved node has that way, so no test may count on cutting one off. Those of `ReplacementTest` do not. |
 | `SnappyTest` | 75 cases in place of 1,500 for the vector decoder, without 512-bit vectors | As strict wherever the product can choose that decoder, since both ask `suitsProcessor`. A change to it must be tested on such a processor. |
+
+The fault runs' own `fill worker` and `fill all workers` [got another file](fault-runs.md#the-fault-that-was-outdated). A second model read that change, and found it as strict.
