@@ -1,6 +1,7 @@
 package shardproof.job;
 
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 
@@ -19,21 +20,25 @@ public sealed interface FileRole {
      * A file of rows.
      *
      * @param pathShard the shard that the path names (for a source file, its owner), or -1 if it names none
-     * @param pathValues for each column that the pattern binds, the value's canonical encoding, which may be NULL's
-     * @param folderValues the same for an archive file's folders {@code name=value} that are named after a column and
-     *     that the pattern does not bind. Query engines take the column from there, so every row must hold that value.
+     * @param pathValues for each column that the file may leave to its path, the value's canonical encoding, which may
+     *     be NULL's. These are the columns that the archive's pattern binds, or that a source's folders are named after.
      *     An empty array equals no value: the text is not of the column's type, or two folders disagree.
+     * @param folderValues the same for folders {@code name=value} that are named after a column, and that the pattern
+     *     neither binds nor, in a source, spells out. Query engines take the column from there, so every row must hold
+     *     that value.
      * @param emptySegment whether an archive file's path has an empty name, as in {@code a//b}, which engines misread
+     * @param pathFault what is wrong with a folder's name, without the path. In the archive the file is still read.
      */
     record Data(
             int owner,
             int pathShard,
             Map<String, byte[]> pathValues,
             Map<String, byte[]> folderValues,
-            boolean emptySegment)
+            boolean emptySegment,
+            @Nullable Refusal pathFault)
             implements FileRole {
         public Data(int owner, int pathShard, Map<String, byte[]> pathValues) {
-            this(owner, pathShard, pathValues, Map.of(), false);
+            this(owner, pathShard, pathValues, Map.of(), false, null);
         }
     }
 

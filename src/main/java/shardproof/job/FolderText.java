@@ -47,6 +47,13 @@ public final class FolderText {
         }
     }
 
+    /** As {@link #asEnginesRead}, under the rules for text in a file: an int has no leading zeros, and nothing is rounded. */
+    public static byte @Nullable [] exactly(ColumnType type, String text) {
+        String decoded = percentDecode(text);
+        boolean exact = decoded != null && (decoded.equals(NULL_FOLDER) || Values.losesNothing(type, decoded));
+        return exact ? asEnginesRead(type, text) : null;
+    }
+
     /** Only the spelling that printf gives: the application would never look for a row under another. */
     static boolean isSpeltInt(String text, int width) {
         boolean negative = text.startsWith("-");

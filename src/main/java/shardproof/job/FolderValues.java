@@ -1,17 +1,23 @@
 package shardproof.job;
 
+import static shardproof.job.FileRole.ARCHIVE;
+
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
 import shardproof.row.Column;
 
-/** Finds the folders {@code name=value} of an archive path from which query engines would take one of the job's columns. */
+/** Reads the folders {@code name=value} of one side's paths, from which query engines take a column. */
 final class FolderValues {
     private static final byte[] NO_VALUE = new byte[0];
 
+    private final PathPattern pattern;
+    private final Set<String> uncompared;
     private final Map<String, Column> byName = new HashMap<>();
 
     /** Engines match names in any letter case. */
@@ -20,10 +26,80 @@ final class FolderValues {
     /** The folders that the pattern binds, each by the number of slashes before it. */
     private final Set<Integer> bound;
 
-    FolderValues(Job job, PathPattern pattern) {
+    FolderValues(Job job, SideSettings side, PathPattern pattern) {
+        this.pattern = pattern;
+        uncompared = Set.copyOf(side.uncompared());
         job.columns().forEach(column -> add(column.name(), column));
-        job.columns().forEach(column -> add(job.archiveSettings().nameInFiles(column.name()), column));
-        bound = pattern.boundFolders(this::column);
+        job.columns().forEach(column -> add(side.nameInFiles(column.name()), column));
+        bound = pattern.boundFolders(spelt -> column(NamedFolder.decoded(spelt)));
+    }
+
+    /** The role of an archive file, given what the pattern says of its path. */
+    FileRole.Data ofArchive(String path, PathMatch match, boolean emptySegment) {
+        Map<String, byte[]> unbound = new HashMap<>();
+        Refusal fault = match.inexact() == null ? null : inexact(match.inexact());
+        for (NamedFolder folder : NamedFolder.in(path)) {
+            Column column = column(folder.name());
+            if (column != null && !bound.contains(folder.depth())) {
+                put(unbound, column, FolderText.asEnginesRead(column.type(), folder.text()));
+            }
+            if (column != null && fault == null && folder.text().equalsIgnoreCase("null")) {
+                fault = new Refusal(
+                        Code.READ_BACK,
+                        ("DuckDB reads the folder '%s=%s' as NULL, and other engines as text. Spell its first letter"
+                                        + " as %%%X for the text, or name it %s for NULL")
+                                .formatted(
+                                        folder.name(),
+                                        folder.text(),
+                                        (int) folder.text().charAt(0),
+                                        FolderText.NULL_FOLDER));
+            }
+        }
+        return new FileRole.Data(ARCHIVE, match.shard(), match.values(), unbound, emptySegment, fault);
+    }
+
+    /**
+     * The role of a source file. The deletion takes its folders' values with it, so each must be compared or be left
+     * out by the job: under {@code uncompared}, or by a pattern that spells the folder out, as {@code shard={shard}}
+     * does. The certificate records that pattern.
+     */
+    FileRole.Data ofSource(String path, int shard) {
+        Map<String, byte[]> supplied = new HashMap<>();
+        Map<String, byte[]> expected = new HashMap<>();
+        Refusal fault = null;
+        for (NamedFolder folder : NamedFolder.in(path)) {
+            if (uncompared.contains(folder.name()) || uncompared.contains(folder.name() + "=")) {
+                continue;
+            }
+            Column column = column(folder.name());
+            boolean speltOut = pattern.spellsOut(folder.depth());
+            if (column != null) {
+                put(supplied, column, FolderText.exactly(column.type(), folder.text()));
+                if (!speltOut) {
+                    put(expected, column, FolderText.asEnginesRead(column.type(), folder.text()));
+                }
+            } else if (!speltOut && fault == null) {
+                fault = new Refusal(
+                        Code.COLUMNS_DIFFER,
+                        ("a folder in the file's path holds a column '%s' that the job does not list (add to `columns`,"
+                                        + " or to the source's `uncompared` if nobody needs the values)")
+                                .formatted(folder.name()));
+            }
+        }
+        return new FileRole.Data(shard, shard, supplied, expected, false, fault);
+    }
+
+    private static Refusal inexact(String column) {
+        return new Refusal(
+                Code.VALUE_INVALID,
+                "column '%s': its folder names a value that the column's type cannot hold exactly".formatted(column));
+    }
+
+    private static void put(Map<String, byte[]> values, Column column, byte @Nullable [] value) {
+        values.merge(
+                column.name(),
+                value == null ? NO_VALUE : value,
+                (first, second) -> Arrays.equals(first, second) ? first : NO_VALUE);
     }
 
     private void add(String name, Column column) {
@@ -31,30 +107,8 @@ final class FolderValues {
         byLowerCaseName.put(name.toLowerCase(Locale.ROOT), column);
     }
 
-    private @Nullable Column column(String spelt) {
-        String decoded = FolderText.percentDecode(spelt);
-        String name = decoded == null ? spelt : decoded;
+    private @Nullable Column column(String name) {
         Column exact = byName.get(name);
         return exact != null ? exact : byLowerCaseName.get(name.toLowerCase(Locale.ROOT));
-    }
-
-    /** {@link FileRole.Data#folderValues}. Folders above the top folder count, since DuckDB reads the whole path. */
-    Map<String, byte[]> of(String path) {
-        Map<String, byte[]> values = Map.of();
-        int start = 0;
-        int depth = 0;
-        for (int end = path.indexOf('/'); end >= 0; start = end + 1, end = path.indexOf('/', start), depth++) {
-            int equals = path.indexOf('=', start, end);
-            Column column = equals < 0 || bound.contains(depth) ? null : column(path.substring(start, equals));
-            if (column != null) {
-                byte[] value = FolderText.asEnginesRead(column.type(), path.substring(equals + 1, end));
-                values = values.isEmpty() ? new HashMap<>() : values;
-                values.merge(
-                        column.name(),
-                        value == null ? NO_VALUE : value,
-                        (first, second) -> Arrays.equals(first, second) ? first : NO_VALUE);
-            }
-        }
-        return values;
     }
 }

@@ -1,5 +1,6 @@
 package shardproof.job;
 
+import static java.util.Objects.requireNonNull;
 import static shardproof.job.FileRole.ARCHIVE;
 import static shardproof.job.FileRole.NO_SHARD;
 
@@ -14,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 import shardproof.common.BadInputException;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
-import shardproof.job.FileRole.Data;
 import shardproof.job.FileRole.Faulty;
 import shardproof.job.FileRole.PassedOver;
 import shardproof.job.FileRole.Skipped;
@@ -35,13 +35,16 @@ public final class Layout {
 
     private final Job job;
     private final PathPattern archive;
-    private final FolderValues folderValues;
+    private final FolderValues archiveFolders;
     private final String archiveRoot;
     private final List<String> sourceRoots;
     private final SourceFolders sourceFolders;
 
     /** Only the owners that set {@code skip}. */
     private final Map<Integer, Skip> skips = new HashMap<>();
+
+    /** Only the shards that are exported. */
+    private final Map<Integer, FolderValues> sourceColumns = new HashMap<>();
 
     private record Skip(SkipGlobs globs, String root) {
         /** The names of the path below the top folder that match. */
@@ -56,11 +59,12 @@ public final class Layout {
     public Layout(Job job) {
         this.job = job;
         archive = PathPattern.archive(job.archivePath(), job.columns());
-        folderValues = new FolderValues(job, archive);
+        archiveFolders = new FolderValues(job, job.archiveSettings(), archive);
         archiveRoot = archive.root();
         sourceRoots = PathPattern.roots(job.sources());
         sourceFolders = new SourceFolders(job.sources());
         Map<List<String>, SkipGlobs> compiled = new HashMap<>();
+        Map<Map.Entry<String, SideSettings>, FolderValues> shared = new HashMap<>();
         for (int owner = ARCHIVE; owner < job.shardCount(); owner++) {
             String path = owner == ARCHIVE
                     ? job.archivePath()
@@ -68,6 +72,13 @@ public final class Layout {
             List<String> globs = job.settingsOf(owner).skip();
             if (path != null && !globs.isEmpty()) {
                 skips.put(owner, new Skip(compiled.computeIfAbsent(globs, SkipGlobs::new), PathPattern.rootOf(path)));
+            }
+            if (path != null && owner != ARCHIVE) {
+                sourceColumns.put(
+                        owner,
+                        shared.computeIfAbsent(
+                                Map.entry(path, job.settingsOf(owner)),
+                                side -> new FolderValues(job, side.getValue(), PathPattern.source(side.getKey()))));
             }
         }
     }
@@ -193,7 +204,7 @@ public final class Layout {
             }
         }
         boolean emptySegment = path.indexOf("//", archiveRoot.length() - 1) >= 0;
-        return new Data(ARCHIVE, match.shard(), match.values(), folderValues.of(path), emptySegment);
+        return archiveFolders.ofArchive(path, match, emptySegment);
     }
 
     private static Faulty unmatched(String cause) {
@@ -212,7 +223,9 @@ public final class Layout {
             return new Faulty(owner, Code.PATH_UNMATCHED, ambiguity(shards));
         }
         if (owner != NO_SHARD) {
-            return skips(owner, path) ? new Skipped(owner) : new Data(owner, owner, Map.of());
+            return skips(owner, path)
+                    ? new Skipped(owner)
+                    : requireNonNull(sourceColumns.get(owner)).ofSource(path, owner);
         }
         boolean skipped = !skips.isEmpty()
                 && sourceFolders.listedWith(path).stream()

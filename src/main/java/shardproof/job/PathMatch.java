@@ -11,9 +11,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param shard -1 if it names none
  * @param values each named column's value, in the canonical encoding
+ * @param inexact a column whose value was rounded. It still matches, so that earlier releases can be audited.
  */
-record PathMatch(int shard, Map<String, byte[]> values) {
-    static final PathMatch NOTHING = new PathMatch(-1, Map.of());
+record PathMatch(
+        int shard, Map<String, byte[]> values, @Nullable String inexact) {
+    static final PathMatch NOTHING = new PathMatch(-1, Map.of(), null);
 
     /** What both say together, or null if they contradict each other. */
     @Nullable
@@ -34,7 +36,7 @@ record PathMatch(int shard, Map<String, byte[]> values) {
                 }
             }
         }
-        return new PathMatch(Math.max(shard, other.shard), both);
+        return new PathMatch(Math.max(shard, other.shard), both, inexact != null ? inexact : other.inexact);
     }
 
     /** Adds this to the matches of one pattern, unless one of them says the same. */

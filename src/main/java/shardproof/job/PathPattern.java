@@ -155,6 +155,12 @@ record PathPattern(String root, List<NamePattern> names) {
         return bound;
     }
 
+    /** Whether the folder after so many slashes is the same for all of a shard's files. */
+    boolean spellsOut(int depth) {
+        int below = depth - CharMatcher.is('/').countIn(root);
+        return below < 0 || (below < names.size() && !names.get(below).hasWildcard());
+    }
+
     /** A source pattern's folder for one shard, its number padded with zeros to {@code width}. */
     String folderOf(int shard, int width) {
         String number = Strings.padStart(Integer.toString(shard), width, '0');

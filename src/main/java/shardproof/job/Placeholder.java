@@ -5,6 +5,7 @@ import com.google.common.primitives.Ints;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import shardproof.row.Column;
+import shardproof.row.ColumnType;
 
 /** One pair of braces in a path pattern. A width is the length to which a number is padded with zeros, or 0. */
 sealed interface Placeholder {
@@ -28,7 +29,7 @@ sealed interface Placeholder {
         public @Nullable PathMatch read(String text) {
             boolean spelt = DIGIT.matchesAllOf(text) && (width == 0 || FolderText.isSpeltInt(text, width));
             Integer shard = spelt ? Ints.tryParse(text) : null;
-            return shard == null ? null : new PathMatch(shard, Map.of());
+            return shard == null ? null : new PathMatch(shard, Map.of(), null);
         }
     }
 
@@ -37,7 +38,12 @@ sealed interface Placeholder {
         @Override
         public @Nullable PathMatch read(String text) {
             byte[] value = FolderText.asSpelt(column.type(), width, text);
-            return value == null ? null : new PathMatch(-1, Map.of(column.name(), value));
+            if (value == null) {
+                return null;
+            }
+            // Zeros that the pattern asks for are no part of the value.
+            boolean exact = column.type() == ColumnType.INT || FolderText.exactly(column.type(), text) != null;
+            return new PathMatch(-1, Map.of(column.name(), value), exact ? null : column.name());
         }
     }
 }

@@ -28,6 +28,13 @@ public final class SourcePattern {
         return matches.size() == 1 ? matches.getFirst().shard() : -1;
     }
 
+    /** The folders {@code name=value} of a file's path that the pattern does not spell out, and so hold a column. */
+    public List<NamedFolder> columnFolders(String path) {
+        return NamedFolder.in(path).stream()
+                .filter(folder -> !pattern.spellsOut(folder.depth()))
+                .toList();
+    }
+
     /**
      * The folders that match and name no shard or a wanted one, at the cost of a request for each folder on the way. One
      * whose last names are spelt out in the pattern may not exist.

@@ -14,16 +14,18 @@ final class ArrayText {
 
     private final byte[] text;
     private final int to;
+    private final boolean lenient;
     private int at;
 
-    private ArrayText(byte[] text, int from, int to) {
+    private ArrayText(byte[] text, int from, int to, boolean lenient) {
+        this.lenient = lenient;
         this.text = text;
         this.to = to;
         at = from;
     }
 
-    static void parse(Column list, byte[] text, int from, int to, ValueWriter out) {
-        ArrayText reader = new ArrayText(text, from, to);
+    static void parse(Column list, byte[] text, int from, int to, boolean lenient, ValueWriter out) {
+        ArrayText reader = new ArrayText(text, from, to, lenient);
         if (reader.accept('[')) {
             throw InvalidValueException.of("is an array with bounds of its own, which a list would lose");
         }
@@ -91,15 +93,21 @@ final class ArrayText {
         put(type, text, start, at, out);
     }
 
-    private static void put(ColumnType type, byte[] source, int from, int to, Encoder out) {
-        if (type != ColumnType.BYTES) {
+    private void put(ColumnType type, byte[] source, int from, int to, Encoder out) {
+        if (type == ColumnType.BYTES) {
+            putHex(source, from, to, out);
+        } else if (lenient) {
+            out.putTextLeniently(type, source, from, to);
+        } else {
             out.putText(type, source, from, to);
-            return;
         }
+    }
+
+    private static void putHex(byte[] source, int from, int to, Encoder out) {
         require(to - from >= 2 && source[from] == '\\' && source[from + 1] == 'x');
         try {
             byte[] bytes = HexFormat.of().parseHex(new String(source, from + 2, to - from - 2, US_ASCII));
-            out.putBytes(type, bytes, 0, bytes.length);
+            out.putBytes(ColumnType.BYTES, bytes, 0, bytes.length);
         } catch (IllegalArgumentException e) {
             throw InvalidValueException.of("holds bytes that are not in hex");
         }

@@ -93,6 +93,9 @@ public final class Encoder extends ValueWriter {
     /** Takes back all but the first bytes. */
     public void truncate(int length) {
         size = length;
+        while (depth > 0 && openStarts[depth - 1] >= length) {
+            depth--;
+        }
     }
 
     /** Appends a value that is already encoded. */

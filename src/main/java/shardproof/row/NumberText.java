@@ -1,6 +1,8 @@
 package shardproof.row;
 
+import com.google.common.base.CharMatcher;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -11,6 +13,8 @@ final class NumberText {
     private static final Pattern INTEGER = Pattern.compile("[+-]?[0-9]++");
     private static final Pattern DECIMAL =
             Pattern.compile("[+-]?([0-9]++(\\.[0-9]*+)?|\\.[0-9]++)([eE][+-]?[0-9]{1,6})?");
+    private static final CharMatcher EXPONENT = CharMatcher.anyOf("eE");
+    private static final MathContext DOUBLE_DIGITS = new MathContext(17);
     private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
     private static final int DIGITS_THAT_FIT_A_LONG = 18;
     private static final int[] POWERS_OF_TEN = {1, 10, 100, 1000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000};
@@ -60,17 +64,43 @@ final class NumberText {
         out.putDecimal(value);
     }
 
-    /** The nearest double, which is what a float printed as text stands for. */
-    static double parseFloat(byte[] text, int from, int to) {
+    /** Takes only text that its double gives back, since two texts that round to one double would lose a difference. */
+    static double parseFloat(byte[] text, int from, int to, boolean lenient) {
         NonFinite nonFinite = NonFinite.parse(text, from, to);
         if (nonFinite != null) {
             return Double.parseDouble(nonFinite.text);
         }
-        double value = Double.parseDouble(matching(DECIMAL, text, from, to, "is not a number"));
+        String digits = matching(DECIMAL, text, from, to, "is not a number");
+        double value = Double.parseDouble(digits);
         if (Double.isInfinite(value)) {
             throw InvalidValueException.of("is too large for a float");
         }
+        if (!lenient && !spells(digits, value)) {
+            throw InvalidValueException.of("has digits that a float would lose; use the type decimal");
+        }
         return value;
+    }
+
+    /** Whether the text is the exact value of its nearest double, or a form of it with no digit to spare. */
+    private static boolean spells(String digits, double nearest) {
+        BigDecimal written = NumberInput.parseBigDecimal(digits, true);
+        BigDecimal exact = new BigDecimal(nearest);
+        if (written.compareTo(exact) == 0) {
+            return true;
+        }
+        // A double this large is printed with an exponent, so zeros that are written out are an integer's own.
+        if (nearest == 0 || (Math.ulp(nearest) > 1 && EXPONENT.matchesNoneOf(digits))) {
+            return false;
+        }
+        if (written.compareTo(BigDecimal.valueOf(nearest)) == 0) {
+            return true;
+        }
+        // PostgreSQL prints one digit more than Java where the shorter form lies halfway between two doubles.
+        int precision = written.round(DOUBLE_DIGITS).stripTrailingZeros().precision();
+        BigDecimal shorter = precision == 1 ? BigDecimal.ZERO : exact.round(new MathContext(precision - 1));
+        BigDecimal gap = shorter.subtract(exact).abs();
+        return written.compareTo(exact.round(new MathContext(precision))) == 0
+                && gap.add(gap).compareTo(new BigDecimal(Math.ulp(nearest))) >= 0;
     }
 
     /**

@@ -112,9 +112,18 @@ public abstract sealed class ValueWriter permits Encoder, ColumnVector {
     /** As {@link #putText(ColumnType, byte[], int, int)}, and reads a list as PostgreSQL prints an array. */
     public final void putText(Column column, byte[] text, int from, int to) {
         if (column.type() == ColumnType.LIST) {
-            ArrayText.parse(column, text, from, to, this);
+            ArrayText.parse(column, text, from, to, false, this);
         } else {
             putText(column.type(), text, from, to);
+        }
+    }
+
+    /** As {@link #putTextLeniently(ColumnType, byte[], int, int)}, for a list too. */
+    public final void putTextLeniently(Column column, byte[] text, int from, int to) {
+        if (column.type() == ColumnType.LIST) {
+            ArrayText.parse(column, text, from, to, true, this);
+        } else {
+            putTextLeniently(column.type(), text, from, to);
         }
     }
 
@@ -123,6 +132,7 @@ public abstract sealed class ValueWriter permits Encoder, ColumnVector {
         switch (type) {
             case INT -> NumberText.parseInt(text, from, to, true, this);
             case DECIMAL -> NumberText.parseDecimal(text, from, to, true, this);
+            case FLOAT -> putFloat(NumberText.parseFloat(text, from, to, true));
             default -> putText(type, text, from, to);
         }
     }
@@ -137,7 +147,7 @@ public abstract sealed class ValueWriter permits Encoder, ColumnVector {
             case BOOL -> putBool(NumberText.parseBool(text, from, to));
             case INT -> NumberText.parseInt(text, from, to, false, this);
             case DECIMAL -> NumberText.parseDecimal(text, from, to, false, this);
-            case FLOAT -> putFloat(NumberText.parseFloat(text, from, to));
+            case FLOAT -> putFloat(NumberText.parseFloat(text, from, to, false));
             case TIME -> TimeText.parseTime(text, from, to, this);
             case JSONB -> JsonText.parse(text, from, to, this);
             case LIST, MAP, STRUCT ->

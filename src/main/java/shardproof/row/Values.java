@@ -48,6 +48,17 @@ public final class Values {
         return encoder.toByteArray();
     }
 
+    /** Whether a text that {@link #parse} takes would also be taken from a file, where nothing of it may be lost. */
+    public static boolean losesNothing(ColumnType type, String text) {
+        byte[] bytes = text.getBytes(UTF_8);
+        try {
+            new Encoder().putText(type, bytes, 0, bytes.length);
+            return true;
+        } catch (InvalidValueException e) {
+            return false;
+        }
+    }
+
     /** The value as text, or {@code NULL}. A byte of a string that is not UTF-8 is shown as {@code \xNN}. */
     public static String text(ColumnType type, byte[] encoded) {
         return text(type, encoded, 0);

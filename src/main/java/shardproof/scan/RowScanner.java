@@ -150,10 +150,11 @@ public final class RowScanner implements AutoCloseable {
             throws FileFault {
         unmapped.clear();
         outsideRows = 0;
-        boolean firstReadOfArchive = role.owner() == FileRole.ARCHIVE && filter == null;
         ReadOptions today = ReadOptions.of(job, role.owner());
         ReadOptions options = formerMeanings ? today.withFormerMeanings() : today;
-        PathValues path = new PathValues(role.pathValues(), firstReadOfArchive ? role.folderValues() : Map.of());
+        PathValues path = filter == null
+                ? new PathValues(role.pathValues(), role.folderValues(), role.pathFault())
+                : new PathValues(role.pathValues(), Map.of());
         RowReader.BatchSink batches = batch -> scan(batch, role, sink);
         try {
             RowReader.Result read = filter == null
@@ -268,7 +269,11 @@ public final class RowScanner implements AutoCloseable {
         return kept;
     }
 
+    /** In a source, a row that contradicts its folder is no misplaced copy but a fault, which the reader finds. */
     private void comparePath(RowReader.Batch batch, FileRole.Data role) throws FileFault {
+        if (role.owner() != FileRole.ARCHIVE) {
+            return;
+        }
         for (Map.Entry<String, byte[]> named : role.pathValues().entrySet()) {
             int column = names.indexOf(named.getKey());
             if (batch.isStored(column)) {

@@ -44,6 +44,10 @@ public final class Draft {
         this.warnings = List.copyOf(warnings);
     }
 
+    String sourcePattern() {
+        return sharding.pattern();
+    }
+
     /** What the operator should see to before running the job. */
     public List<String> warnings() {
         return warnings;

@@ -2,6 +2,7 @@ package shardproof.survey;
 
 import com.google.common.collect.HashBiMap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import shardproof.common.BadInputException;
@@ -69,6 +71,38 @@ public final class Drafter {
         Optional<RdsTables> rds = RdsTables.find(source.top(), source.listed(), source.data());
         List<Entry> table = rds.isPresent() ? chooseTable(rds.get(), archiveFiles) : source.data();
         List<Excerpt> sourceFiles = read(source.top(), table);
+        List<String> folders = table.stream()
+                .map(entry -> entry.file().path())
+                .map(path -> rds.map(tables -> tables.folderOf(path)).orElse(Layout.folderOf(path)))
+                .toList();
+        List<SourceShape> shapes = SourceShape.candidates(source.top(), folders, rds.isPresent());
+        // Which folders hold a column depends on the pattern, and those columns may bear on every other guess.
+        List<String> earlier = List.copyOf(warnings);
+        Draft first = guess(source, archive, rds, folders, shapes, sourceFiles, archiveFiles);
+        List<Excerpt> whole = FolderColumns.addTo(sourceFiles, new SourcePattern(first.sourcePattern()));
+        if (whole.equals(sourceFiles)) {
+            return first;
+        }
+        warnings.retainAll(earlier);
+        warnings.add(
+                "The source's folders hold the columns %s. If one is no column of the table, move it from columns to source.uncompared."
+                        .formatted(Sets.difference(
+                                new TreeSet<>(Excerpt.names(whole)), Set.copyOf(Excerpt.names(sourceFiles)))));
+        List<SourceShape> chosen = shapes.stream()
+                .filter(shape -> shape.pattern().equals(first.sourcePattern()))
+                .toList();
+        return guess(source, archive, rds, folders, chosen, whole, archiveFiles);
+    }
+
+    private Draft guess(
+            Side source,
+            Side archive,
+            Optional<RdsTables> rds,
+            List<String> folders,
+            List<SourceShape> shapes,
+            List<Excerpt> sourceFiles,
+            List<Excerpt> archiveFiles)
+            throws IOException {
         Map<String, String> originalTypes =
                 rds.isPresent() ? rds.get().originalTypes(sourceFiles.getFirst().path(), store) : Map.of();
 
@@ -87,11 +121,7 @@ public final class Drafter {
         List<TypeGuess> pathColumnsFirst = candidates.stream()
                 .sorted(Comparator.comparing(column -> !archiveShape.columns().contains(column.name())))
                 .toList();
-        List<String> folders = table.stream()
-                .map(entry -> entry.file().path())
-                .map(path -> rds.map(tables -> tables.folderOf(path)).orElse(Layout.folderOf(path)))
-                .toList();
-        Sharding sharding = sharding(source, folders, rds.isPresent(), sourceFiles, pathColumnsFirst);
+        Sharding sharding = sharding(source, folders, shapes, rds.isPresent(), sourceFiles, pathColumnsFirst);
         List<String> placing = candidates.stream()
                 .map(TypeGuess::name)
                 .filter(name -> name.equals(sharding.rule().column())
@@ -151,10 +181,15 @@ public final class Drafter {
     }
 
     private Sharding sharding(
-            Side source, List<String> folders, boolean rds, List<Excerpt> files, List<TypeGuess> columns)
+            Side source,
+            List<String> folders,
+            List<SourceShape> shapes,
+            boolean rds,
+            List<Excerpt> files,
+            List<TypeGuess> columns)
             throws IOException {
         Sharding byMap = null;
-        for (SourceShape shape : SourceShape.candidates(source.top(), folders, rds)) {
+        for (SourceShape shape : shapes) {
             var pattern = new SourcePattern(shape.pattern());
             NavigableSet<Integer> shards = new TreeSet<>(shape.shards());
             if (!source.listed().exact()) {

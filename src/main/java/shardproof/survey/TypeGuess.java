@@ -44,6 +44,7 @@ record TypeGuess(Column column, String remark) {
             "time without time zone", TIME);
 
     private static final Pattern HAS_SCALE = Pattern.compile("DECIMAL\\([0-9]+, ?[1-9]");
+    private static final Pattern SCALE = Pattern.compile("DECIMAL\\([0-9]+, ?([0-9]{1,9})\\)");
     private static final Pattern SIXTEEN_BYTES = Pattern.compile("[0-9a-f]{32}");
 
     /** For each of the source's columns, in the order of its first file. */
@@ -68,8 +69,10 @@ record TypeGuess(Column column, String remark) {
     }
 
     private static Column type(List<ColumnSample> source, List<ColumnSample> archive, String original) {
-        // Writers give a column of NULLs whatever type they like.
-        boolean sourceSaysNothing = filled(source).isEmpty() && !filled(archive).isEmpty();
+        // Writers give a column of NULLs whatever type they like. But text may follow the sampled NULLs.
+        boolean sourceSaysNothing = filled(source).isEmpty()
+                && !filled(archive).isEmpty()
+                && source.stream().noneMatch(TypeGuess::mayHoldText);
         Column own = declared(sourceSaysNothing ? archive : source).orElseThrow();
         Optional<Column> archived = declared(archive).filter(column -> !isUntyped(column));
         Set<String> values = values(source.stream());
@@ -102,12 +105,14 @@ record TypeGuess(Column column, String remark) {
         if (reported != null && TextValues.readAs(scalar(reported), texts)) {
             return scalar(reported);
         }
+        int scale = scale(archive);
         // Numbers that are text on both sides stay text: they are more likely codes than amounts.
         return archived.map(Stream::of)
                 .orElseGet(() -> texts.isEmpty()
                         ? Stream.empty()
                         : Stream.of(UUID, DATE, TIMESTAMP).map(TypeGuess::scalar))
-                .filter(type -> TextValues.surviveRoundTrip(type, texts) && TextValues.readAs(type, archivedTexts))
+                .filter(type ->
+                        TextValues.surviveRoundTrip(type, scale, texts) && TextValues.readAs(type, archivedTexts))
                 .findFirst()
                 .orElse(own);
     }
@@ -124,6 +129,19 @@ record TypeGuess(Column column, String remark) {
 
     private static boolean isUntyped(Column column) {
         return column.type() == STRING || column.type() == BYTES;
+    }
+
+    /** The least scale of the samples' decimals. */
+    private static int scale(List<ColumnSample> samples) {
+        return samples.stream()
+                .flatMap(sample -> SCALE.matcher(sample.storedAs()).results())
+                .mapToInt(found -> Integer.parseInt(found.group(1)))
+                .min()
+                .orElse(0);
+    }
+
+    private static boolean mayHoldText(ColumnSample sample) {
+        return sample.storedAs().contains("BYTE_ARRAY");
     }
 
     private static boolean isText(ColumnSample sample) {

@@ -163,6 +163,9 @@ class InitAndPlanTest {
             Files.move(top.resolve("made/shard=" + shard + "/data_0.parquet"), to.resolve("part-0.parquet"));
         }
         assertThat(paths(init())).hasSize(4).containsOnly(top + "/source/" + pattern);
+        if (folder.startsWith("day=")) {
+            leaveOut("day");
+        }
         assertThat(Result.run("plan", draft, "--shards", "1,3").expect(0).out()).containsPattern("Rows +600 +1,200\n");
     }
 
@@ -246,10 +249,11 @@ class InitAndPlanTest {
     }
 
     @Test
-    void initDoesNotTakeBatchesForShards() throws SQLException {
+    void initDoesNotTakeBatchesForShards() throws SQLException, IOException {
         write("source", "tenant, id, 1 + i // 400 AS batch", "batch");
         write("archive", "tenant, id", "tenant");
         assertThat(paths(init())).containsExactly(top + "/source/");
+        leaveOut("batch");
         Result.run("plan", draft).expect(0);
     }
 
@@ -321,6 +325,16 @@ class InitAndPlanTest {
         assertThat(Result.run("plan", draft).expect(0).out())
                 .containsPattern("Files +2 +100\n")
                 .containsPattern("Rows +1,200 +~1,200\n");
+    }
+
+    /** Does what init advises for a source's folder that holds no column of the table. */
+    private void leaveOut(String folder) throws IOException {
+        assertThat(Result.run("plan", draft).expect(3).out()).contains("'" + folder + "'");
+        Files.writeString(
+                draft,
+                Files.readString(draft)
+                        .replaceFirst("(?m)^  " + folder + ": int.*\n", "")
+                        .replace("\nsource:\n", "\nsource:\n  uncompared: [" + folder + "]\n"));
     }
 
     private void writeCleanData() throws SQLException {

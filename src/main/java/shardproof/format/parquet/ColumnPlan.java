@@ -15,6 +15,6 @@ sealed interface ColumnPlan {
      */
     record Flat(int leaf, Conversion conversion, @Nullable Conversion lenient) implements ColumnPlan {}
 
-    /** Has a conversion for each of the column's leaves. */
-    record Nested(String name, int firstLeaf, List<Conversion> conversions, NestedNode root) implements ColumnPlan {}
+    /** Plans each of the column's leaves as if it stood alone. */
+    record Nested(String name, List<Flat> leaves, NestedNode root) implements ColumnPlan {}
 }

@@ -45,12 +45,8 @@ record ColumnPlanner(Schema schema, Writer writer, ReadOptions options, Set<Stri
                         "column %s has an invalid type, %s", FileFault.quote(leaf.name()), leaf.storedAs());
             }
         }
-        int first = field.firstLeaf();
         if (field.isLeaf() && !field.isRepeated()) {
-            return new ColumnPlan.Flat(
-                    first,
-                    conversion(first, column, false),
-                    options.archive() ? conversion(first, column, true) : null);
+            return flat(field.firstLeaf(), column);
         }
         Shape shape;
         try {
@@ -60,7 +56,12 @@ record ColumnPlanner(Schema schema, Writer writer, ReadOptions options, Set<Stri
         }
         Pairing pairing = new Pairing(field, differences);
         NestedNode root = pairing.node(shape, column);
-        return new ColumnPlan.Nested(field.name(), first, List.of(pairing.conversions), root);
+        return new ColumnPlan.Nested(field.name(), List.of(pairing.leaves), root);
+    }
+
+    private ColumnPlan.Flat flat(int leaf, Column column) {
+        return new ColumnPlan.Flat(
+                leaf, conversion(leaf, column, false), options.archive() ? conversion(leaf, column, true) : null);
     }
 
     private Conversion conversion(int leaf, Column column, boolean lenient) {
@@ -73,14 +74,14 @@ record ColumnPlanner(Schema schema, Writer writer, ReadOptions options, Set<Stri
     private final class Pairing {
         private final Field top;
         private final List<String> differences;
-        private final Conversion[] conversions;
+        private final ColumnPlan.Flat[] leaves;
 
         Pairing(Field top, List<String> differences) {
             this.top = top;
             this.differences = differences;
-            conversions = new Conversion[top.endLeaf() - top.firstLeaf()];
+            leaves = new ColumnPlan.Flat[top.endLeaf() - top.firstLeaf()];
             // A leaf that keeps this is below a mismatch, and none of its values is read.
-            Arrays.setAll(conversions, i -> conversion(top.firstLeaf() + i, new Column("", ColumnType.BYTES), false));
+            Arrays.setAll(leaves, i -> flat(top.firstLeaf() + i, new Column("", ColumnType.BYTES)));
         }
 
         NestedNode node(Shape shape, Column column) {
@@ -89,7 +90,7 @@ record ColumnPlanner(Schema schema, Writer writer, ReadOptions options, Set<Stri
             NestedNode.Kind kind = children.length == 0 ? NestedNode.Kind.MISMATCH : NestedNode.Kind.REPEATED;
             if (shape.kind() == Shape.Kind.VALUE) {
                 kind = NestedNode.Kind.VALUE;
-                conversions[firstLeaf] = conversion(shape.field().firstLeaf(), column, false);
+                leaves[firstLeaf] = flat(shape.field().firstLeaf(), column);
             } else if (shape.kind() == Shape.Kind.STRUCT && children.length > 0) {
                 kind = NestedNode.Kind.STRUCT;
             }

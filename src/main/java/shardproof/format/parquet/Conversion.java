@@ -230,10 +230,11 @@ final class Conversion {
         // The text of a float does not say which width it was rounded to.
         require(uuid ? type == ColumnType.BYTES : type != ColumnType.FLOAT);
         // Without an annotation, the byte 0x31 could be the number 1 or 49.
-        require(meaning != Meaning.BINARY || (type != ColumnType.INT && type != ColumnType.BOOL));
+        boolean number = type == ColumnType.INT || type == ColumnType.BOOL || (type == ColumnType.DECIMAL && !lenient);
+        require(meaning != Meaning.BINARY || !number);
         require(type != ColumnType.MAP && type != ColumnType.STRUCT);
-        if (lenient && !type.isNested()) {
-            out.putTextLeniently(type, bytes, offset, offset + length);
+        if (lenient) {
+            out.putTextLeniently(column, bytes, offset, offset + length);
         } else {
             out.putText(column, bytes, offset, offset + length);
         }

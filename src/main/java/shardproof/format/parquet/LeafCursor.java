@@ -5,6 +5,7 @@ import static shardproof.format.RowReader.BATCH_ROWS;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
 import shardproof.format.FileFault;
 import shardproof.row.ColumnVector;
 import shardproof.row.Encoder;
@@ -15,7 +16,9 @@ import shardproof.row.Scatter;
 final class LeafCursor {
     private final ChunkReader chunk;
     private final Memory.Share copies;
+    private final ReadContext context;
     private @Nullable Conversion conversion;
+    private @Nullable Conversion lenient;
 
     /** For each repetition level, the definition level from which its list has elements. */
     private int[] filledLevels = new int[0];
@@ -44,16 +47,18 @@ final class LeafCursor {
     private boolean conversionTried;
 
     LeafCursor(ReadContext context) {
+        this.context = context;
         chunk = new ChunkReader(context);
         copies = context.memory.new Share();
     }
 
-    void open(StoredChunk pages, Conversion newConversion, boolean totalOrder) throws FileFault {
-        conversion = newConversion;
+    void open(StoredChunk pages, ColumnPlan.Flat plan, boolean totalOrder) throws FileFault {
+        conversion = plan.conversion();
+        lenient = plan.lenient();
         entries = 0;
         entry = 0;
         entriesBefore = 0;
-        chunk.open(pages, newConversion, totalOrder);
+        chunk.open(pages, plan.conversion(), totalOrder);
     }
 
     void setFilledLevels(int[] levels) {
@@ -93,8 +98,20 @@ final class LeafCursor {
     }
 
     void copyValue(Encoder out) {
+        int start = out.size();
+        try {
+            requireNonNull(conversion).encode(window, value, out);
+        } catch (InvalidValueException strict) {
+            if (lenient == null) {
+                throw strict;
+            }
+            out.truncate(start);
+            lenient.encode(window, value, out);
+            context.defer(new FileFault(Code.VALUE_INVALID, String.valueOf(strict.getMessage()))
+                    .inColumn(lenient.stored().name()));
+        }
         entry++;
-        requireNonNull(conversion).encode(window, value++, out);
+        value++;
     }
 
     /** Passes over whole rows. Without a list above it the leaf has one entry a row, and reads only pages' headers. */

@@ -69,7 +69,7 @@ final class NestedColumnReader implements ColumnReader {
         assembled = 0;
         handedOut = 0;
         countedBytes = COUNTED_STEP_BYTES;
-        int count = newPlan.conversions().size();
+        int count = newPlan.leaves().size();
         if (leaves.length != count) {
             leaves = new LeafCursor[count];
             Arrays.setAll(leaves, _ -> new LeafCursor(context));
@@ -80,11 +80,11 @@ final class NestedColumnReader implements ColumnReader {
         }
         try {
             for (int i = 0; i < count; i++) {
-                int leaf = newPlan.firstLeaf() + i;
+                ColumnPlan.Flat leaf = newPlan.leaves().get(i);
                 leaves[i].open(
-                        group.chunks().get(leaf),
-                        newPlan.conversions().get(i),
-                        footer.totalOrders().get(leaf));
+                        group.chunks().get(leaf.leaf()),
+                        leaf,
+                        footer.totalOrders().get(leaf.leaf()));
             }
         } catch (FileFault e) {
             throw e.inColumn(newPlan.name());

@@ -90,11 +90,16 @@ public final class ParquetReader implements RowReader {
             throws FileFault {
         boolean checksWhole = file.isWhole() && choice == null;
         context.file.open(file);
-        context.startFile(options.archive() && checksWhole);
+        context.startFile(options.archive(), checksWhole);
         Footer footer = Footer.read(context.file, schemas);
         FileFault tableFormat = footer.writer().tableFormatFault();
         refuseOrDefer(tableFormat, options);
         refuseOrDefer(checksWhole ? UnlistedPages.between(context.file, footer) : null, options);
+        refuseOrDefer(
+                path.fault() == null
+                        ? null
+                        : new FileFault(path.fault().code(), path.fault().reason()),
+                options);
         List<ColumnPlan> plan;
         try {
             plan = plan(new ColumnPlanner(

@@ -21,6 +21,7 @@ final class ReadContext implements AutoCloseable {
     final StoredValues entries = new StoredValues();
 
     private int sharedEntries;
+    private boolean archive;
     private boolean checksReadBack;
     private @Nullable FileFault deferred;
 
@@ -28,9 +29,14 @@ final class ReadContext implements AutoCloseable {
         memory = new Memory(budget);
     }
 
-    void startFile(boolean checkReadBack) {
-        checksReadBack = checkReadBack;
+    void startFile(boolean ofArchive, boolean readWhole) {
+        archive = ofArchive;
+        checksReadBack = ofArchive && readWhole;
         deferred = null;
+    }
+
+    boolean isArchive() {
+        return archive;
     }
 
     /** A file's first fault ends the checks. */

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
 import shardproof.format.ColumnValues;
 import shardproof.format.FileFault;
 import shardproof.format.PathValues;
@@ -108,7 +109,7 @@ final class RowGroupReader implements RowReader.Batch {
                 column.keep(reader.values(size, column.entries()));
             } else {
                 checkState(!isStored(index), "a column is asked for that was not opened");
-                column.repeat(path.bound().get(columns.get(index).name()), size);
+                column.repeat(pathValue(columns.get(index)), size);
             }
             if (namesFolder(index)) {
                 checkFolder(columns.get(index).name(), column.expanded());
@@ -226,14 +227,27 @@ final class RowGroupReader implements RowReader.Batch {
         }
     }
 
+    /** The value of a column that the file lacks: its folder's, or else null for NULL. */
+    private byte @Nullable [] pathValue(Column column) throws FileFault {
+        byte[] value = path.bound().get(column.name());
+        if (value != null && value.length == 0) {
+            throw FileFault.of(
+                            Code.VALUE_INVALID,
+                            "the file leaves it to a folder whose name cannot be read exactly as %s",
+                            column.typeText())
+                    .inColumn(column.name());
+        }
+        return value;
+    }
+
     /** Whether a folder that the job's pattern does not bind is named after the column, and must be held to it. */
     private boolean namesFolder(int index) {
         return !path.unbound().isEmpty()
-                && context.checksReadBack()
+                && (context.checksReadBack() || !context.isArchive())
                 && path.unbound().containsKey(columns.get(index).name());
     }
 
-    private void checkFolder(String name, ColumnVector values) {
+    private void checkFolder(String name, ColumnVector values) throws FileFault {
         byte[] encoded = requireNonNull(path.unbound().get(name));
         boolean same = encoded.length > 0;
         if (same) {
@@ -243,11 +257,20 @@ final class RowGroupReader implements RowReader.Batch {
                 same &= values.same(row, expected, 0);
             }
         }
-        if (!same) {
-            context.deferReadBack(
-                    name,
-                    "a folder in the file's path is named after it, and a row holds another value than that folder."
-                            + " Query engines take the column from the folder, so give the folder another name");
+        if (same) {
+            return;
         }
+        String cause = "a folder in the file's path is named after it, and a row holds another value than that folder.";
+        if (!context.isArchive()) {
+            throw FileFault.of(
+                            Code.COLUMNS_DIFFER,
+                            "%s If nobody needs the folder's value, add its name and an equals sign, as in %s, to the"
+                                    + " source's `uncompared`",
+                            cause,
+                            FileFault.quote(name + "="))
+                    .inColumn(name);
+        }
+        context.deferReadBack(
+                name, cause + " Query engines take the column from the folder, so give the folder another name");
     }
 }
