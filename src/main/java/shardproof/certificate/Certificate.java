@@ -3,6 +3,7 @@ package shardproof.certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -54,11 +55,22 @@ public record Certificate(
 
     /** The condition that the compared rows meet, such as {@code id >= 10 and id < 20}; null if all were compared. */
     public @Nullable String condition() {
+        return condition(UnaryOperator.identity());
+    }
+
+    /** The same under the name that the column has in the export, and so in the database. */
+    @Nullable
+    String conditionInSource() {
+        return condition(
+                column -> terms.path("source").path("names").path(column).asString(column));
+    }
+
+    private @Nullable String condition(UnaryOperator<String> naming) {
         JsonNode range = terms.path("range");
         if (range.isMissingNode()) {
             return null;
         }
-        String column = range.path("column").asString();
+        String column = naming.apply(range.path("column").asString());
         List<String> bounds = new ArrayList<>();
         range.optional("from").ifPresent(from -> bounds.add(column + " >= " + from.asString()));
         range.optional("before").ifPresent(before -> bounds.add(column + " < " + before.asString()));

@@ -17,7 +17,7 @@ public enum License {
     }
 
     public String describe(Certificate certificate) {
-        String condition = certificate.condition();
+        String condition = certificate.conditionInSource();
         String files = "This licenses deleting the export's files"
                 + (condition == null ? "" : " that hold no row outside the range");
         return switch (this) {

@@ -1,7 +1,6 @@
 package shardproof.cli;
 
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +16,7 @@ import shardproof.api.ShardStatus;
 import shardproof.cli.client.Connection;
 import shardproof.cli.output.StatusReport;
 import shardproof.cli.output.Table;
+import shardproof.cli.output.Text;
 import shardproof.common.BadInputException;
 import shardproof.job.Job;
 import shardproof.reconcile.Offender;
@@ -67,7 +67,7 @@ final class ExplainCommand extends JobCommand {
             if (offender.archiveCopy() != null) {
                 say("At the verdict: " + StatusReport.detail(offender) + ".");
             }
-            explain(job, RowCopy.find(job, offender));
+            explain(job, listed.getKey(), offender, RowCopy.find(job, offender));
         }
         return ExitCode.OK;
     }
@@ -92,14 +92,15 @@ final class ExplainCommand extends JobCommand {
             case MISPLACED -> "A row lies in another folder than its own columns say.";
             case DUPLICATE -> "The key occurs more than once on one side.";
             case MISSING ->
-                "The key is in the source and not in the archive. Before you copy it back, make sure that it was not erased on purpose, and that the archive has no copy outside the job's range.";
+                "The key is in the source and not in the archive. Before you copy it back, make sure that it was not erased on purpose, and that the archive has no copy outside the job's range. Keep such a copy, which another job may have released.";
             case EXTRA ->
                 "The key is only in the archive. It may be the only copy of a row, so keep it until you know.";
             case ALTERED -> "The key is on both sides, with different content.";
         };
     }
 
-    private void explain(Job job, List<RowCopy> copies) {
+    private void explain(Job job, int shard, Offender offender, RowCopy.Found found) {
+        List<RowCopy> copies = found.shown();
         if (copies.isEmpty()) {
             say("Its files no longer hold the key. Run verify.");
             return;
@@ -110,9 +111,12 @@ final class ExplainCommand extends JobCommand {
             places.add(String.valueOf(index + 1), copy.side(), String.valueOf(copy.row()), copy.file());
         }
         places.print(out());
+        if (found.omitted() > 0) {
+            say("These files hold " + Text.count(found.omitted()) + " more copies, which were compared too.");
+        }
         List<Integer> all = IntStream.range(0, job.columns().size()).boxed().toList();
         List<Integer> differing =
-                all.stream().filter(column -> differs(copies, column)).toList();
+                all.stream().filter(column -> RowCopy.differ(copies, column)).toList();
         if (!differing.isEmpty()) {
             say("Columns that differ: "
                     + String.join(
@@ -122,18 +126,27 @@ final class ExplainCommand extends JobCommand {
                                     .map(Column::name)
                                     .toList())
                     + (values ? "" : " (--values shows them)"));
-        } else if (copies.size() > 1) {
-            say("The copies are equal in every column.");
+        } else if (copies.size() > 1 && offender.namesEveryFile()) {
+            say(
+                    leavesColumnsOut(job, shard)
+                            ? "The copies are equal in the job's columns. They may differ in those that it leaves uncompared."
+                            : "The copies are equal in every column.");
+        }
+        if (!offender.namesEveryFile()) {
+            if (differing.isEmpty()) {
+                say("The copies in these files are equal.");
+            }
+            say(
+                    "Other files may hold further copies, which were NOT compared. Keep those, and run verify after a repair.");
         }
         if (values) {
             printValues(job, copies, differing.isEmpty() ? all : differing);
         }
     }
 
-    private static boolean differs(List<RowCopy> copies, int column) {
-        byte[] first = copies.getFirst().values().get(column);
-        return copies.stream()
-                .anyMatch(copy -> !Arrays.equals(first, copy.values().get(column)));
+    private static boolean leavesColumnsOut(Job job, int shard) {
+        return !job.archiveSettings().uncompared().isEmpty()
+                || !job.settingsOf(shard).uncompared().isEmpty();
     }
 
     private void printValues(Job job, List<RowCopy> copies, List<Integer> columns) {

@@ -22,6 +22,7 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
 import shardproof.api.UnavailableException;
+import shardproof.cli.output.RelayedOutput;
 import shardproof.cli.output.StandardOutput;
 import shardproof.cli.output.Text;
 import shardproof.common.BadInputException;
@@ -99,10 +100,10 @@ public final class Main {
         System.setProperty("picocli.converters.excludes", "java\\.sql\\..*");
         int status = ExitCode.CRASHED;
         try {
-            status = run(
-                    new PrintWriter(new StandardOutput(), true, UTF_8),
-                    new PrintWriter(new FileOutputStream(FileDescriptor.err), true, UTF_8),
-                    arguments);
+            boolean relayed = arguments.length > 0 && arguments[0].equals("release") && RelayedOutput.isNeeded();
+            var out = new PrintWriter(relayed ? new RelayedOutput() : new StandardOutput(), true, UTF_8);
+            var err = new PrintWriter(new FileOutputStream(FileDescriptor.err), true, UTF_8);
+            status = run(out, err, out::close, arguments);
         } catch (Throwable crash) {
             // Left to the JVM this would exit with 1, which means MISMATCH.
             crash.printStackTrace(System.err);
@@ -113,6 +114,10 @@ public final class Main {
 
     /** Runs one command line in this process. */
     public static int run(PrintWriter out, PrintWriter err, String... arguments) {
+        return run(out, err, out::flush, arguments);
+    }
+
+    private static int run(PrintWriter out, PrintWriter err, Runnable endOutput, String... arguments) {
         var line = new CommandLine(new Main());
         line.getCommandSpec().version("shardproof " + Main.class.getPackage().getImplementationVersion());
         Map<String, Class<?>> commands = commands();
@@ -129,6 +134,7 @@ public final class Main {
                 .setParameterExceptionHandler((wrong, _) -> wrongCall(wrong, err))
                 .setExecutionExceptionHandler((failure, _, _) -> failed(failure, err))
                 .execute(arguments);
+        endOutput.run();
         if (out.checkError()) {
             // A cut-off certificate or list of files must not look like a whole one.
             err.println("shardproof: standard output could not be written");

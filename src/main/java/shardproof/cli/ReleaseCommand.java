@@ -11,6 +11,7 @@ import shardproof.api.Request;
 import shardproof.cli.client.Connection;
 import shardproof.cli.output.FileList;
 import shardproof.evidence.EvidenceFolder;
+import shardproof.job.Job;
 
 @Command(
         description = {
@@ -31,6 +32,10 @@ final class ReleaseCommand extends GateCommand {
 
     @Override
     public Integer call() throws IOException {
+        // First, so that no way of failing leaves an earlier list behind.
+        if (folder != null) {
+            new EvidenceFolder(folder).removeSourceFiles(scope.required(Job.MAX_SHARDS));
+        }
         Request.Check request = request(true);
         EvidenceFolder evidence = folder == null ? null : EvidenceFolder.create(folder);
         try (Connection service = where.open()) {

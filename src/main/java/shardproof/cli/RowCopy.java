@@ -5,10 +5,12 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import shardproof.format.FileFault;
 import shardproof.format.ReadOptions;
 import shardproof.format.parquet.ParquetReader;
@@ -32,11 +34,26 @@ import shardproof.store.Stores;
 record RowCopy(String side, String file, long row, List<byte[]> values) {
     private static final int MAX_COPIES_PER_FILE = 16;
 
+    /**
+     * The copies of a key in some files.
+     *
+     * @param omitted how many more there are. None of them differs in a column in which the {@code shown} agree.
+     */
+    record Found(List<RowCopy> shown, long omitted) {}
+
+    /** Whether the copies differ in a column. */
+    static boolean differ(List<RowCopy> copies, int column) {
+        byte[] first = copies.getFirst().values().get(column);
+        return copies.stream()
+                .anyMatch(copy -> !Arrays.equals(first, copy.values().get(column)));
+    }
+
     /** Reads the files that the offender names, as they are now. */
-    static List<RowCopy> find(Job job, Offender offender) throws IOException {
+    static Found find(Job job, Offender offender) throws IOException {
         var layout = new Layout(job);
         Predicate<List<byte[]>> hasKey = hasKey(job.columns(), offender.key());
         List<RowCopy> copies = new ArrayList<>();
+        var omitted = new AtomicLong();
         try (Store stores = Stores.open();
                 var reader = new ParquetReader(job.columns())) {
             Store store = stores.withProfiles(job.profiles());
@@ -53,8 +70,13 @@ record RowCopy(String side, String file, long row, List<byte[]> values) {
                     store.read(file, content);
                     reader.readRows(content, ReadOptions.of(job, data.owner()), data.pathValues(), values -> {
                         row.incrementAndGet();
-                        if (copies.size() < limit && hasKey.test(values)) {
+                        if (!hasKey.test(values)) {
+                            return;
+                        }
+                        if (copies.size() < limit || differsAnew(copies, values)) {
                             copies.add(new RowCopy(side, path, row.get(), List.copyOf(values)));
+                        } else {
+                            omitted.incrementAndGet();
                         }
                     });
                 } catch (FileFault fault) {
@@ -62,7 +84,14 @@ record RowCopy(String side, String file, long row, List<byte[]> values) {
                 }
             }
         }
-        return copies;
+        return new Found(copies, omitted.get());
+    }
+
+    /** Whether the row differs in a column in which all the copies agree. */
+    private static boolean differsAnew(List<RowCopy> copies, List<byte[]> values) {
+        List<byte[]> first = copies.getFirst().values();
+        return IntStream.range(0, values.size())
+                .anyMatch(column -> !Arrays.equals(first.get(column), values.get(column)) && !differ(copies, column));
     }
 
     /** Compares as text, since the text of a key that is not UTF-8 does not parse back to its bytes. */

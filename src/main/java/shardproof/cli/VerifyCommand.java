@@ -49,6 +49,9 @@ final class VerifyCommand extends JobCommand {
         }
         List<Integer> shards = scope.orAll(file.job());
         EvidenceFolder evidence = folder == null ? null : EvidenceFolder.create(folder);
+        if (evidence != null) {
+            evidence.removeSourceFiles(shards);
+        }
         try (Connection service = where.openOrCreate(file.job())) {
             RunWatcher.Ended ended = RunWatcher.verify(service, file, shards, err());
             boolean released = true;

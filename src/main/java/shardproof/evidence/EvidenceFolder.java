@@ -108,7 +108,20 @@ public record EvidenceFolder(Path folder) implements Manifest.Nodes {
     public void saveSourceFiles(int shard, List<String> files) throws IOException {
         var text = new StringBuilder();
         files.forEach(file -> text.append(file).append('\0'));
-        write(folder.resolve("shard-" + shard + ".files0"), text.toString().getBytes(UTF_8));
+        write(sourceFiles(shard), text.toString().getBytes(UTF_8));
+    }
+
+    /** To be called before these shards are checked again: a list may name files that have changed since it was saved. */
+    public void removeSourceFiles(List<Integer> shards) throws IOException {
+        if (Files.isDirectory(folder)) {
+            for (int shard : shards) {
+                Files.deleteIfExists(sourceFiles(shard));
+            }
+        }
+    }
+
+    private Path sourceFiles(int shard) {
+        return folder.resolve("shard-" + shard + ".files0");
     }
 
     /**

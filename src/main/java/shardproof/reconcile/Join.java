@@ -38,7 +38,12 @@ public final class Join {
     /** An offending key, in its canonical encoding. {@code columns} are those that differ if it is altered. */
     @SuppressWarnings("ArrayRecordComponent")
     public record Offence(
-            Offender.Kind kind, byte[] key, List<Place> places, Offender.@Nullable Copy copy, List<Integer> columns) {}
+            Offender.Kind kind,
+            byte[] key,
+            List<Place> places,
+            boolean placesCut,
+            Offender.@Nullable Copy copy,
+            List<Integer> columns) {}
 
     /**
      * What the joined rows add up to, to be held against what the scans found.
@@ -192,6 +197,7 @@ public final class Join {
                             kind,
                             table.bytes(key),
                             table.places(key),
+                            table.placesCut(key),
                             table.copy(key),
                             kind == Offender.Kind.ALTERED ? table.differingColumns(key) : List.of()));
                 }

@@ -30,9 +30,14 @@ final class KeyTable {
     private static final int COPY_FOUND = 128;
     private static final int KEY_ONLY = 256;
 
+    private static final int PLACES_CUT = 512;
+
+    /** For each side. A file has a place in each run that names it, so this is more than the files that are listed. */
     private static final int MAX_FURTHER_PLACES = 2 * (Offender.MAX_FILES - 1);
 
     private final int columnBytes;
+
+    /** By the entry of the side's first place. */
     private final Map<Integer, List<Join.Place>> furtherPlaces = new HashMap<>();
 
     /** For each key, the exclusive or of its rows' column fingerprints, and then its bytes. */
@@ -118,8 +123,8 @@ final class KeyTable {
             entries[placeAt] = (long) place.input() << Integer.SIZE | place.file();
         } else {
             flags |= REPEATED;
-            if (!place.equals(place(placeAt))) {
-                addPlace(key, place);
+            if (!place.equals(place(placeAt)) && !addPlace(placeAt, place)) {
+                flags |= PLACES_CUT;
             }
         }
         entries[at + FLAGS] = flags
@@ -179,15 +184,20 @@ final class KeyTable {
         if (has(key, IN_ARCHIVE)) {
             places.add(place(key * STRIDE + ARCHIVE_PLACE));
         }
-        places.addAll(furtherPlaces.getOrDefault(key, List.of()));
+        places.addAll(furtherPlaces.getOrDefault(key * STRIDE + SOURCE_PLACE, List.of()));
+        places.addAll(furtherPlaces.getOrDefault(key * STRIDE + ARCHIVE_PLACE, List.of()));
         return places;
     }
 
-    private void addPlace(int key, Join.Place place) {
-        List<Join.Place> further = furtherPlaces.computeIfAbsent(key, _ -> new ArrayList<>(1));
-        if (further.size() < MAX_FURTHER_PLACES && !further.contains(place)) {
-            further.add(place);
-        }
+    /** Whether the key lies in more than its {@link #places}. */
+    boolean placesCut(int key) {
+        return has(key, PLACES_CUT);
+    }
+
+    /** Returns false if there is no room. */
+    private boolean addPlace(int first, Join.Place place) {
+        List<Join.Place> further = furtherPlaces.computeIfAbsent(first, _ -> new ArrayList<>(1));
+        return further.contains(place) || (further.size() < MAX_FURTHER_PLACES && further.add(place));
     }
 
     private boolean has(int key, int flag) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param sourceFiles the files that hold the key, up to {@link #MAX_FILES} a side
  * @param archiveCopy for a misplaced source row, what the archive holds under its key, in whichever shard
  * @param columns for an altered key, the columns that differ
+ * @param allFiles for a duplicate or misplaced key, whether no file is left out. An earlier version's list does not say.
  */
 public record Offender(
         Kind kind,
@@ -20,11 +21,17 @@ public record Offender(
         List<String> sourceFiles,
         List<String> archiveFiles,
         @Nullable Copy archiveCopy,
-        @Nullable List<String> columns) {
+        @Nullable List<String> columns,
+        @Nullable Boolean allFiles) {
     public static final int MAX_FILES = 8;
 
     public Offender(Kind kind, Map<String, String> key, List<String> sourceFiles, List<String> archiveFiles) {
-        this(kind, key, sourceFiles, archiveFiles, null, null);
+        this(kind, key, sourceFiles, archiveFiles, null, null, null);
+    }
+
+    /** Whether the lists of files are known to be whole, so that their copies speak for all. */
+    public boolean namesEveryFile() {
+        return !kind.mayRepeat() || Boolean.TRUE.equals(allFiles);
     }
 
     /** The order in which a shard's offenders are listed: by kind, and then by the text of the key. */
@@ -50,6 +57,11 @@ public record Offender(
         MISSING,
         EXTRA,
         ALTERED;
+
+        /** Whether a side may hold such a key more than once. */
+        public boolean mayRepeat() {
+            return this == MISPLACED || this == DUPLICATE;
+        }
 
         @JsonValue
         public String label() {

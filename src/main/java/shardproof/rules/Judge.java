@@ -107,7 +107,8 @@ public final class Judge {
         if (objection != null) {
             return Ruling.of(Verdict.REFUSED, objection);
         }
-        return facts.guard().review(compare(facts, drilled), offences);
+        Ruling ruling = facts.guard().review(compare(facts, drilled), offences);
+        return facts.guard().withLoss(ruling, sides.archive().count());
     }
 
     /**

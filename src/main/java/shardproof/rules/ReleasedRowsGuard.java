@@ -29,7 +29,8 @@ public record ReleasedRowsGuard(
         boolean ranged) {
 
     private static final String RESTORE_THE_SOURCE =
-            "Move any new or changed file out of the source, finish the deletion, or export the whole shard again";
+            "Move any new or changed file out of the source, or export the whole shard again into a new folder."
+                    + " Delete no more of its files, not even from an earlier list, unless an audit has just passed";
     private static final String RESTORE_THE_ARCHIVE = "Put back the archive files that were removed or rewritten."
             + " Or move the new source files and the later archive rows aside, verify against the released digest,"
             + " and bring them back, the rows in files of their own. If released rows are meant to change,"
@@ -52,6 +53,22 @@ public record ReleasedRowsGuard(
     /** Whether the shard is refused whatever the archive holds. */
     boolean sourceLacksRows() {
         return remainingSource != null && remainingSource.rows() < remainingSource.releasedRows();
+    }
+
+    /** Puts before a refusal for a changed source the loss of released rows that the archive's count shows by itself. */
+    Judge.Ruling withLoss(Judge.Ruling ruling, long archiveRows) {
+        if (ruling.code() != Code.RELEASED_ROWS_AT_RISK
+                || remainingSource == null
+                || archiveRows >= remainingSource.releasedRows()) {
+            return ruling;
+        }
+        return new Judge.Ruling(
+                ruling.verdict(),
+                ruling.code(),
+                "the archive has LOST rows: it holds only " + archiveRows + " rows of the "
+                        + remainingSource.releasedRows() + " released, and what is left of the source may be the only"
+                        + " copy of the others. Put back the archive files that were removed or rewritten. Also, "
+                        + ruling.reason());
     }
 
     Judge.Ruling review(Judge.Ruling ruling, Decision.Offences offences) {
@@ -82,6 +99,11 @@ public record ReleasedRowsGuard(
         if (ranged && (extra || offences.has(Offender.Kind.MISSING))) {
             advice.add("a missing or extra key may have a copy outside the range on the other side;"
                     + " look for one before you add or remove a row");
+        }
+        // Two ranges share no row, but a key that was given out again lies in both.
+        if (ranged && offences.has(Offender.Kind.MISSING)) {
+            advice.add("an archive row outside the range may be the only copy of one that another job has released,"
+                    + " so keep it");
         }
         return new Judge.Ruling(Verdict.MISMATCH, null, advice.isEmpty() ? null : String.join(". Also, ", advice));
     }

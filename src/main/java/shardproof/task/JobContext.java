@@ -20,10 +20,10 @@ import shardproof.scan.RowScanner;
  */
 public record JobContext(String id, Job job, String hashKey, List<String> slots, boolean formerMeanings) {
     /** Differs between any two builds that could give a kept task different results. */
-    public static final String RESULTS = Json.sha256("tasks 3", RowScanner.ALGORITHMS);
+    public static final String RESULTS = Json.sha256("tasks 4", RowScanner.ALGORITHMS);
 
     /** Differs between any two builds of which one could not work for the other. */
-    public static final String SOFTWARE = Json.sha256("protocol 5", RESULTS);
+    public static final String SOFTWARE = Json.sha256("protocol 6", RESULTS);
 
     /** Gives each of the job's columns the slot of its position. */
     public JobContext(String id, Job job, String hashKey) {

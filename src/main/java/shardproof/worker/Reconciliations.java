@@ -139,17 +139,24 @@ record Reconciliations(TaskContext context, Scratch scratch, EvidenceStore evide
                 .map(name -> job.columns().get(Column.names(job.columns()).indexOf(name)))
                 .toList();
         List<Offender> offenders = join.offences().stream()
-                .map(offence -> new Offender(
-                        offence.kind(),
-                        Values.keyText(keyColumns, offence.key()),
-                        files(offence, task.inputs(), Side.SOURCE, paths),
-                        files(offence, task.inputs(), Side.ARCHIVE, paths),
-                        offence.copy(),
-                        offence.kind() != Offender.Kind.ALTERED
-                                ? null
-                                : offence.columns().stream()
-                                        .map(column -> job.columns().get(column).name())
-                                        .toList()))
+                .map(offence -> {
+                    List<String> source = files(offence, task.inputs(), Side.SOURCE, paths);
+                    List<String> archive = files(offence, task.inputs(), Side.ARCHIVE, paths);
+                    boolean all = !offence.placesCut() && Math.max(source.size(), archive.size()) <= Offender.MAX_FILES;
+                    return new Offender(
+                            offence.kind(),
+                            Values.keyText(keyColumns, offence.key()),
+                            source.subList(0, Math.min(source.size(), Offender.MAX_FILES)),
+                            archive.subList(0, Math.min(archive.size(), Offender.MAX_FILES)),
+                            offence.copy(),
+                            offence.kind() != Offender.Kind.ALTERED
+                                    ? null
+                                    : offence.columns().stream()
+                                            .map(column ->
+                                                    job.columns().get(column).name())
+                                            .toList(),
+                            offence.kind().mayRepeat() ? all : null);
+                })
                 .toList();
         return new Result.Joined(OffenderList.of(Offender.sorted(offenders)), join.totals(), join.sums());
     }
@@ -192,6 +199,6 @@ record Reconciliations(TaskContext context, Scratch scratch, EvidenceStore evide
                 files.add(requireNonNull(paths.get(place)));
             }
         }
-        return List.copyOf(files).subList(0, Math.min(files.size(), Offender.MAX_FILES));
+        return List.copyOf(files);
     }
 }

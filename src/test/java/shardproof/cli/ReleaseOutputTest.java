@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.cli.output.FileList;
+import shardproof.cli.output.RelayedOutput;
 import shardproof.cli.output.StandardOutput;
 import shardproof.common.Jvm;
 
@@ -80,6 +81,52 @@ class ReleaseOutputTest {
         assertThat(printed.lines()).allSatisfy(name -> assertThat(Path.of(name)).isRegularFile());
     }
 
+    /** A kill within a write cannot be forced, so this shows that another process writes the file, even after a kill. */
+    @Test
+    void namesThatAKilledProcessHasPrintedReachTheirFileWhole() throws Exception {
+        Path list = root.resolve("list");
+        Process printer = Jvm.process(List.of(), EndlessNames.class, List.of())
+                .redirectOutput(list.toFile())
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        while (printer.isAlive() && Files.size(list) == 0) {
+            Thread.sleep(1);
+        }
+        ProcessHandle relay = printer.children().findFirst().orElseThrow();
+        printer.destroyForcibly();
+        assertThat(printer.waitFor()).isEqualTo(137);
+        while (relay.isAlive() && relay.info().command().isPresent()) {
+            Thread.sleep(1);
+        }
+        assertThat(Files.readString(list)).endsWith("\n");
+        assertThat(Files.readAllLines(list)).containsOnly(FOLDER + "file");
+    }
+
+    @Test
+    void aReleaseIntoAFileIsWholeWhenItExitsAndFailsIfTheFileIsNot() throws Exception {
+        Site site = Site.generate(root.resolve(FOLDER.substring(1)), "--damage", "none", "--file-rows", 5);
+        site.onJob("verify").expect(0);
+        List<String> release =
+                List.of("release", site.saveCertificate(0).toString(), "--shard=0", "--state=" + site.state());
+        assertThat(Result.of(Jvm.process(List.of(), Main.class, release))
+                        .expect(0)
+                        .out()
+                        .lines())
+                .containsExactlyInAnyOrderElementsOf(Site.dataFiles(site.sourceFolder(0)).stream()
+                        .map(Path::toString)
+                        .toList());
+
+        // The list is appended to a file that is a few names short of the limit, which the state stays far below.
+        Path list = root.resolve("list");
+        Files.writeString(list, "\n".repeat((16 << 20) - 2500));
+        ProcessBuilder limited = Jvm.process(List.of(), Main.class, release);
+        limited.command().addAll(0, List.of("bash", "-c", "ulimit -f 16384 && exec \"$@\" >>\"$0\"", list.toString()));
+        assertThat(Result.of(limited).expect(ExitCode.CRASHED).err()).contains("standard output could not be written");
+        assertThat(Files.readString(list).strip().lines())
+                .hasSize(2)
+                .allSatisfy(name -> assertThat(Path.of(name)).isRegularFile());
+    }
+
     @Test
     void aFileThatCannotGrowKeepsWholeNames() throws Exception {
         Result result = withTinyFiles(Names.class);
@@ -101,6 +148,15 @@ class ReleaseOutputTest {
         ProcessBuilder process = Jvm.process(List.of("-XX:-UsePerfData"), main, List.of(arguments));
         process.command().addAll(0, List.of("bash", "-c", "ulimit -f 4 && exec \"$@\"", "bash"));
         return Result.of(process);
+    }
+
+    static final class EndlessNames {
+        private EndlessNames() {}
+
+        public static void main(String[] arguments) {
+            new FileList(new PrintWriter(new RelayedOutput(), true, UTF_8), false)
+                    .print(Collections.nCopies(Integer.MAX_VALUE, FOLDER + "file"));
+        }
     }
 
     /** Prints a hundred long names, as a release does. */

@@ -383,7 +383,7 @@ class ReleasedShardTest extends OnSite {
         JobStatus status = site.verify();
         assertThat(verdicts(status)).containsExactly(VERIFIED, REFUSED, VERIFIED);
         assertThat(reason(status, 1))
-                .contains("holds 3 of the 6 rows released", "manifest is lost", "finish the deletion");
+                .contains("holds 3 of the 6 rows released", "manifest is lost", "unless an audit has just passed");
         assertThat(status.shards().get(1).offenders()).isNullOrEmpty();
 
         site.delete(source(1));
@@ -447,7 +447,7 @@ class ReleasedShardTest extends OnSite {
 
     private void assertRefused(String... causes) {
         assertRefusedWith(ObjectArrays.concat(
-                causes, new String[] {"finish the deletion", "export the whole shard again"}, String.class));
+                causes, new String[] {"Delete no more of its files", "export the whole shard again"}, String.class));
     }
 
     private void assertRefusedWith(String... words) {

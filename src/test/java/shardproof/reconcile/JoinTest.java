@@ -157,6 +157,7 @@ class JoinTest {
 
         assertThat(join.offences()).map(Join.Offence::kind).containsExactly(Offender.Kind.DUPLICATE);
         assertThat(join.offences().getFirst().places()).doesNotHaveDuplicates().hasSize(2 * Offender.MAX_FILES - 1);
+        assertThat(join.offences().getFirst().placesCut()).isTrue();
         assertThat(Offender.Kind.DUPLICATE.label()).isEqualTo("duplicate");
     }
 

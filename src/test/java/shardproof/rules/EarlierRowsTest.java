@@ -132,7 +132,7 @@ class EarlierRowsTest {
     }
 
     private static Offender offender(Offender.Kind kind, String id, Offender.@Nullable Copy copy) {
-        return new Offender(kind, Map.of("id", id), List.of(), List.of(), copy, null);
+        return new Offender(kind, Map.of("id", id), List.of(), List.of(), copy, null, null);
     }
 
     private static @Nullable String whyKeep(ShardState... shards) {

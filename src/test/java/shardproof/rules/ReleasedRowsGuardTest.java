@@ -77,11 +77,24 @@ class ReleasedRowsGuardTest {
     }
 
     @Test
+    void aRefusalSaysIfTheArchiveHasFewerRowsThanWereReleased() {
+        ReleasedRowsGuard guard = remainingSource(5, true, false);
+        Judge.Ruling refused = guard.review(PASS, NONE);
+
+        assertRefused(guard.withLoss(refused, 5), "only 5 rows of the 6 released");
+        assertThat(guard.withLoss(refused, 6)).isEqualTo(refused);
+        assertThat(guard.withLoss(DIFFER, 5)).isEqualTo(DIFFER);
+        assertThat(ReleasedRowsGuard.none(0).withLoss(refused, 5)).isEqualTo(refused);
+    }
+
+    @Test
     void underARangeAKeyMayHaveCrossedTheCutOff() {
         var guard = new ReleasedRowsGuard(0, false, null, null, null, null, true);
 
-        assertThat(guard.review(DIFFER, EXTRA).reason()).contains("outside the range");
-        assertThat(guard.review(DIFFER, MISSING).reason()).contains("outside the range");
+        assertThat(guard.review(DIFFER, EXTRA).reason())
+                .contains("outside the range")
+                .doesNotContain("keep");
+        assertThat(guard.review(DIFFER, MISSING).reason()).contains("outside the range", "keep it");
         assertThat(guard.review(DIFFER, ALTERED)).isEqualTo(DIFFER);
     }
 

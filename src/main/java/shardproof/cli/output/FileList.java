@@ -14,7 +14,7 @@ import java.util.Optional;
  */
 public record FileList(PrintWriter out, boolean nulEnded) {
     /** Linux passes a write of up to this size through a pipe in one piece. */
-    private static final int PIPE_BUF = 4096;
+    static final int PIPE_BUF = 4096;
 
     /** What {@code xargs} splits at or unquotes, and whatever another reader of lines may take for a line's end. */
     private static final CharMatcher NEEDS_NUL =

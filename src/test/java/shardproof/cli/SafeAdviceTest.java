@@ -1,0 +1,146 @@
+package shardproof.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** An operator who does as the messages and lists say loses no row. */
+class SafeAdviceTest {
+    private static final String SOURCE = "path: 'src/shard={shard}/'";
+    private static final String ALL_EQUAL = "The copies are equal in every column.";
+
+    private SqlSite site;
+
+    @BeforeEach
+    void makeSite(@TempDir Path temporary) throws IOException {
+        site = new SqlSite(temporary.toRealPath());
+        site.describe("body: string");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8, true", "9, false", "20, false"})
+    void explainCallsCopiesEqualOnlyIfItHasReadEveryFile(int files, boolean whole) throws IOException, SQLException {
+        site.write("src/shard=0/a.parquet", row(1));
+        Path first = site.write("arc/0.parquet", row(1));
+        for (int file = 1; file < files; file++) {
+            Files.copy(first, first.resolveSibling(file + ".parquet"));
+        }
+        String said = explain();
+        assertThat(said.contains(ALL_EQUAL)).isEqualTo(whole);
+        assertThat(said.contains("NOT compared")).isEqualTo(!whole);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a, " + ALL_EQUAL, "new, Columns that differ: body"})
+    void explainComparesEveryCopyInAFile(String last, String finding) throws IOException, SQLException {
+        site.write("src/shard=0/a.parquet", row(1));
+        site.write("arc/a.parquet", "SELECT 1 AS id, IF(i < 39, 'a', '" + last + "') AS body FROM range(40) t(i)");
+        assertThat(explain()).contains(finding, "more copies");
+    }
+
+    @Test
+    void explainDoesNotSpeakForUncomparedColumns() throws IOException, SQLException {
+        site.write("src/shard=0/a.parquet", row(1));
+        site.write("arc/a.parquet", "SELECT 1 AS id, 'a' AS body, i AS note FROM range(2) t(i)");
+        site.describe("body: string", SOURCE, "path: arc/, uncompared: [note]", "");
+        assertThat(explain()).contains("leaves uncompared").doesNotContain(ALL_EQUAL);
+    }
+
+    @Test
+    void oneSidesFilesDoNotCrowdOutTheOthers() throws IOException, SQLException {
+        Path first = site.write("src/shard=0/0.parquet", row(1));
+        for (int file = 1; file < 20; file++) {
+            Files.copy(first, first.resolveSibling(file + ".parquet"));
+        }
+        for (int file = 0; file < 3; file++) {
+            site.write("arc/" + file + ".parquet", row(1));
+        }
+        JsonNode offender = site.verify().path("offenders").path(0);
+        assertThat(offender.path("sourceFiles")).hasSize(8);
+        assertThat(offender.path("archiveFiles")).hasSize(3);
+        assertThat(offender.path("allFiles").asBoolean()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHalfDeletedShardIsNeverToldToGoOnWithoutAnAudit(boolean archiveLosesRows) throws IOException, SQLException {
+        for (int id = 1; id <= 3; id++) {
+            site.write("src/shard=0/" + id + ".parquet", row(id));
+            site.write("arc/" + id + ".parquet", row(id));
+        }
+        site.run("verify", site.job(), "--release", "--shard", 0).expect(0);
+        Files.delete(site.root().resolve("src/shard=0/1.parquet"));
+        Files.delete(site.root().resolve("src/shard=0/2.parquet"));
+        site.write("src/shard=0/late.parquet", row(9));
+        if (archiveLosesRows) {
+            Files.delete(site.root().resolve("arc/3.parquet"));
+        }
+        JsonNode shard = site.verify();
+        assertThat(shard.path("code").asString()).isEqualTo("released-rows-at-risk");
+        assertThat(shard.path("reason").asString())
+                .containsIgnoringCase("delete no more")
+                .contains(archiveLosesRows ? "holds only 2 rows of the 3 released" : "unless an audit has just passed");
+        site.run("audit", site.job()).expect(archiveLosesRows ? 1 : 0);
+    }
+
+    @Test
+    void aMissingKeysCopyOutsideTheRangeIsToBeKept() throws IOException, SQLException {
+        site.write("src/shard=0/a.parquet", "SELECT 1 AS id, 2025 AS year");
+        site.write("arc/a.parquet", "SELECT 1 AS id, 2024 AS year");
+        site.describe("year: int", SOURCE, "path: arc/", "range: {column: year, from: 2025}");
+        assertThat(site.verify().path("reason").asString()).contains("outside the range", "so keep it");
+    }
+
+    @Test
+    void theLicensedDeleteNamesTheDatabasesColumn() throws IOException, SQLException {
+        site.write("src/shard=0/a.parquet", "SELECT 1 AS id, 1 AS inserted, 20 AS ts");
+        site.write("arc/a.parquet", "SELECT 1 AS id, 1 AS ts, 20 AS event");
+        site.describe(
+                "ts: int, event: int",
+                SOURCE + ", rows: 1, names: {ts: inserted, event: ts}",
+                "path: arc/",
+                "range: {column: ts, before: 10}");
+        Path saved = site.root().resolve("saved");
+        assertThat(site.run("verify", site.job(), "--release", "--shard", 0, "--out", saved)
+                        .expect(0)
+                        .err())
+                .contains("rows with inserted < 10");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRefusedShardKeepsNoEarlierList(boolean byVerify) throws IOException, SQLException {
+        site.write("src/shard=0/a.parquet", row(1));
+        site.write("arc/a.parquet", row(1));
+        Path saved = site.root().resolve("saved");
+        Object[] verify = {"verify", site.job(), "--release", "--shard", 0, "--out", saved};
+        site.run(verify).expect(0);
+        Object[] again = byVerify ? verify : new Object[] {"release", saved, "--shard", 0, "--out", saved};
+        site.run(again).expect(0);
+        assertThat(saved.resolve("shard-0.files0")).content().contains("a.parquet");
+
+        site.write("src/shard=0/a.parquet", row(1) + " UNION ALL " + row(2));
+        site.run(again).expect(1);
+        assertThat(saved.resolve("shard-0.files0")).doesNotExist();
+        assertThat(saved.resolve("shard-0.receipt.json")).exists();
+    }
+
+    private String explain() {
+        assertThat(site.outcome()).isEqualTo("MISMATCH");
+        return site.run("explain", site.job(), "id=1").expect(0).out();
+    }
+
+    private static String row(int id) {
+        return "SELECT " + id + " AS id, 'a' AS body";
+    }
+}
