@@ -86,7 +86,7 @@ final class ListedObject {
     /** The first file whose path begins with this one's. Whoever listed the file was allowed to. */
     private @Nullable StoredFile listAgain() throws IOException {
         try {
-            return S3Cursor.first(client, path, null);
+            return S3Cursor.first(client, path);
         } catch (S3Error.Rejected e) {
             throw e.isDenied()
                     ? new WorkerFaultException(

@@ -49,6 +49,7 @@ final class S3Client implements AutoCloseable {
         final Throttling throttling;
         final CircuitBreaker breaker;
         volatile Location location;
+        volatile Vendor vendor = Vendor.UNKNOWN;
 
         Bucket(S3Path root, Location location) {
             this.location = location;
@@ -84,6 +85,11 @@ final class S3Client implements AutoCloseable {
 
     boolean isUp(S3Path path) throws IOException {
         return bucket(path).breaker.isUp();
+    }
+
+    /** Unknown until the bucket has answered. */
+    Vendor vendor(S3Path path) throws IOException {
+        return bucket(path).vendor;
     }
 
     Optional<String> throttling() {
@@ -177,6 +183,9 @@ final class S3Client implements AutoCloseable {
             if (response.isSuccess()) {
                 bucket.throttling.served();
                 endpointKnown = true;
+                if (bucket.vendor == Vendor.UNKNOWN) {
+                    bucket.vendor = Vendor.of(response);
+                }
             } else if (isThrottled(request, S3Error.of(response))) {
                 load = Load.TURNED_AWAY;
                 bucket.throttling.pause(S3Error.of(response).cause(), beganNanos);

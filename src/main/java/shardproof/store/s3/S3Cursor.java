@@ -1,16 +1,14 @@
 package shardproof.store.s3;
 
-import com.google.common.collect.Comparators;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import shardproof.store.PathRange;
 import shardproof.store.StoredFile;
@@ -19,58 +17,57 @@ import shardproof.store.s3.S3Page.Entry;
 /**
  * The objects below a folder from some point on, in the store's order.
  *
- * <p>Pages overlap by one key: each is asked for from the last key but one, and must hold the last. A page that is
- * lost, repeated or out of place cannot pass for the next one, and the end counts only when a second answer confirms it.
+ * <p>Pages overlap: the end of each is held back, and the next must show it again. So a page that is lost, repeated or
+ * out of place cannot pass for the next one, and a key that only the next page shows is still delivered in its place.
+ * The end counts only when a second page agrees. A {@linkplain ShadowedFolders shadowed folder} is listed by its own
+ * prefix.
  */
 final class S3Cursor {
-    private static final String HIGHEST = Character.toString(Character.MAX_CODE_POINT);
-    private static final int PAGE_KEYS = 1000;
-    private static final int PROBE_KEYS = 3;
-
-    /** S3 passes over about a thousand deleted objects a page. */
-    private static final int MOST_PAGES_WITHOUT_KEYS = 1_000_000;
-
-    /** The factor by which the wait for a page grows when a store that is up has not begun it in time. */
-    private static final int TIMEOUT_GROWTH = 4;
+    static final String HIGHEST = Character.toString(Character.MAX_CODE_POINT);
 
     private final S3Client client;
+    private final S3Pager pager;
     private final S3Path folder;
     private final @Nullable String after;
     private final int pageKeys;
-    private final Map<String, String> headers;
     private final Deque<Entry> ready = new ArrayDeque<>();
 
     /** Where the next page starts. */
-    private @Nullable String anchor;
+    private @Nullable String marker;
 
-    /** The last path received, which the next page must repeat. */
-    private @Nullable String overlap;
+    /** The paths after the marker that the store has shown. */
+    private final Set<String> held = new LinkedHashSet<>();
 
-    /** How long a page may take to begin. Across many deleted objects that can be minutes. */
-    private Duration timeout;
+    /** The shadowed folders that hold the marker, the outermost first. */
+    private final List<String> shadowed = new ArrayList<>();
 
     private boolean endClaimed;
     private boolean ended;
 
     /** @param after a path below the folder, which need not exist, or null for the start */
-    S3Cursor(S3Client client, S3Path folder, @Nullable String after, Map<String, String> headers) {
-        this(client, folder, after, PAGE_KEYS, headers);
-    }
-
-    private S3Cursor(
-            S3Client client, S3Path folder, @Nullable String after, int pageKeys, Map<String, String> headers) {
+    S3Cursor(
+            S3Client client,
+            ShadowedFolders shadows,
+            S3Path folder,
+            @Nullable String after,
+            int pageKeys,
+            Map<String, String> headers)
+            throws IOException {
         this.client = client;
         this.folder = folder;
         this.after = after;
         this.pageKeys = pageKeys;
-        this.headers = headers;
-        anchor = after == null ? null : justBefore(after);
-        timeout = client.policy().stall();
+        pager = new S3Pager(client, headers);
+        if (after != null) {
+            marker = justBefore(after);
+            shadowed.addAll(shadows.around(folder, marker));
+        }
     }
 
-    /** The first file that has the prefix and follows {@code after}, or null. */
-    static @Nullable StoredFile first(S3Client client, S3Path prefix, @Nullable String after) throws IOException {
-        Entry first = new S3Cursor(client, prefix, after, PROBE_KEYS, Map.of()).next();
+    /** The first file that has the prefix, or null. */
+    static @Nullable StoredFile first(S3Client client, S3Path prefix) throws IOException {
+        Entry first =
+                new S3Cursor(client, new ShadowedFolders(client), prefix, null, S3Pager.PROBE_KEYS, Map.of()).next();
         return first == null ? null : first.file();
     }
 
@@ -85,102 +82,73 @@ final class S3Cursor {
 
     /** Takes in one page, or changes nothing; returns whether the listing has ended. */
     private boolean advance() throws IOException {
-        S3Page page = fetchTwoKeys();
+        S3Path prefix = shadowed.isEmpty() ? folder : S3Path.parse(shadowed.getLast());
+        // An empty page leaves no key to start from, so only the size makes the next question another one.
+        int keys = endClaimed && held.isEmpty() ? pageKeys - 1 : pageKeys;
+        S3Pager.Keys page = pager.fetch(prefix, marker, keys, held.isEmpty());
         List<Entry> files = page.entries();
-        List<Entry> fresh = files.subList(overlap == null ? 0 : endOfOverlap(files, overlap), files.size());
-        for (Entry file : fresh) {
-            if (after == null || !(file.path().equals(after) || PathRange.precedes(file.path(), after))) {
-                ready.add(file);
+        boolean confirmed = endClaimed && page.last() && files.stream().allMatch(file -> held.contains(file.path()));
+        int taken = confirmed || files.size() < 2 ? files.size() : Math.min(files.size() - 1, S3Pager.RELIABLE_KEYS);
+        List<String> gone = goneFrom(files, prefix, confirmed || taken == 0 ? null : files.get(taken - 1));
+        String beyond = confirmed && !shadowed.isEmpty() ? justAfter(shadowed.getLast()) : null;
+        List<Entry> atBeyond = beyond == null ? List.of() : pager.probe(S3Path.parse(beyond), null);
+
+        gone.forEach(held::remove);
+        files.subList(0, taken).forEach(this::take);
+        files.subList(taken, files.size()).forEach(file -> held.add(file.path()));
+        endClaimed = page.last() && !confirmed;
+        if (beyond != null) {
+            // No marker lies between the folder's last key and this one, so it has been asked for by its name.
+            atBeyond.stream().filter(file -> file.path().equals(beyond)).forEach(this::take);
+            moveTo(beyond);
+        }
+        return confirmed && beyond == null;
+    }
+
+    /**
+     * The held paths that the page has passed without showing them, as when a released shard is deleted meanwhile.
+     *
+     * @param lastTaken null if the page has passed all of its prefix
+     * @throws RetryableException if one of them exists
+     */
+    private List<String> goneFrom(List<Entry> page, S3Path prefix, @Nullable Entry lastTaken) throws IOException {
+        Set<String> shown = page.stream().map(Entry::path).collect(Collectors.toSet());
+        List<String> gone = new ArrayList<>();
+        for (String path : held) {
+            boolean passed = !shown.contains(path)
+                    && path.startsWith(prefix.toString())
+                    && (lastTaken == null || !PathRange.precedes(lastTaken.path(), path));
+            if (passed) {
+                if (client.exists(S3Path.parse(path))) {
+                    throw new RetryableException("S3's listing skipped " + path);
+                }
+                gone.add(path);
             }
         }
-        if (!fresh.isEmpty()) {
-            overlap = fresh.getLast().path();
-        }
-        if (files.size() >= 2) {
-            anchor = files.get(files.size() - 2).path();
-        }
-        boolean confirmed = endClaimed && fresh.isEmpty() && page.nextToken() == null;
-        endClaimed = page.nextToken() == null;
-        return confirmed;
+        return gone;
     }
 
-    private int endOfOverlap(List<Entry> files, String last) throws IOException {
-        for (int index = 0; index < files.size(); index++) {
-            if (files.get(index).path().equals(last)) {
-                return index + 1;
-            }
+    private void take(Entry file) {
+        String path = file.path();
+        String entered = marker == null ? null : ShadowedFolders.between(marker, path);
+        moveTo(path);
+        if (entered != null) {
+            shadowed.add(entered);
         }
-        // The key may be gone, as when a released shard is deleted meanwhile; then only its place is left to go by.
-        if (client.exists(new S3Path(folder.bucket(), keyOf(last)))) {
-            throw new RetryableException("S3's listing skipped " + last);
-        }
-        int index = 0;
-        while (index < files.size() && PathRange.precedes(files.get(index).path(), last)) {
-            index++;
-        }
-        return index;
-    }
-
-    /** S3 may send short or empty pages, as across deleted versions; only its token leads on from those. */
-    private S3Page fetchTwoKeys() throws IOException {
-        List<Entry> files = new ArrayList<>();
-        Set<String> tokens = new HashSet<>();
-        String token = null;
-        do {
-            S3Page page = fetch(token);
-            for (Entry file : page.entries()) {
-                requireInPlace(
-                        file.path(), files.isEmpty() ? anchor : files.getLast().path());
-                files.add(file);
-            }
-            if (files.size() >= 2 || page.nextToken() == null) {
-                return new S3Page(files, page.startAfter(), page.nextToken());
-            }
-            token = page.nextToken();
-        } while (tokens.add(token) && tokens.size() < MOST_PAGES_WITHOUT_KEYS);
-        throw new RetryableException("S3's listing does not advance");
-    }
-
-    private void requireInPlace(String path, @Nullable String previous) throws IOException {
-        if (!path.startsWith(folder.key(), folder.root().length())) {
-            throw new RetryableException("S3 listed " + path + ", which is outside this folder");
-        }
-        if (previous != null && (path.equals(previous) || PathRange.precedes(path, previous))) {
-            throw new RetryableException("S3 listed " + path + " again or out of order");
+        held.remove(path);
+        if (after == null || !(path.equals(after) || PathRange.precedes(path, after))) {
+            ready.add(file);
         }
     }
 
-    /** Retries by itself, so that an error does not lose the token, and with it all the empty pages before. */
-    private S3Page fetch(@Nullable String token) throws IOException {
-        Map<String, String> query = new HashMap<>();
-        if (token != null) {
-            query.put("continuation-token", token);
-        } else if (anchor != null) {
-            query.put("start-after", keyOf(anchor));
-        }
-        S3Request request = S3Request.listing(folder, pageKeys, query, headers);
-        S3Page page = client.retries(folder).run(() -> fetchOnce(request));
-        // The first page has no overlap to be checked by.
-        if (overlap == null && token == null && !page.answers(query.getOrDefault("start-after", ""))) {
-            throw new RetryableException("S3 sent another page than was asked for");
-        }
-        return page;
+    private void moveTo(String path) {
+        marker = path;
+        shadowed.removeIf(left -> !path.startsWith(left));
     }
 
-    private S3Page fetchOnce(S3Request request) throws IOException {
-        try {
-            return S3Page.parse(client.send(request, timeout, null).body(), folder);
-        } catch (RetryableException.TimedOut e) {
-            if (client.isUp(folder)) {
-                timeout = Comparators.min(
-                        timeout.multipliedBy(TIMEOUT_GROWTH), client.policy().longestOutage());
-            }
-            throw e;
-        }
-    }
-
-    private String keyOf(String path) {
-        return path.substring(folder.root().length());
+    /** The lowest path, in byte order, that follows all of a folder. */
+    private static String justAfter(String folder) {
+        return folder.substring(0, folder.length() - 1) + (char) ('/' + 1);
     }
 
     /**

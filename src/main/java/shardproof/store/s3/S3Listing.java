@@ -20,9 +20,11 @@ final class S3Listing implements Listing {
             Map.of("x-amz-optional-object-attributes", "RestoreStatus");
 
     private final S3Client client;
+    private final ShadowedFolders shadows;
 
     S3Listing(S3Client client) {
         this.client = client;
+        shadows = new ShadowedFolders(client);
     }
 
     @Override
@@ -71,7 +73,7 @@ final class S3Listing implements Listing {
 
         /** Returns false if the rest must be walked again. */
         private boolean walk() throws IOException {
-            S3Cursor cursor = new S3Cursor(client, folder, last, headers);
+            S3Cursor cursor = new S3Cursor(client, shadows, folder, last, S3Pager.PAGE_KEYS, headers);
             Entry file = cursor.next();
             for (; file != null && isSurelyWithin(file.path()); file = cursor.next()) {
                 if (!offer(file)) {
@@ -122,7 +124,8 @@ final class S3Listing implements Listing {
         }
 
         private @Nullable String firstAfter(String bound) throws IOException {
-            StoredFile first = S3Cursor.first(client, folder, bound);
+            // The next range begins with this very question, and a smaller page might be answered otherwise.
+            Entry first = new S3Cursor(client, shadows, folder, bound, S3Pager.PAGE_KEYS, headers).next();
             return first == null ? null : first.path();
         }
     }

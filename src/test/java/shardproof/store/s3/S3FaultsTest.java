@@ -344,7 +344,9 @@ class S3FaultsTest {
                 return s3.ask(request);
             }));
             try {
-                assertThat(list(range)).isEqualTo(range.upTo() == null ? PATHS : PATHS.subList(0, 500));
+                assertThat(list(range))
+                        .isEqualTo((range.upTo() == null ? PATHS : PATHS.subList(0, 500))
+                                .stream().filter(path -> !path.equals(doomed)).toList());
             } finally {
                 put(doomed, new byte[1]);
             }
