@@ -85,6 +85,16 @@ final class Router implements Store {
     }
 
     @Override
+    public Optional<String> memoryMount(String folder) throws IOException {
+        return storeOfFolder(folder).memoryMount(folder);
+    }
+
+    @Override
+    public Retention retention(String folder) throws IOException {
+        return storeOfFolder(folder).retention(folder);
+    }
+
+    @Override
     public void sync(String folder) throws IOException {
         storeOfFolder(folder).sync(folder);
     }

@@ -31,6 +31,16 @@ public interface Store extends AutoCloseable {
         return Optional.empty();
     }
 
+    /** The mount point of a file system that holds the folder or lies below it, and that a restart empties. */
+    default Optional<String> memoryMount(String folder) throws IOException {
+        return Optional.empty();
+    }
+
+    /** Begins one look at when the store will delete the files below a folder. */
+    default Retention retention(String folder) throws IOException {
+        return file -> status(file).expires();
+    }
+
     /** Returns once every file that is below the folder now would outlast a power loss. */
     default void sync(String folder) throws IOException {}
 

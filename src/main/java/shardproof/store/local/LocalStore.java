@@ -13,6 +13,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import shardproof.common.AtomicFiles;
 import shardproof.store.FileChangedException;
 import shardproof.store.FolderIdentity;
@@ -53,8 +54,18 @@ public final class LocalStore implements Store {
 
     @Override
     public Optional<String> fuseMount(String folder) throws IOException {
+        return findMount(folder, Mounts::fuseMount);
+    }
+
+    @Override
+    public Optional<String> memoryMount(String folder) throws IOException {
+        return findMount(folder, Mounts::memoryMount);
+    }
+
+    private static Optional<String> findMount(String folder, BiFunction<Mounts, String, Optional<String>> search)
+            throws IOException {
         try {
-            return Mounts.read().fuseMount(LocalPaths.resolve(folder));
+            return search.apply(Mounts.read(), LocalPaths.resolve(folder));
         } catch (IOException e) {
             throw LocalPaths.explain(folder, e);
         }

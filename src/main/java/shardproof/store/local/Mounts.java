@@ -10,6 +10,8 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -26,6 +28,10 @@ record Mounts(List<Mount> mounts) {
     record Mount(String device, String root, String point, String type, String source, String options) {
         boolean isFuse() {
             return type.startsWith("fuse");
+        }
+
+        boolean isInMemory() {
+            return Set.of("tmpfs", "ramfs", "devtmpfs", "hugetlbfs").contains(type);
         }
 
         /** The path within the file system of a folder at or below the mount point. */
@@ -70,10 +76,19 @@ record Mounts(List<Mount> mounts) {
     }
 
     Optional<String> fuseMount(String folder) {
+        return find(folder, Mount::isFuse);
+    }
+
+    Optional<String> memoryMount(String folder) {
+        return find(folder, Mount::isInMemory);
+    }
+
+    /** The point of the first mount of a kind that holds the folder or lies below it. */
+    private Optional<String> find(String folder, Predicate<Mount> kind) {
         Optional<Mount> holder =
                 above(folder).reduce((first, later) -> later.point.length() >= first.point.length() ? later : first);
         return Stream.concat(holder.stream(), below(folder))
-                .filter(Mount::isFuse)
+                .filter(kind)
                 .map(Mount::point)
                 .findFirst();
     }

@@ -35,7 +35,8 @@ final class BucketAdmin implements AutoCloseable {
     @SuppressWarnings("deprecation")
     void configure(String root, String topic, String xml) throws IOException {
         byte[] body = xml.getBytes(UTF_8);
-        String md5 = Base64.getEncoder().encodeToString(Hashing.md5().hashBytes(body).asBytes());
+        String md5 =
+                Base64.getEncoder().encodeToString(Hashing.md5().hashBytes(body).asBytes());
         client.call(new S3Request(
                 "PUT", S3Path.parse(root), Map.of(topic, ""), Map.of("content-md5", md5), MemorySegment.ofArray(body)));
     }

@@ -1,0 +1,17 @@
+package shardproof.store;
+
+import java.io.IOException;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/** One look at a store's plans to delete files, which many threads may share. */
+public interface Retention {
+    /**
+     * When the store will delete the file, or null if it is known to have no such plan.
+     *
+     * @throws FileChangedException if the store says that the listed version is gone
+     * @throws IOException if the store does not tell; the message then names the right to grant
+     */
+    @Nullable
+    Instant expires(StoredFile file) throws IOException;
+}
