@@ -35,7 +35,7 @@ import shardproof.task.Task;
  *
  * <ol>
  *   <li>Released files may disappear, and none may come or change: {@link #arrivals}.
- *   <li>While that holds, the released digest stands in for the source: {@link #standIn}.
+ *   <li>While that holds, the released digest stands in for the source, unless the files that are left contradict it: {@link #standIn}.
  *   <li>Otherwise the source is read as it is, and a {@link ReleasedRowsGuard} guards the released rows: {@link #remainingSource}.
  * </ol>
  */
@@ -140,19 +140,6 @@ public final class ReleasedShard {
     /** Only an earlier version could let a job stray from a release's columns. */
     private boolean digestApplies() {
         return EditRule.difference(Objects.requireNonNull(state.release()), session.job) == null;
-    }
-
-    /** A verdict needs no released file, but while all are there they restore lost pages. Says whether they are. */
-    public CompletableFuture<Boolean> restorePages(Decision.Source standIn) {
-        Set<String> covered = spanIds(standIn);
-        List<Task.Files> left = listing.chunks().get(shard).stream()
-                .filter(files -> covered.contains(files.chunk().span().id()))
-                .toList();
-        return left.size() == covered.size()
-                ? Futures.each(left, session::scan)
-                        .thenApply(scans -> new ScanStage.Scans(scans).pages().equals(standIn.pages()))
-                        .exceptionally(failure -> false)
-                : CompletableFuture.completedFuture(false);
     }
 
     /** Says which archive files have changed since the archive last equalled the stand-in. */

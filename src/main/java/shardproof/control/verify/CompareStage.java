@@ -84,12 +84,29 @@ final class CompareStage {
 
     private CompletableFuture<ShardComparison> open(int shard, @Nullable ReleasedShard released) {
         ReleasedShard.StandIn standIn = released == null ? null : released.standIn(layout, audit);
-        if (released != null && standIn != null) {
-            CompletableFuture<Boolean> whole = released.restorePages(standIn.source());
-            return archive()
-                    .thenCompose(read -> whole)
-                    .thenCompose(isWhole -> compare(shard, ScanStage.Source.NONE, standIn, isWhole));
+        if (standIn == null) {
+            return openSource(shard);
         }
+        CompletableFuture<ReleasedFiles.Reading> left =
+                new ReleasedFiles(sides, shard, standIn.source()).read(archive());
+        return archive().thenCompose(read -> left).thenCompose(found -> {
+            Refusal contradiction = found.contradiction();
+            if (contradiction == null) {
+                return compare(shard, ScanStage.Source.NONE, standIn, found.whole());
+            }
+            if (audit) {
+                var objected = new ReleasedShard.StandIn(standIn.source(), contradiction);
+                return compare(shard, ScanStage.Source.NONE, objected, found.whole());
+            }
+            if (listing.digest(shard).equals(standIn.source().files())) {
+                return openSource(shard);
+            }
+            throw TaskFailedException.finding(contradiction.code(), contradiction.reason());
+        });
+    }
+
+    /** Reads the source as it is. */
+    private CompletableFuture<ShardComparison> openSource(int shard) {
         if (session.job.sources().get(shard).path() == null) {
             throw TaskFailedException.finding(
                     Code.SOURCE_ABSENT, "the job file gives shard " + shard + " no source path");

@@ -1,0 +1,69 @@
+package shardproof.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static shardproof.control.Site.source;
+import static shardproof.control.Site.verdicts;
+import static shardproof.reconcile.Verdict.MISMATCH;
+import static shardproof.reconcile.Verdict.REFUSED;
+import static shardproof.reconcile.Verdict.VERIFIED;
+
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.api.JobStatus;
+import shardproof.common.Code;
+import shardproof.ledger.Command;
+
+/** A release that rests on a wrong reading of its source permits no further deletion, once that reading is redone. */
+class ContradictedReleaseTest extends OnSite {
+    @BeforeEach
+    void release() throws IOException {
+        site.verifyAndRelease();
+        site.append(new Command.AdmitWorker("worker"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSoundReleaseGoesOn(boolean halfDeleted) throws IOException {
+        if (halfDeleted) {
+            site.delete(source(4));
+        }
+        revokeTheWorker();
+
+        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+        assertThat(site.deletable(1)).hasSize(halfDeleted ? 1 : 2);
+    }
+
+    @Test
+    void aWholeSourceIsJudgedAsItIs() throws IOException {
+        site.rot(source(1), Row.file(Row.altered(1)).bytes());
+        revokeTheWorker();
+
+        JobStatus status = site.verify();
+        assertThat(verdicts(status).get(1)).isIn(MISMATCH, REFUSED);
+        assertThat(site.release(1, null).code()).isEqualTo(Code.NOT_VERIFIED);
+        assertThat(site.release(2, null).refusal()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHalfDeletedSourceIsRefusedAndStillAudited(boolean unreadable) throws IOException {
+        byte[] content = Row.file(Row.altered(1)).bytes();
+        site.rot(source(1), unreadable ? new byte[content.length] : content);
+        site.delete(source(4));
+        revokeTheWorker();
+
+        JobStatus status = site.verify();
+        assertThat(verdicts(status)).containsExactly(VERIFIED, REFUSED, VERIFIED);
+        assertThat(Site.reason(status, 1)).contains(source(1));
+
+        assertThat(verdicts(site.audit()).get(0)).isEqualTo(VERIFIED);
+        assertThat(site.release(1, null).refusal()).isNotNull();
+    }
+
+    private void revokeTheWorker() throws IOException {
+        site.append(new Command.Revoke("worker", new Command.Stamp("operator", "2027-01-07T00:00:00Z")));
+    }
+}
