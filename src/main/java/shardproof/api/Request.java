@@ -1,5 +1,6 @@
 package shardproof.api;
 
+import java.util.function.Supplier;
 import java.lang.reflect.ParameterizedType;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,30 @@ public sealed interface Request<R> {
         @Override
         default Role role() {
             return Role.READER;
+        }
+    }
+
+    /**
+     * A request with a name of its sender's choice, so that it counts once however often it is sent. Over HTTP the name is
+     * a header, and the body is the request itself.
+     */
+    record Named<R>(String name, Request<R> request) implements Request<R> {
+        /** Names a request whose repeat could otherwise undo what somebody else has done since, unless it has a name. */
+        public static <R> Request<R> ifNeeded(Supplier<String> name, Request<R> request) {
+            return switch (request) {
+                case Verify _, Forget _, Cancel _, Import _ -> new Named<>(name.get(), request);
+                default -> request;
+            };
+        }
+
+        @Override
+        public Class<R> replyType() {
+            return request.replyType();
+        }
+
+        @Override
+        public Role role() {
+            return request.role();
         }
     }
 
@@ -93,14 +118,20 @@ public sealed interface Request<R> {
      *
      * @param job may be null if only one job is kept
      * @param release record the release of each shard that passes
+     * @param certificateOnly only fetch certificates: nobody asks whether the archive will last, so the answer permits no
+     *     deletion
      */
     @Route("/v1/check")
-    record Check(@Nullable Job job, List<Claim> claims, boolean release) implements Request<Reply.Checked> {}
+    record Check(@Nullable Job job, List<Claim> claims, boolean release, boolean certificateOnly) implements Request<Reply.Checked> {
+        public Check(@Nullable Job job, List<Claim> claims, boolean release) {
+            this(job, claims, release, false);
+        }
+    }
 
     /**
      * That a shard's source may go.
      *
-     * @param certificate the envelope's text; null stands for the shard's current one, and so fetches it
+     * @param certificate the envelope's text; null stands for the shard's current one
      * @param liveRows the database's own count, which must equal the export's
      */
     record Claim(

@@ -1,5 +1,7 @@
 package shardproof.cluster;
 
+import org.jspecify.annotations.Nullable;
+import java.util.UUID;
 import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
 import java.io.IOException;
@@ -79,7 +81,8 @@ public final class ClusterClient implements Api {
     @Override
     public <R> R call(Request<R> request) {
         try {
-            return new Call<>(request).run();
+            Request<R> sent = Request.Named.ifNeeded(() -> UUID.randomUUID().toString(), request);
+            return (sent instanceof Request.Named<R> named ? new Call<>(named.request(), named.name()) : new Call<>(sent, null)).run();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new UnavailableException("interrupted while waiting for the cluster");
@@ -105,9 +108,11 @@ public final class ClusterClient implements Api {
     /** One request, through all its attempts. */
     private final class Call<R> {
         private final Request<R> request;
+        private final @Nullable String name;
         private long giveUpAtNanos;
 
-        Call(Request<R> request) {
+        Call(Request<R> request, @Nullable String name) {
+            this.name = name;
             this.request = request;
         }
 
@@ -141,7 +146,7 @@ public final class ClusterClient implements Api {
         private ControlTransport.Response send(URI server, byte[] body) throws IOException, InterruptedException {
             boolean leaderOnly = !finder.relays(server);
             var exchange =
-                    new FutureTask<>(() -> transport.post(server, Routes.path(request.getClass()), body, leaderOnly));
+                    new FutureTask<>(() -> transport.post(server, Routes.path(request.getClass()), body, leaderOnly, name));
             ControlTransport.THREADS.execute(exchange);
             try {
                 for (Duration wait = FIRST_PROBE_AFTER; ; ) {

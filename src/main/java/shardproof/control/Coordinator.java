@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -58,7 +59,8 @@ final class Coordinator implements Service {
         intake = new Intake(environment, ledger, log, evidence, alarms);
         audits = new Audits(environment, ledger, intake, alarms);
         drivers = new Drivers(ledger, state -> new Session(state, environment, ledger, log, scheduler));
-        readable = current(() -> found().thenCompose(founded -> resume ? Futures.done() : dropLeftovers()));
+        readable = current(() -> found().thenCompose(founded -> discardParts()).thenRun(() -> intake.removals().resume(resume))
+.thenCompose(resumed -> resume ? Futures.done() : dropLeftovers()));
         // Taking up a large job keeps the loop busy for a while, and reads do not wait for that.
         ready = readable.thenRunAsync(() -> ledger.jobNames().forEach(drivers::current), environment.loop());
     }
@@ -66,7 +68,7 @@ final class Coordinator implements Service {
     @Override
     public <R> CompletableFuture<R> handle(String caller, Request<R> request) {
         return (request instanceof Request.Read ? readable : ready)
-                .thenCompose(started -> route(caller, request))
+                .thenCompose(started -> route(caller, request, null))
                 .thenApply(request.replyType()::cast);
     }
 
@@ -78,18 +80,21 @@ final class Coordinator implements Service {
         live = new Views.Live(drivers.tick(), scheduler.workers());
     }
 
-    private CompletableFuture<?> route(String caller, Request<?> any) {
+    /** {@code name} is that under which the ledger remembers the request, if its sender gave it one. */
+    private CompletableFuture<?> route(String caller, Request<?> any, @Nullable String name) {
         return switch (any) {
+            case Request.Named<?> named ->
+                route(caller, named.request(), Json.sha256(caller, named.name(), named.request().getClass().getSimpleName()));
             case Request.Read<?> request -> read(() -> views().read(request));
             case Request.Export request -> read(() -> export(request.name()));
             case Request.Context request -> read(() -> context(request.name()));
-            case Request.Verify request -> current(() -> verify(caller, request));
+            case Request.Verify request -> current(() -> verify(caller, request, name));
             case Request.Audit request -> current(() -> audit(caller, request));
-            case Request.Import request -> current(() -> intake.restore(caller, request.secret()));
+            case Request.Import request -> current(() -> intake.restore(caller, request.secret(), name));
             case Request.ImportNode request -> read(() -> intake.keepEvidence(request.bytes()));
             case Request.Forget request ->
-                current(() -> intake.remove(request.name()).thenApply(removed -> new Reply.Done()));
-            case Request.Cancel request -> current(() -> cancel(caller, request.name()));
+                current(() -> intake.removals().remove(request.name(), name).thenApply(removed -> new Reply.Done()));
+            case Request.Cancel request -> current(() -> cancel(caller, request.name(), name));
             case Request.Check request -> current(() -> check(caller, request));
             case Request.Poll request -> onLoop(() -> poll(request));
             case Request.Finish request -> onLoop(() -> finish(request));
@@ -109,6 +114,11 @@ final class Coordinator implements Service {
                         environment.randomId(), SigningKey.generate().encoded())));
     }
 
+    /** An earlier leader can append nothing more, so what it left unfinished stays so. */
+    private CompletableFuture<?> discardParts() {
+        return ledger.hasUnfinishedParts() ? intake.append(new Command.DiscardParts()) : Futures.done();
+    }
+
     /** Ends the runs of a command that was killed, and removes the copies that earlier commands made for audits. */
     private CompletableFuture<Void> dropLeftovers() {
         return Futures.inTurn(audits.copies(), intake::remove)
@@ -116,9 +126,11 @@ final class Coordinator implements Service {
                 .thenRun(() -> {});
     }
 
-    private CompletableFuture<Reply.Started> verify(String caller, Request.Verify request) {
-        return intake.submit(caller, request).thenApply(run -> {
-            drivers.current(request.job().name()).resume();
+    private CompletableFuture<Reply.Started> verify(String caller, Request.Verify request, @Nullable String name) {
+        return intake.submit(caller, request, name).thenApply(run -> {
+            if (ledger.find(request.job().name()) != null) {
+                drivers.current(request.job().name()).resume();
+            }
             return new Reply.Started(run);
         });
     }
@@ -156,11 +168,15 @@ final class Coordinator implements Service {
                         : CompletableFuture.failedFuture(failure));
     }
 
-    private CompletableFuture<Reply.Done> cancel(String caller, String job) {
-        return Futures.each(
-                        audits.withCopies(job),
-                        each -> endRuns(each, "cancelled by " + caller).thenRun(() -> drivers.replace(each)))
-                .thenApply(ended -> new Reply.Done());
+    private CompletableFuture<Reply.Done> cancel(String caller, String job, @Nullable String name) {
+        if (ledger.answerTo(name) != null) {
+            return CompletableFuture.completedFuture(new Reply.Done());
+        }
+        List<String> jobs = audits.withCopies(job);
+        return intake.append(new Command.Cancel(jobs, "cancelled by " + caller), name).thenApply(ended -> {
+            jobs.stream().filter(each -> ledger.find(each) != null).forEach(drivers::replace);
+            return new Reply.Done();
+        });
     }
 
     private CompletableFuture<Long> endRuns(String job, String note) {

@@ -1,5 +1,8 @@
 package shardproof.control;
 
+import shardproof.control.session.Appender;
+import shardproof.ledger.Outcome;
+import shardproof.ledger.Entry;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.List;
@@ -32,11 +35,12 @@ import shardproof.workstore.EvidenceStore;
 
 /** Brings jobs into the ledger and out of it. All that a client hands in is checked before it is committed. */
 record Intake(Environment environment, Ledger ledger, Log log, EvidenceStore evidence, Alarms alarms) {
-    /** Time for workers to hear that a removed job's tasks are dropped, so that they write no more scratch. */
-    private static final int DROP_TICKS = 3 * Environment.TICKS_PER_SECOND;
-
     /** Records the job, and returns the number of its run. */
-    CompletableFuture<Long> submit(String caller, Request.Verify request) {
+    CompletableFuture<Long> submit(String caller, Request.Verify request, @Nullable String name) {
+        Outcome earlier = ledger.answerTo(name);
+        if (earlier != null) {
+            return CompletableFuture.completedFuture(earlier.number());
+        }
         Job job = request.job();
         Views.requireShards(job, request.shards());
         Run run = new Run(request.shards(), request.afresh(), request.release(), environment.stamp(caller));
@@ -49,12 +53,12 @@ record Intake(Environment environment, Ledger ledger, Log log, EvidenceStore evi
                 .thenCompose(moves -> {
                     String hashKey =
                             Base64.getEncoder().encodeToString(environment.randomBytes(RowScanner.HASH_KEY_BYTES));
-                    return append(new Command.Submit(new JobContext(environment.randomId(), job, hashKey), run, moves));
+                    return append(new Command.Submit(new JobContext(environment.randomId(), job, hashKey), run, moves), name);
                 });
     }
 
     /** The export's own id is not used: an id names a folder of the work store that will be emptied. */
-    CompletableFuture<Reply.Imported> restore(String caller, byte[] secret) {
+    CompletableFuture<Reply.Imported> restore(String caller, byte[] secret, @Nullable String name) {
         return offLoop(() -> verified(secret)).thenCompose(export -> {
             Job job = export.job();
             JobState before = ledger.find(job.name());
@@ -65,19 +69,19 @@ record Intake(Environment environment, Ledger ledger, Log log, EvidenceStore evi
                     export.context().slots());
             return admit(job, export.map())
                     .thenCompose(admitted ->
-                            append(new Command.Restore(context, export.releases(), false, environment.stamp(caller))))
-                    .thenCompose(restored -> before == null ? Futures.done() : deleteScratch(before))
+                            append(new Command.Restore(context, export.releases(), false, environment.stamp(caller)), name))
+                    .thenCompose(restored -> removals().sweep(job.name(), before != null && !before.runs().isEmpty()))
                     .thenApply(done -> new Reply.Imported(
                             job, List.copyOf(export.releases().keySet())));
         });
     }
 
     CompletableFuture<Void> remove(String job) {
-        JobState before = ledger.state(job);
-        var manifests = new EvidenceRemoval(environment, ledger, log, before);
-        return append(new Command.Remove(job))
-                .thenCompose(removed -> deleteScratch(before))
-                .thenCompose(deleted -> manifests.run());
+        return removals().remove(job, null);
+    }
+
+    Removals removals() {
+        return new Removals(environment, ledger, log, alarms);
     }
 
     /** Checks a job against this deployment, and stores its map. */
@@ -101,7 +105,12 @@ record Intake(Environment environment, Ledger ledger, Log log, EvidenceStore evi
     }
 
     CompletableFuture<Long> append(Command command) {
-        return environment.onLoop(log.append(Ledger.encode(command))).thenApply(Ledger::decodeReply);
+        return append(command, null);
+    }
+
+    /** Commits the command unless a request of that {@code name} has taken effect, and returns its number. */
+    CompletableFuture<Long> append(Command command, @Nullable String name) {
+        return new Appender(environment, log).append(Entry.of(command).answering(name)).thenApply(Outcome::number);
     }
 
     private static JobExport verified(byte[] secret) {
@@ -112,20 +121,6 @@ record Intake(Environment environment, Ledger ledger, Log log, EvidenceStore evi
         } catch (BadEvidenceException e) {
             throw new BadInputException("the export is refused: " + e.getMessage());
         }
-    }
-
-    /** Deletes a job's scratch if the ledger no longer has that job. No later job gets its id. */
-    private CompletableFuture<Void> deleteScratch(JobState gone) {
-        JobState now = ledger.find(gone.job().name());
-        if (now != null && now.context().id().equals(gone.context().id())) {
-            return Futures.done();
-        }
-        return (gone.runs().isEmpty() ? Futures.done() : alarms.after(DROP_TICKS))
-                .thenCompose(quiet -> offLoop(() -> ScratchRemoval.run(
-                        environment.store(),
-                        environment.workFolder(),
-                        gone.context().id())))
-                .thenRun(() -> {});
     }
 
     private <T> CompletableFuture<T> offLoop(Supplier<T> step) {

@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import java.util.SortedMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -56,9 +57,7 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
 
     /** The operators' jobs, without the copies that serve audits. */
     static List<String> jobNames(Ledger ledger) {
-        return ledger.jobNames().stream()
-                .map(ledger::find)
-                .filter(Objects::nonNull)
+        return ledger.states().stream()
                 .filter(state -> !state.temporary())
                 .map(state -> state.job().name())
                 .toList();
@@ -193,12 +192,17 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
     }
 
     private Reply.Events history(Request.History request) {
-        List<Event> events = ledger.history(request.name()).stream()
-                .filter(event -> request.shard() == null || event.shard() == request.shard())
+        List<Map.Entry<Integer, Event>> events = ledger
+                .numberedHistory(request.name())
+                .tailMap(Objects.requireNonNullElse(request.from(), 0))
+                .entrySet()
+                .stream()
+                .filter(event -> request.shard() == null || event.getValue().shard() == request.shard())
+                .limit(MAX_EVENTS + 1)
                 .toList();
-        int from = Math.clamp(Objects.requireNonNullElse(request.from(), 0), 0, events.size());
-        int end = Math.min(events.size(), from + MAX_EVENTS);
-        return new Reply.Events(events.subList(from, end), end < events.size() ? end : null);
+        return new Reply.Events(
+                events.stream().limit(MAX_EVENTS).map(Map.Entry::getValue).toList(),
+                events.size() > MAX_EVENTS ? events.getLast().getKey() : null);
     }
 
     Reply.Content node(String sha256) {

@@ -64,6 +64,27 @@ public sealed interface Command {
     @JsonTypeName("Remove")
     record Remove(String job) implements Command {}
 
+    /** Records that a removed job's scratch is gone. */
+    @JsonTypeName("Swept")
+    record Swept(String jobId) implements Command {}
+
+    /** Ends the runs of those of the jobs that are kept. */
+    @JsonTypeName("Cancel")
+    record Cancel(List<String> jobs, String note) implements Command {}
+
+    /** A piece of an entry that is too large for the log. See {@link Entry#parts}. */
+    @JsonTypeName("Part")
+    @SuppressWarnings("ArrayRecordComponent")
+    record Part(String id, int index, int count, byte[] bytes) implements Command {}
+
+    /** Drops the parts that an earlier leader left unfinished. */
+    @JsonTypeName("DiscardParts")
+    record DiscardParts() implements Command {}
+
+    /** Records that the ledger may lack a release, though nothing shows that it does. It voids no verdict. */
+    @JsonTypeName("DoubtHistory")
+    record DoubtHistory(String cause, Stamp stamp) implements Command {}
+
     /** Voids every verdict, since a void, a finding or a release may have been lost. */
     @JsonTypeName("Recover")
     record Recover(String cause, Stamp stamp) implements Command {}
@@ -102,7 +123,7 @@ public sealed interface Command {
     record Forget(String job, List<String> tasks, List<String> objects) implements OfJob {}
 
     /**
-     * Records a listing, and raises the generation of each shard whose files differ. It is ignored if the job has
+     * Records a listing, and raises the generation of each shard whose files differ. It is stale if the job has
      * another revision by now.
      *
      * @param sources by shard; null if only the archive was listed
@@ -159,9 +180,17 @@ public sealed interface Command {
     @JsonTypeName("Misplaced")
     record NoteMisplaced(String job, Set<String> values, Stamp stamp) implements OfJob {}
 
-    /** Records that today's reader has borne out the verdicts of these generations, given by shard. */
+    /**
+     * Records that a reader has borne out the verdicts of these generations, given by shard.
+     *
+     * @param reader the sender's {@link Decision#READER}; absent before format 4
+     */
     @JsonTypeName("Confirm")
-    record Confirm(String job, Map<Integer, Long> generations) implements OfJob {}
+    record Confirm(String job, Map<Integer, Long> generations, @Nullable Integer reader) implements OfJob {
+        public Confirm(String job, Map<Integer, Long> generations) {
+            this(job, generations, Decision.READER);
+        }
+    }
 
     /** Records that an archive file could not be read again, or gave other bytes. In format 2, null ended the doubt. */
     @JsonTypeName("Doubt")
@@ -179,17 +208,38 @@ public sealed interface Command {
     @SuppressWarnings("ArrayRecordComponent")
     record StoreFingerprints(String job, String id, int shard, Digest files, byte[] part) implements OfJob {}
 
-    /** Records that a certificate has passed a check, after which its source may have been deleted. */
+    /**
+     * Records that certificates were handed out or have passed a check, after which their sources may be deleted.
+     *
+     * @param generations by shard, those of the certificates; absent before format 4
+     * @param certificateOnly whether they were only handed out
+     * @param otherPermissions the {@link Ledger#countPermissions} of the other jobs that the archive was held against
+     */
     @JsonTypeName("Pass")
-    record Pass(String job) implements OfJob {}
+    record Pass(String job, @Nullable Map<Integer, Long> generations, boolean certificateOnly, long otherPermissions)
+            implements OfJob {
+        public Pass(String job) {
+            this(job, null, false, 0);
+        }
+    }
 
     /**
      * Releases each shard that the rule still allows.
      *
-     * @param otherReleases how many releases of other jobs the archive was held against; one more releases nothing
+     * @param otherReleases the {@link Ledger#countPermissions} of the other jobs that the archive was held against; one
+     *     more releases nothing
      */
     @JsonTypeName("Release")
     record RecordRelease(String job, List<Receipted> shards, long otherReleases, Stamp stamp) implements OfJob {}
 
-    record Receipted(int shard, long generation, String receipt) {}
+    /**
+     * One shard of a release.
+     *
+     * @param replaces the receipt that the certificate has already, if this one licenses more
+     */
+    record Receipted(int shard, long generation, String receipt, @Nullable String replaces) {
+        public Receipted(int shard, long generation, String receipt) {
+            this(shard, generation, receipt, null);
+        }
+    }
 }

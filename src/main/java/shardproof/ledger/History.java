@@ -1,12 +1,12 @@
 package shardproof.ledger;
 
+import java.util.TreeMap;
+import java.util.SortedMap;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Event;
@@ -22,18 +22,42 @@ final class History {
 
     private static final int MAX_CAUSE_LENGTH = 4000;
 
-    private final Map<Long, Event> events = new LinkedHashMap<>();
-    private final ListMultimap<Integer, Long> passingByShard = ArrayListMultimap.create();
+    private final SortedMap<Integer, Event> events = new TreeMap<>();
+    private final ListMultimap<Integer, Integer> passingByShard = ArrayListMultimap.create();
     private final List<Event> fresh = new ArrayList<>();
-    private long next;
+    private boolean numbersKept;
 
-    History(List<Event> stored) {
-        stored.forEach(this::add);
+    /** The snapshots of formats 1 to 3 have no {@code numbers}. */
+    History(List<Event> stored, @Nullable List<Integer> numbers) {
+        numbersKept = numbers != null;
+        for (int index = 0; index < stored.size(); index++) {
+            put(numbers == null ? index : numbers.get(index), stored.get(index));
+        }
+    }
+
+    /** From now on each event keeps its number. Until then that is its place, on which all replicas agree. */
+    void keepNumbers() {
+        if (!numbersKept) {
+            SortedMap<Integer, Event> byPlace = numbered();
+            events.clear();
+            passingByShard.clear();
+            byPlace.forEach(this::put);
+            numbersKept = true;
+        }
+    }
+
+    @Nullable
+    List<Integer> storedNumbers() {
+        return numbersKept ? List.copyOf(events.keySet()) : null;
+    }
+
+    SortedMap<Integer, Event> numbered() {
+        return new TreeMap<>(numbersKept ? events : new History(all(), null).events);
     }
 
     void add(int shard, ShardState state, String what, @Nullable String cause, Command.Stamp stamp) {
         Decision.Basis basis = state.standing();
-        fresh.add(new Event(
+        add(new Event(
                 stamp.at(),
                 shard,
                 state.generation(),
@@ -41,7 +65,11 @@ final class History {
                 stamp.by(),
                 basis == null ? null : Manifest.PREFIX + basis.manifest(),
                 cause == null ? null : Ascii.truncate(cause, MAX_CAUSE_LENGTH, "...")));
-        add(fresh.getLast());
+    }
+
+    void add(Event event) {
+        fresh.add(event);
+        put(events.isEmpty() ? 0 : events.lastKey() + 1, event);
     }
 
     /** The events since the last call. */
@@ -52,8 +80,8 @@ final class History {
     }
 
     void trim(int shard) {
-        List<Long> passing = passingByShard.get(shard);
-        List<Long> oldest = passing.subList(0, Math.max(0, passing.size() - MAX_EVENTS_PER_SHARD));
+        List<Integer> passing = passingByShard.get(shard);
+        List<Integer> oldest = passing.subList(0, Math.max(0, passing.size() - MAX_EVENTS_PER_SHARD));
         oldest.forEach(events::remove);
         oldest.clear();
     }
@@ -69,10 +97,10 @@ final class History {
                 .toList();
     }
 
-    private void add(Event event) {
+    private void put(int number, Event event) {
         if (!event.what().equals(Ledger.RELEASED)) {
-            passingByShard.put(event.shard(), next);
+            passingByShard.put(event.shard(), number);
         }
-        events.put(next++, event);
+        events.put(number, event);
     }
 }

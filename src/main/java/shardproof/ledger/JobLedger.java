@@ -1,5 +1,9 @@
 package shardproof.ledger;
 
+import com.google.common.collect.Iterables;
+import java.util.Collection;
+import java.util.function.BiPredicate;
+import shardproof.rules.Permit;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSortedSet;
@@ -40,12 +44,15 @@ import shardproof.task.JobContext;
 
 /**
  * One job's part of the {@link Ledger}: how each command changes it. The decisions are those of {@link
- * shardproof.rules}. Entries of formats 1 and 2 must give the very state that those formats' snapshots hold, so that
- * all replicas agree; {@link #migrated} then adds what format 3 keeps.
+ * shardproof.rules}. Entries of earlier formats must give the very state that those formats' snapshots hold, so that
+ * all replicas agree; {@link #migrated} adds to formats 1 and 2 what format 3 keeps.
  */
 final class JobLedger {
     /** Beyond this many, every extra key is to be kept. */
     private static final int MAX_MISPLACED_VALUES = 10_000;
+
+    private static final String MANY_MISPLACED = "many source rows have been reported as misplaced, and may have been purged";
+    private static final String KEEP_EXTRA_ROWS = "an extra row may be the only copy of one that was once VERIFIED, so keep it";
 
     static final String RECOVERED = "the ledger was recovered: ";
 
@@ -62,6 +69,7 @@ final class JobLedger {
     private String revision;
     private long archiveReads;
     private long readings;
+    private long edits;
     private @Nullable Digest archiveFiles;
     private @Nullable String comparedAt;
     private @Nullable String doubt;
@@ -71,7 +79,9 @@ final class JobLedger {
     private Set<String> misplacedValues;
     private Strays strays;
     private boolean checked;
+    private List<Permit> permits;
     private boolean restored;
+    private Set<Integer> accounted;
     private @Nullable String lostVerdicts;
 
     /**
@@ -85,10 +95,11 @@ final class JobLedger {
             Map<String, KeptResult> results,
             @Nullable Map<String, FingerprintPart> rosters,
             List<Event> history,
+            @Nullable List<Integer> historyNumbers,
             boolean current) {}
 
     JobLedger(JobState initial, boolean current) {
-        this(new Stored(initial, Map.of(), Map.of(), Map.of(), List.of(), current));
+        this(new Stored(initial, Map.of(), Map.of(), Map.of(), List.of(), null, current));
     }
 
     JobLedger(Stored stored) {
@@ -97,7 +108,7 @@ final class JobLedger {
         chunks = new LinkedHashMap<>(stored.chunks());
         results = new LinkedHashMap<>(stored.results());
         rosters = new HashMap<>(Objects.requireNonNullElse(stored.rosters(), Map.of()));
-        history = new History(stored.history());
+        history = new History(stored.history(), stored.historyNumbers());
         shards = new ArrayList<>(state.shards());
         runs = new RunQueue(state);
         counters = new TreeMap<>(state.counters());
@@ -106,6 +117,7 @@ final class JobLedger {
         revision = state.revision();
         archiveReads = state.archiveReads();
         readings = state.readings();
+        edits = state.edits();
         archiveFiles = state.archiveFiles();
         comparedAt = state.comparedAt();
         doubt = state.doubt();
@@ -115,7 +127,9 @@ final class JobLedger {
         misplacedValues = state.misplacedValues();
         strays = state.strays();
         checked = state.checked();
+        permits = state.permits();
         restored = state.restored();
+        accounted = state.accounted();
         lostVerdicts = state.lostVerdicts();
         define(context.job());
     }
@@ -126,6 +140,7 @@ final class JobLedger {
                 revision,
                 archiveReads,
                 readings,
+                edits,
                 List.copyOf(shards),
                 archiveFiles,
                 comparedAt,
@@ -143,7 +158,9 @@ final class JobLedger {
                 runs.faults,
                 new TreeMap<>(counters),
                 checked,
+                permits,
                 restored,
+                accounted,
                 lostVerdicts,
                 temporary);
     }
@@ -155,6 +172,7 @@ final class JobLedger {
                 new LinkedHashMap<>(results),
                 new HashMap<>(rosters),
                 history.all(),
+                history.storedNumbers(),
                 current);
     }
 
@@ -195,7 +213,7 @@ final class JobLedger {
                         shards.stream().mapToLong(ShardState::generation).max().orElse(0));
     }
 
-    long submit(Job job, Run run, List<Placing.Move> moves) {
+    long submit(Job job, Run run, List<Placing.Move> moves, int version) {
         Job before = context.job();
         if (!job.equals(before)) {
             if (current) {
@@ -212,6 +230,7 @@ final class JobLedger {
                 readings++;
                 lostVerdicts = verifiedShards() > 0 ? EarlierRows.RULE_CHANGED : lostVerdicts;
             }
+            edits += version >= Entry.FENCED ? 1 : 0;
             unread = null;
             // Whoever asked for a release under the old job file has not seen the new one.
             runs.withdrawReleases(_ -> true);
@@ -231,6 +250,7 @@ final class JobLedger {
     /** Takes a bundle's releases, under the given job. The caller has checked that they fit together. */
     void restore(Job job, Map<Integer, List<Release>> releases, Command.Stamp stamp) {
         distrust("the job was restored from a bundle", stamp);
+        accounted = Set.of();
         readings += Placing.of(job).equals(Placing.of(context.job())) ? 0 : 1;
         define(job);
         releases.forEach((shard, restoredReleases) -> {
@@ -249,6 +269,12 @@ final class JobLedger {
 
     void recover(Command.Recover command) {
         distrust(RECOVERED + command.cause(), command.stamp());
+        accounted = Set.of();
+    }
+
+    /** A job that gives way to a bundle's leaves it what its certificates have permitted. */
+    void inherit(JobState replaced) {
+        permits = replaced.permits();
     }
 
     void revoke(Command.Revoke command, boolean wasWorker) {
@@ -269,9 +295,32 @@ final class JobLedger {
         define(context.job());
     }
 
-    void markRestored(Command.Stamp stamp) {
-        restored = true;
+    void markRestored(Command.Stamp stamp, int version) {
+        doubtHistory(version);
         voidLists(Decision::endangersArchiveRows, "the ledger was restored, and may lack a release", stamp);
+    }
+
+    void doubtHistory(int version) {
+        restored = true;
+        account(job().shards(), version);
+    }
+
+    /** Has each list of extra keys say to keep them. Its verdict stands, since its input is the same. */
+    void adviseKeeping(String why) {
+        shards.replaceAll(state -> InvalidationRule.listsExtraKeys(state)
+                        && !String.valueOf(requireNonNull(state.decision()).reason()).contains(KEEP_EXTRA_ROWS)
+                ? state.withDecision(requireNonNull(state.decision()).withAdvice(why + ": " + KEEP_EXTRA_ROWS))
+                : state);
+    }
+
+    void endRuns(String note) {
+        if (!runs.waiting.isEmpty()) {
+            runs.finish(runs.lastRun(), note, List.of());
+        }
+    }
+
+    String id() {
+        return context.id();
     }
 
     /** How many shards have ever been VERIFIED. */
@@ -302,12 +351,11 @@ final class JobLedger {
         }
     }
 
-    /** Returns the command's reply. */
-    long apply(Command.OfJob any, int version) {
+    Outcome apply(Command.OfJob any, int version) {
         counters.merge("ledgerEntries", 1L, Long::sum);
         switch (any) {
             case Command.Audit command -> {
-                return enqueue(context.job(), command.run());
+                return Outcome.numbered(enqueue(context.job(), command.run()));
             }
             case Command.Finish command -> {
                 runs.finish(command.run(), command.note(), command.faults());
@@ -331,27 +379,113 @@ final class JobLedger {
                         .removeIf(kept ->
                                 !lost.isEmpty() && kept.result().objects().anyMatch(lost::contains));
             }
-            case Command.Observe command -> observe(command);
+            case Command.Observe command -> {
+                if (!command.revision().equals(revision)) {
+                    return Outcome.STALE;
+                }
+                observe(command);
+            }
             case Command.Invalidate command ->
                 command.shards().forEach(shard -> raise(shard, command.cause(), command.stamp()));
-            case Command.Decide command ->
-                command.decisions().forEach(decision -> decide(decision, command.stamp(), version));
-            case Command.Confirm command -> command.generations().forEach(this::confirm);
+            case Command.Decide command -> {
+                List<Integer> decided = new ArrayList<>();
+                for (Decision decision : command.decisions()) {
+                    if (decide(decision, command.stamp(), version)) {
+                        decided.add(decision.shard());
+                    }
+                }
+                account(decided, version);
+                return Outcome.of(decided, command.decisions().size());
+            }
+            case Command.Confirm command -> {
+                int reader = Objects.requireNonNullElse(command.reader(), Migration.FIRST_UNNAMED_READER);
+                Outcome outcome = each(command.generations(), (shard, generation) -> confirm(shard, generation, reader));
+                account(outcome.shards(), version);
+                return outcome;
+            }
             case Command.Doubt command -> {
                 doubt = command.cause();
                 doubts += current ? 1 : 0;
             }
-            case Command.Resolve command -> doubt = command.doubts() == doubts ? null : doubt;
+            case Command.Resolve command -> {
+                if (command.doubts() != doubts) {
+                    return Outcome.UNMET;
+                }
+                doubt = null;
+            }
             case Command.StoreFingerprints command -> storeFingerprints(command);
-            case Command.NoteMisplaced command -> noteMisplaced(command);
-            case Command.Pass _ -> checked = true;
+            case Command.NoteMisplaced command -> {
+                return noteMisplaced(command, version) ? Outcome.APPLIED : Outcome.UNMET;
+            }
+            case Command.Pass command -> {
+                checked |= !command.certificateOnly();
+                return permit(Objects.requireNonNullElse(command.generations(), Map.of()));
+            }
             case Command.RecordRelease command -> {
-                return command.shards().stream()
-                        .mapToLong(shard -> release(shard, command.stamp()) ? 1 : 0)
-                        .sum();
+                List<Integer> released = new ArrayList<>();
+                for (Command.Receipted shard : command.shards()) {
+                    if (release(shard, command.stamp())) {
+                        released.add(shard.shard());
+                    }
+                }
+                return Outcome.of(released, command.shards().size());
             }
         }
-        return 0;
+        return Outcome.APPLIED;
+    }
+
+    private static Outcome each(Map<Integer, Long> generations, BiPredicate<Integer, Long> step) {
+        List<Integer> done = new ArrayList<>();
+        generations.forEach((shard, generation) -> {
+            if (step.test(shard, generation)) {
+                done.add(shard);
+            }
+        });
+        return Outcome.of(done, generations.size());
+    }
+
+    /** A shard that is VERIFIED has an archive that equals its source, so no lost release has rows there. */
+    private void account(Collection<Integer> candidates, int version) {
+        if (restored && version >= Entry.FENCED) {
+            Set<Integer> verified = candidates.stream()
+                    .filter(shard -> shards.get(shard).verdict() == Verdict.VERIFIED)
+                    .collect(Collectors.toSet());
+            accounted = ImmutableSortedSet.copyOf(Sets.union(accounted, verified));
+        }
+    }
+
+    /** A later certificate for the same source files and terms takes the place of the earlier one. */
+    private Outcome permit(Map<Integer, Long> generations) {
+        List<Permit> all = new ArrayList<>(permits);
+        Outcome outcome = each(generations, (shard, generation) -> {
+            ShardState state = shards.get(shard);
+            if (state.generation() != generation || state.verdict() != Verdict.VERIFIED) {
+                return false;
+            }
+            Decision.Basis basis = requireNonNull(state.standing());
+            if (state.hasReleased(basis.source())) {
+                return true;
+            }
+            var permit = new Permit(shard, basis, requireNonNull(state.statement()), termsOf(state));
+            int same = Iterables.indexOf(
+                    all,
+                    earlier -> earlier.shard() == shard
+                            && earlier.basis().source().pages().equals(basis.source().pages())
+                            && earlier.terms().equals(permit.terms()));
+            if (same < 0) {
+                all.add(permit);
+            } else {
+                all.set(same, permit);
+            }
+            return true;
+        });
+        permits = List.copyOf(all);
+        return outcome;
+    }
+
+    private Terms termsOf(ShardState verified) {
+        return verified.terms(requireNonNull(verified.standing()).source(), context.job(), context.slots())
+                .withFormerMeanings(context.formerMeanings());
     }
 
     private long enqueue(Job job, Run run) {
@@ -366,7 +500,7 @@ final class JobLedger {
             shards.add(ShardState.initial(current ? shards.getFirst().generation() : 0));
         }
         for (int shard = 0; current && shard < shards.size(); shard++) {
-            shards.set(shard, Migration.withReader(Migration.withTerms(shards.get(shard), shard, job), job));
+            shards.set(shard, Migration.withReader(Migration.withTerms(shards.get(shard), shard, job)));
         }
         Terms hashing = EditRule.hashing(job, JobState.lastReleases(shards).values());
         context = new JobContext(context.id(), job, context.hashKey(), hashing.slots(), hashing.formerMeanings());
@@ -377,12 +511,11 @@ final class JobLedger {
         if (context.formerMeanings() || !context.slots().equals(Column.names(job.columns()))) {
             revision = Json.sha256(revision, context.slots(), context.formerMeanings());
         }
+        // The listings of earlier formats name revisions that were made without this counter.
+        revision = edits == 0 ? revision : Json.sha256(revision, edits);
     }
 
     private void observe(Command.Observe command) {
-        if (!command.revision().equals(revision)) {
-            return;
-        }
         boolean live = context.job().live();
         boolean archiveChanged = !command.archive().equals(archiveFiles);
         List<Digest> ownFiles = command.live() == null ? null : command.live().files();
@@ -420,14 +553,22 @@ final class JobLedger {
         return byShard == null ? otherwise : byShard.get(shard);
     }
 
-    private void noteMisplaced(Command.NoteMisplaced command) {
+    /** Returns whether it outdated any list. Values that are known already must not, or lists would void each other for ever. */
+    private boolean noteMisplaced(Command.NoteMisplaced command, int version) {
         Set<String> all = Sets.union(misplacedValues, command.values());
+        boolean news;
         if (all.size() > MAX_MISPLACED_VALUES) {
-            lostVerdicts = "many source rows have been reported as misplaced, and may have been purged";
+            news = !MANY_MISPLACED.equals(lostVerdicts);
+            lostVerdicts = MANY_MISPLACED;
         } else {
+            news = all.size() > misplacedValues.size();
             misplacedValues = ImmutableSortedSet.copyOf(all);
         }
+        if (!news && version >= Entry.FENCED) {
+            return false;
+        }
         voidLists(Decision::listsExtraKeys, "a source row was found in another shard's folder", command.stamp());
+        return true;
     }
 
     boolean hasMisplaced() {
@@ -457,13 +598,13 @@ final class JobLedger {
         shards.set(shard, state.raise(cause));
     }
 
-    private void decide(Decision decision, Command.Stamp stamp, int version) {
+    private boolean decide(Decision decision, Command.Stamp stamp, int version) {
         int shard = decision.shard();
         boolean stopped = unread != null && !(rowsCompared && shards.get(shard).sourceIsReleased());
         if (!shards.get(shard).accepts(decision) || (stopped && decision.basis() != null)) {
-            return;
+            return false;
         }
-        ShardState state = Migration.withReader(shards.get(shard).withDecision(decision), context.job());
+        ShardState state = Migration.withReader(shards.get(shard).withDecision(decision));
         // In format 1, a released shard could be VERIFIED without its released rows.
         if (decision.verdict() == Verdict.VERIFIED && version > 1) {
             Decision.Basis basis = requireNonNull(decision.basis());
@@ -474,13 +615,16 @@ final class JobLedger {
         }
         shards.set(shard, state);
         log(shard, decision.verdict().name(), decision.reason(), stamp);
+        return true;
     }
 
-    private void confirm(int shard, long generation) {
+    private boolean confirm(int shard, long generation, int reader) {
         ShardState state = shards.get(shard);
-        if (state.generation() == generation && state.verdict() == Verdict.VERIFIED) {
-            shards.set(shard, holdingReleasedRows(state.confirmed(), requireNonNull(state.standing())));
+        boolean stands = state.generation() == generation && state.verdict() == Verdict.VERIFIED;
+        if (stands) {
+            shards.set(shard, holdingReleasedRows(state.confirmedBy(reader), requireNonNull(state.standing())));
         }
+        return stands;
     }
 
     /** A VERIFIED has found all released rows in the shard, so today's placing can stand in for an unknown one. */
@@ -501,17 +645,20 @@ final class JobLedger {
         String certificate = state.statement();
         if (certificate == null
                 || request.generation() != state.generation()
-                || state.receipt() != null
+                || !Objects.equals(state.receipt(), request.replaces())
                 || (current
                         && (temporary || ReleaseRule.ledgerRefusal(request.shard(), state, doubt, unread) != null))) {
             return false;
         }
         Decision.Basis basis = requireNonNull(state.standing());
         List<Release> releases = new ArrayList<>(current ? state.releases() : List.of());
-        Terms terms = current
-                ? state.terms(basis.source(), context.job(), context.slots())
-                        .withFormerMeanings(context.formerMeanings())
-                : null;
+        if (request.replaces() != null) {
+            releases.add(releases.removeLast().withReceipt(request.receipt()));
+            shards.set(request.shard(), state.withReleases(releases, state.holding()));
+            log(request.shard(), Ledger.RELEASED, "the same release, with a receipt that licenses more", stamp);
+            return true;
+        }
+        Terms terms = current ? termsOf(state) : null;
         releases.add(new Release(basis, certificate, request.receipt(), terms, null));
         shards.set(request.shard(), state.withReleases(releases, null));
         log(request.shard(), Ledger.RELEASED, null, stamp);

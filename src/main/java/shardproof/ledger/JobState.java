@@ -1,5 +1,6 @@
 package shardproof.ledger;
 
+import shardproof.rules.Permit;
 import com.google.common.collect.ImmutableSortedSet;
 import java.util.Arrays;
 import java.util.Collections;
@@ -26,6 +27,7 @@ import shardproof.task.JobContext;
  * @param revision changes whenever tasks under way become useless
  * @param archiveReads rises whenever the archive has to be read afresh
  * @param readings rises whenever both sides have to be read afresh
+ * @param edits rises with every edit of the job since format 4, so that no revision comes back
  * @param shards never shrinks, so that neither a generation nor a release is forgotten when the job is edited
  * @param doubt why an archive file is in doubt; no certificate passes until it has been read again
  * @param doubts how many doubts there have been
@@ -35,7 +37,9 @@ import shardproof.task.JobContext;
  * @param runs the runs that have not ended, by number
  * @param auditedRun the last run that the last rise of {@code archiveReads} serves
  * @param checked whether a certificate has passed a check
+ * @param permits the certificates on which a source may have been deleted without a release
  * @param restored whether the ledger has been restored or recovered, and so may have forgotten a release
+ * @param accounted in a restored ledger, the shards that have been VERIFIED since
  * @param lostVerdicts why rows may have been VERIFIED that no shard of any job remembers, if they may
  * @param temporary see {@link Command.Restore}
  */
@@ -44,6 +48,7 @@ public record JobState(
         String revision,
         long archiveReads,
         long readings,
+        long edits,
         List<ShardState> shards,
         @Nullable Digest archiveFiles,
         @Nullable String comparedAt,
@@ -61,12 +66,16 @@ public record JobState(
         List<String> faults,
         Map<String, Long> counters,
         boolean checked,
+        List<Permit> permits,
         boolean restored,
+        Set<Integer> accounted,
         @Nullable String lostVerdicts,
         boolean temporary) {
 
     public JobState {
         misplacedValues = ImmutableSortedSet.copyOf(Objects.requireNonNullElse(misplacedValues, Set.<String>of()));
+        permits = List.copyOf(Objects.requireNonNullElse(permits, List.of()));
+        accounted = ImmutableSortedSet.copyOf(Objects.requireNonNullElse(accounted, Set.<Integer>of()));
     }
 
     /** A job that has only been named. Its generations and runs are counted from {@code first}. */
@@ -74,6 +83,7 @@ public record JobState(
         return new JobState(
                 context,
                 "",
+                0,
                 0,
                 0,
                 Collections.nCopies(context.job().shardCount(), ShardState.initial(first)),
@@ -93,7 +103,9 @@ public record JobState(
                 List.of(),
                 Map.of(),
                 false,
+                List.of(),
                 restored,
+                Set.of(),
                 null,
                 temporary);
     }
@@ -112,6 +124,11 @@ public record JobState(
         return unread == null || state.standing() == null || (rowsCompared && state.sourceIsReleased())
                 ? state
                 : state.withDecision(Decision.refused(shard, state.generation(), unread));
+    }
+
+    /** Whether the shard may have had a release that the ledger has lost. A source file alone does not rule that out. */
+    public boolean isUnaccounted(int shard) {
+        return restored && shard(shard).release() == null && !accounted.contains(shard);
     }
 
     /** The bases of the verdicts that stand. */

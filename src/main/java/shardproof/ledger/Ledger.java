@@ -1,10 +1,8 @@
 package shardproof.ledger;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import java.util.SortedMap;
 import com.google.common.collect.Maps;
 import com.google.common.io.BaseEncoding;
-import com.google.common.primitives.Longs;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Instant;
@@ -55,10 +53,6 @@ public final class Ledger implements Machine {
     /** What the history calls a release. */
     public static final String RELEASED = "RELEASED";
 
-    /** Of entries and snapshots alike. Formats 1 and 2 are read too. */
-    private static final int VERSION = 3;
-
-    private static final String REFUSED = "refused: ";
     private static final Pattern JOB_ID = Pattern.compile("[0-9a-f]{32}");
 
     private final Map<String, JobLedger> jobs = new TreeMap<>();
@@ -71,14 +65,19 @@ public final class Ledger implements Machine {
     /** The jobs that were removed although they had verified rows. */
     private final Set<Table> forgotten = new LinkedHashSet<>();
 
+    /** The names of all that operators have removed, so that they may ask again. */
+    private final Set<String> removed = new TreeSet<>();
+
+    /** The names of the removed jobs whose scratch may still exist, by their ids. */
+    private final Map<String, String> unswept = new TreeMap<>();
+
+    private Deliveries deliveries = new Deliveries(Deliveries.Stored.NONE);
     private @Nullable Deployment deployment;
     private boolean restored;
     private BiConsumer<String, Event> listener = (_, _) -> {};
 
     /** Where a new job starts counting, so that no late entry about a removed job of its name can fit it. */
     private long firstNumber;
-
-    private record Entry(int version, Command command) {}
 
     /** What tells whether two jobs may be about the same rows. */
     private record Table(List<List<String>> keyNames, String archivePath) {
@@ -101,10 +100,13 @@ public final class Ledger implements Machine {
             @Nullable List<String> revoked,
             @Nullable List<Table> forgotten,
             boolean restored,
-            long firstNumber) {}
+            long firstNumber,
+            @Nullable List<String> removed,
+            @Nullable Map<String, String> unswept,
+            Deliveries.@Nullable Stored deliveries) {}
 
     public static byte[] encode(Command command) {
-        return Json.bytes(new Entry(VERSION, command));
+        return Entry.of(command).encode();
     }
 
     /**
@@ -113,14 +115,16 @@ public final class Ledger implements Machine {
      * @throws BadInputException if it refused the command
      */
     public static long decodeReply(byte[] reply) {
-        if (reply.length != Long.BYTES) {
-            throw new BadInputException(new String(reply, UTF_8).substring(REFUSED.length()));
-        }
-        return Longs.fromByteArray(reply);
+        return Outcome.decode(reply).number();
     }
 
+    /** Replies with an {@link Outcome}. */
     @Override
     public byte[] apply(byte[] bytes) {
+        return Json.bytes(outcome(bytes));
+    }
+
+    private Outcome outcome(byte[] bytes) {
         Entry entry;
         try {
             entry = Json.parse(bytes, Entry.class);
@@ -128,16 +132,20 @@ public final class Ledger implements Machine {
             int version = Json.parse(bytes, Header.class).version();
             checkVersion(version);
             // An earlier version applied this entry, and the state would be wrong without it.
-            if (version < VERSION) {
+            if (version < Entry.GUARDED) {
                 throw e;
             }
             return brokeOff(e);
         }
         checkVersion(entry.version());
         try {
-            return Longs.toByteArray(execute(entry.command(), entry.version()));
+            if (entry.command() instanceof Command.Part part) {
+                byte[] whole = gather(part);
+                return whole == null ? Outcome.APPLIED : outcome(whole);
+            }
+            return deliver(entry);
         } catch (BadInputException e) {
-            return (REFUSED + e.getMessage()).getBytes(UTF_8);
+            return Outcome.refused(e.getMessage());
         } catch (RuntimeException e) {
             return brokeOff(e);
         } finally {
@@ -163,6 +171,8 @@ public final class Ledger implements Machine {
         workers.clear();
         revoked.clear();
         forgotten.clear();
+        removed.clear();
+        unswept.clear();
         Snapshot snapshot = Json.MAPPER
                 .readerFor(Snapshot.class)
                 .without(StreamReadFeature.AUTO_CLOSE_SOURCE)
@@ -175,11 +185,20 @@ public final class Ledger implements Machine {
         forgotten.addAll(Objects.requireNonNullElse(snapshot.forgotten(), List.of()));
         restored = snapshot.restored();
         firstNumber = snapshot.firstNumber();
+        removed.addAll(Objects.requireNonNullElse(snapshot.removed(), List.of()));
+        unswept.putAll(Objects.requireNonNullElse(snapshot.unswept(), Map.of()));
+        deliveries = new Deliveries(Objects.requireNonNullElse(snapshot.deliveries(), Deliveries.Stored.NONE));
     }
 
     @Override
     public byte[] recoveryEntry(String cause) {
         return encode(new Command.Recover(
+                cause, new Command.Stamp("recovery", Instant.now().toString())));
+    }
+
+    /** The entry for a log that may have lost entries, though nothing shows that it has. */
+    public byte[] doubtEntry(String cause) {
+        return encode(new Command.DoubtHistory(
                 cause, new Command.Stamp("recovery", Instant.now().toString())));
     }
 
@@ -202,6 +221,30 @@ public final class Ledger implements Machine {
 
     public synchronized List<String> jobNames() {
         return List.copyOf(jobs.keySet());
+    }
+
+    /** Every job, at one moment. */
+    public synchronized List<JobState> states() {
+        return jobs.keySet().stream().map(this::state).toList();
+    }
+
+    /** The names of the removed jobs whose scratch may still exist, by their ids. */
+    public synchronized Map<String, String> unswept() {
+        return new TreeMap<>(unswept);
+    }
+
+    /** Whether a job of this name has been removed, and none is kept now. */
+    public synchronized boolean wasRemoved(String job) {
+        return removed.contains(job) && !jobs.containsKey(job);
+    }
+
+    public synchronized boolean hasUnfinishedParts() {
+        return deliveries.hasUnfinished();
+    }
+
+    /** The reply that a recent request has had, if it took effect. */
+    public synchronized @Nullable Outcome answerTo(@Nullable String request) {
+        return deliveries.answerTo(request);
     }
 
     public synchronized @Nullable JobState find(String job) {
@@ -238,6 +281,11 @@ public final class Ledger implements Machine {
                 .sum();
     }
 
+    /** Rises whenever more of these jobs' sources may be deleted. */
+    public static long countPermissions(List<JobState> jobs) {
+        return countReleases(jobs) + jobs.stream().mapToLong(job -> job.permits().size()).sum();
+    }
+
     public synchronized List<Chunk> chunks(String job) {
         return List.copyOf(job(job).chunks.values());
     }
@@ -250,6 +298,11 @@ public final class Ledger implements Machine {
         return new LinkedHashMap<>(job(job).results);
     }
 
+    /** For another job than the caller's own, which may be forgotten at any moment. */
+    public synchronized Map<String, KeptResult> resultsIfKept(String job) {
+        return jobs.containsKey(job) ? results(job) : Map.of();
+    }
+
     public synchronized @Nullable FingerprintPart fingerprintPart(String job, String id) {
         return job(job).rosters.get(id);
     }
@@ -258,26 +311,56 @@ public final class Ledger implements Machine {
         return view(job).history.all();
     }
 
+    /** Like {@link #resultsIfKept}. */
+    public synchronized List<Event> historyIfKept(String job) {
+        return jobs.containsKey(job) ? history(job) : List.of();
+    }
+
+    /** The events by numbers that never change, though older events give way. */
+    public synchronized SortedMap<Integer, Event> numberedHistory(String job) {
+        return view(job).history.numbered();
+    }
+
     static void refuseIf(@Nullable String refusal) {
         if (refusal != null) {
             throw new BadInputException(refusal);
         }
     }
 
-    private synchronized long execute(Command any, int version) {
-        boolean current = version == VERSION;
+    private synchronized byte @Nullable [] gather(Command.Part part) {
+        return deliveries.add(part);
+    }
+
+    private synchronized Outcome deliver(Entry entry) {
+        Outcome earlier = deliveries.answerTo(entry.request());
+        if (earlier != null) {
+            return earlier;
+        }
+        if (entry.jobId() != null && jobs.values().stream().noneMatch(job -> job.id().equals(entry.jobId()))) {
+            return Outcome.STALE;
+        }
+        Outcome outcome = execute(entry.command(), entry.version());
+        deliveries.remember(entry.request(), outcome);
+        return outcome;
+    }
+
+    private Outcome execute(Command any, int version) {
+        boolean current = version >= Entry.GUARDED;
         migrated.clear();
         if (current) {
             jobs.replaceAll((_, job) -> job.migrated());
+        }
+        if (version >= Entry.FENCED) {
+            jobs.values().forEach(job -> job.history.keepNumbers());
         }
         switch (any) {
             case Command.Bootstrap command -> deployment = deployment == null ? command.deployment() : deployment;
             case Command.Submit command -> {
                 Job job = command.context().job();
                 JobLedger kept = jobs.computeIfAbsent(job.name(), _ -> create(command.context(), false, current));
-                long run = kept.submit(job, command.run(), command.moves());
+                long run = kept.submit(job, command.run(), command.moves(), version);
                 noteForgottenJobs();
-                return run;
+                return Outcome.numbered(run);
             }
             case Command.Import command -> {
                 refuseIf(current ? "an import is written only by earlier versions" : null);
@@ -287,12 +370,24 @@ public final class Ledger implements Machine {
                     jobs.put(command.context().job().name(), job);
                 }
             }
-            case Command.Restore command -> restore(command);
-            case Command.Remove command -> remove(command.job());
+            case Command.Restore command -> restore(command, version);
+            case Command.Remove command -> remove(command.job(), version);
+            case Command.Swept command -> unswept.remove(command.jobId());
+            case Command.Cancel command ->
+                command.jobs().stream().filter(jobs::containsKey).forEach(name -> job(name).endRuns(command.note()));
+            case Command.Part _ -> throw new IllegalArgumentException("a part is no command by itself");
+            case Command.DiscardParts _ -> deliveries.discardUnfinished();
+            case Command.DoubtHistory command -> {
+                restored = true;
+                for (JobLedger job : jobs.values()) {
+                    job.doubtHistory(version);
+                    job.adviseKeeping("the ledger may lack a release, since " + command.cause());
+                }
+            }
             case Command.Recover command -> {
                 jobs.values().forEach(job -> job.recover(command));
                 if (current) {
-                    markRestored(command.stamp());
+                    markRestored(command.stamp(), version);
                 }
             }
             case Command.AdmitWorker command -> workers.add(command.name());
@@ -303,24 +398,31 @@ public final class Ledger implements Machine {
             }
             case Command.RecordRelease command
             when current -> {
-                return release(command);
+                return release(command, version);
             }
             case Command.Decide command
             when current -> {
-                decide(command);
+                return decide(command, version);
+            }
+            case Command.Pass command
+            when command.generations() != null -> {
+                return countPermissions(others(command.job())) == command.otherPermissions()
+                        ? job(command.job()).apply(command, version)
+                        : Outcome.UNMET;
             }
             case Command.NoteMisplaced command -> {
-                job(command.job()).apply(command, version);
-                voidOthersLists(command.job(), "found a misplaced row in", Decision::listsExtraKeys, command.stamp());
+                if (job(command.job()).apply(command, version).applied()) {
+                    voidOthersLists(command.job(), "found a misplaced row in", Decision::listsExtraKeys, command.stamp());
+                }
             }
             case Command.OfJob command -> {
                 return job(command.job()).apply(command, version);
             }
         }
-        return 0;
+        return Outcome.APPLIED;
     }
 
-    private void decide(Command.Decide command) {
+    private Outcome decide(Command.Decide command, int version) {
         String name = command.job();
         JobState before = state(name);
         boolean outdated =
@@ -328,35 +430,47 @@ public final class Ledger implements Machine {
         List<Decision> decisions = command.decisions().stream()
                 .filter(decision -> !(outdated && decision.endangersArchiveRows()))
                 .toList();
-        job(name).apply(new Command.Decide(name, decisions, command.stamp()), VERSION);
+        Outcome outcome = job(name).apply(new Command.Decide(name, decisions, command.stamp()), version);
         if (!protectedRows(before).equals(protectedRows(state(name)))) {
-            voidOthersLists(name, "verified", Decision::listsExtraKeys, command.stamp());
+            if (version >= Entry.FENCED) {
+                resembling(name).forEach(other -> other.adviseKeeping("the job " + name + " has verified what may be the same table"));
+            } else {
+                voidOthersLists(name, "verified", Decision::listsExtraKeys, command.stamp());
+            }
         }
+        return Outcome.of(outcome.shards(), command.decisions().size());
     }
 
     /** Two jobs with swapped sides must not each release what the other takes for its archive. */
-    private long release(Command.RecordRelease command) {
-        List<JobState> others = others(command.job());
-        long released = countReleases(others) == command.otherReleases()
-                ? job(command.job()).apply(command, VERSION)
-                : 0;
-        if (released > 0) {
-            voidOthersLists(command.job(), "released", Decision::endangersArchiveRows, command.stamp());
-            voidArchivesInReleasedSources(command.job(), command.stamp());
+    private Outcome release(Command.RecordRelease command, int version) {
+        String name = command.job();
+        long before = countReleases(List.of(state(name)));
+        // A run that is under way when its credential is revoked has read its request to release already.
+        boolean withdrawn = version >= Entry.FENCED && revoked.contains(command.stamp().by());
+        if (withdrawn || countPermissions(others(name)) != command.otherReleases()) {
+            return Outcome.UNMET;
         }
-        return released;
+        Outcome outcome = job(name).apply(command, version);
+        if (countReleases(List.of(state(name))) > before) {
+            voidOthersLists(name, "released", Decision::endangersArchiveRows, command.stamp());
+            voidArchivesInReleasedSources(name, command.stamp());
+        }
+        return outcome;
     }
 
     /** Another job's keys were listed without regard to the rows that this one now protects. */
     private void voidOthersLists(String name, String deed, Predicate<Decision> outdated, Command.Stamp stamp) {
-        if (state(name).temporary()) {
-            return;
-        }
-        jobs.forEach((otherName, other) -> {
-            if (!otherName.equals(name) && Table.of(job(name).job()).resembles(other.job())) {
-                other.voidLists(outdated, "the job " + name + " has " + deed + " a shard", stamp);
-            }
-        });
+        resembling(name).forEach(other -> other.voidLists(outdated, "the job " + name + " has " + deed + " a shard", stamp));
+    }
+
+    /** The other jobs whose extra keys may be rows that this one protects. */
+    private List<JobLedger> resembling(String name) {
+        JobLedger own = job(name);
+        return state(name).temporary()
+                ? List.of()
+                : jobs.values().stream()
+                        .filter(other -> !other.equals(own) && Table.of(own.job()).resembles(other.job()))
+                        .toList();
     }
 
     /** A file that a release covers never counts as an archive file, so a VERIFIED that counted one cannot stand. */
@@ -389,15 +503,22 @@ public final class Ledger implements Machine {
                         .toList());
     }
 
-    private void restore(Command.Restore command) {
+    private void restore(Command.Restore command, int version) {
         JobContext context = command.context();
         Job job = context.job();
         refuseIf(malformed(command));
         JobState kept = find(job.name());
+        // A copy is named after its content, and equal audits share it.
+        if (version >= Entry.FENCED && command.temporary() && kept != null && kept.temporary()) {
+            return;
+        }
         if (kept == null || kept.lastReleases().isEmpty()) {
             refuseIf(kept != null && command.temporary() ? "a job named " + job.name() + " is kept already" : null);
-            drop(job.name());
+            drop(job.name(), version);
             jobs.put(job.name(), create(context, command.temporary(), true));
+            if (kept != null) {
+                job(job.name()).inherit(kept);
+            }
         } else {
             refuseIf(
                     kept.context().hashKey().equals(context.hashKey()) && !command.temporary()
@@ -422,7 +543,7 @@ public final class Ledger implements Machine {
         }
         job(job.name()).restore(job, command.releases(), command.stamp());
         if (!command.temporary()) {
-            markRestored(command.stamp());
+            markRestored(command.stamp(), version);
             voidArchivesInReleasedSources(job.name(), command.stamp());
         }
     }
@@ -461,15 +582,18 @@ public final class Ledger implements Machine {
         return null;
     }
 
-    private void remove(String name) {
+    private void remove(String name, int version) {
         JobState state = state(name);
         if (!state.temporary()) {
             refuseIf(ReleaseRule.forgetRefusal(name, state.shards(), state.checked()));
             if (job(name).verifiedShards() > 0 || job(name).hasMisplaced()) {
                 forgotten.add(Table.of(state.job()));
             }
+            if (version >= Entry.FENCED) {
+                removed.add(name);
+            }
         }
-        drop(name);
+        drop(name, version);
         noteForgottenJobs();
     }
 
@@ -479,21 +603,24 @@ public final class Ledger implements Machine {
                 .forEach(JobLedger::noteForgottenJob);
     }
 
-    private void drop(String name) {
+    private void drop(String name, int version) {
         JobLedger dropped = jobs.remove(name);
         firstNumber = Math.max(firstNumber, dropped == null ? 0 : dropped.nextNumber());
+        if (dropped != null && version >= Entry.FENCED) {
+            unswept.put(dropped.id(), name);
+        }
     }
 
     private synchronized void tellListener() {
         jobs.forEach((name, job) -> job.history.takeFresh().forEach(event -> listener.accept(name, event)));
     }
 
-    private void markRestored(Command.Stamp stamp) {
+    private void markRestored(Command.Stamp stamp, int version) {
         restored = true;
-        jobs.values().forEach(job -> job.markRestored(stamp));
+        jobs.values().forEach(job -> job.markRestored(stamp, version));
     }
 
-    private synchronized byte[] brokeOff(RuntimeException failure) {
+    private synchronized Outcome brokeOff(RuntimeException failure) {
         // The exception's message could quote the entry, which may hold a key.
         String cause = "an entry of the ledger could not be applied";
         LoggerFactory.getLogger(Ledger.class)
@@ -503,20 +630,23 @@ public final class Ledger implements Machine {
                         failure.getClass().getName());
         migrated.clear();
         jobs.values().forEach(job -> job.distrust(cause, new Command.Stamp("ledger", Instant.EPOCH.toString())));
-        return (REFUSED + cause).getBytes(UTF_8);
+        return Outcome.refused(cause);
     }
 
     /** Copies only references, and takes no lock, so reads go on: the log applies nothing during this call. */
     private Snapshot copy() {
         return new Snapshot(
-                VERSION,
+                Entry.VERSION,
                 deployment,
                 new TreeMap<>(Maps.transformValues(jobs, JobLedger::stored)),
                 List.copyOf(workers),
                 List.copyOf(revoked),
                 List.copyOf(forgotten),
                 restored,
-                firstNumber);
+                firstNumber,
+                List.copyOf(removed),
+                new TreeMap<>(unswept),
+                deliveries.stored());
     }
 
     private static void write(Snapshot snapshot, OutputStream out) {
@@ -541,7 +671,7 @@ public final class Ledger implements Machine {
     }
 
     private static void checkVersion(int version) {
-        if (version < 1 || version > VERSION) {
+        if (version < 1 || version > Entry.VERSION) {
             throw new BadInputException("the ledger has format " + version + ", which needs a later shardproof");
         }
     }

@@ -7,7 +7,6 @@ import shardproof.certificate.BadEvidenceException;
 import shardproof.certificate.Certificate;
 import shardproof.common.BadInputException;
 import shardproof.job.Job;
-import shardproof.job.Layout;
 import shardproof.manifest.Manifest;
 import shardproof.reconcile.Verdict;
 import shardproof.row.Column;
@@ -17,8 +16,13 @@ import shardproof.rules.Release;
 import shardproof.rules.ShardState;
 import shardproof.rules.Terms;
 
-/** Gives what formats 1 and 2 stored the facts that format 3 keeps, as far as they can be proved. */
+/** Gives what earlier formats stored the facts that later ones keep, as far as they can be proved. */
 public final class Migration {
+    /** The readers of 0.4.0 and of 0.5.0, whose confirmations do not name them. */
+    static final int FIRST_UNNAMED_READER = 1;
+
+    private static final int LAST_UNNAMED_READER = 2;
+
     private Migration() {}
 
     /**
@@ -59,13 +63,14 @@ public final class Migration {
                 state.holding());
     }
 
-    /** A VERIFIED of 0.4.0 needs a review only if one bad read could have hidden a row from it. Every MISMATCH does. */
-    static ShardState withReader(ShardState state, Job job) {
-        return state.verdict() == Verdict.VERIFIED
-                        && Objects.requireNonNull(state.decision()).reader() == 1
-                        && job.range() == null
-                        && Layout.archivePathNamesShard(job)
-                ? state.confirmed()
+    /**
+     * The entries of format 3 do not tell whether 0.4.0 or 0.5.0 bore out a VERIFIED, though its snapshots do. So that
+     * both give one state, each such verdict counts as one of 0.4.0.
+     */
+    static ShardState withReader(ShardState state) {
+        Decision decision = state.decision();
+        return decision != null && decision.verdict() == Verdict.VERIFIED && decision.reader() == LAST_UNNAMED_READER
+                ? state.confirmedBy(FIRST_UNNAMED_READER)
                 : state;
     }
 

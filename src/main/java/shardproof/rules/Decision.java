@@ -33,8 +33,8 @@ public record Decision(
         @Nullable String statement,
         int reader) {
 
-    /** Raise this whenever input that used to pass may now be refused. Up to 0.3.0 it was 0, and in 0.4.0 it was 1. */
-    public static final int READER = 2;
+    /** Raise this whenever input that used to pass may now be refused. It was 0 up to 0.3.0, 1 in 0.4.0, and 2 in 0.5.0. */
+    public static final int READER = 3;
 
     public Decision {
         code = code == null && verdict == Verdict.REFUSED ? Code.UNSPECIFIED : code;
@@ -70,9 +70,9 @@ public record Decision(
         return listsExtraKeys() || (reader > 1 && offences != null && offences.has(Offender.Kind.ALTERED));
     }
 
-    /** The same verdict, borne out by today's reader. */
-    Decision confirmed() {
-        return new Decision(shard, generation, verdict, code, reason, basis, offences, statement, READER);
+    /** The same verdict, as borne out by the given reader. */
+    Decision confirmedBy(int other) {
+        return new Decision(shard, generation, verdict, code, reason, basis, offences, statement, other);
     }
 
     /**

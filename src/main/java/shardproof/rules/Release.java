@@ -10,18 +10,25 @@ import org.jspecify.annotations.Nullable;
  * @param receipt the statement of its receipt
  * @param terms null if an earlier version recorded it under other columns than the job has now
  * @param origin set if it came from a bundle. This deployment never signs such a release's statements.
+ * @param firstReceipt the statement that {@code receipt} has replaced, if a later request licensed more
  */
 public record Release(
         Decision.Basis basis,
         String certificate,
         String receipt,
         @Nullable Terms terms,
-        @Nullable Origin origin) {
+        @Nullable Origin origin,
+        @Nullable String firstReceipt) {
 
     public Release {
         Objects.requireNonNull(basis);
         Objects.requireNonNull(certificate);
         Objects.requireNonNull(receipt);
+    }
+
+    public Release(
+            Decision.Basis basis, String certificate, String receipt, @Nullable Terms terms, @Nullable Origin origin) {
+        this(basis, certificate, receipt, terms, origin, null);
     }
 
     /** The envelopes as the releasing deployment signed them, and its public key as PEM. */
@@ -36,10 +43,15 @@ public record Release(
     }
 
     public Release withTerms(Terms other) {
-        return new Release(basis, certificate, receipt, other, origin);
+        return new Release(basis, certificate, receipt, other, origin, firstReceipt);
     }
 
     public Release withOrigin(Origin other) {
-        return new Release(basis, certificate, receipt, terms, other);
+        return new Release(basis, certificate, receipt, terms, other, firstReceipt);
+    }
+
+    /** The same release under a receipt that licenses more. */
+    public Release withReceipt(String wider) {
+        return new Release(basis, certificate, wider, terms, origin, Objects.requireNonNullElse(firstReceipt, receipt));
     }
 }

@@ -161,9 +161,11 @@ public record ShardState(
                 generation, sourceFiles, archiveFiles, dataFiles, next, null, releases, holding, verified);
     }
 
-    /** After today's reader has borne out the verdict that stands. */
-    public ShardState confirmed() {
-        return withDecision(Objects.requireNonNull(decision).confirmed());
+    /** After a reader has borne out the last verdict. */
+    public ShardState confirmedBy(int reader) {
+        Decision confirmed = Objects.requireNonNull(decision).confirmedBy(reader);
+        return new ShardState(
+                generation, sourceFiles, archiveFiles, dataFiles, confirmed, raisedBecause, releases, holding, verified);
     }
 
     public ShardState withReleases(List<Release> all, @Nullable Holding since) {

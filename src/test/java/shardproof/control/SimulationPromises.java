@@ -125,7 +125,7 @@ final class SimulationPromises {
             checkFinished(finish, before);
         }
         results = state == null ? Map.of() : ledger.results(JOB);
-        if (command instanceof Command.Finish || command instanceof Command.Recover) {
+        if (command instanceof Command.Finish || command instanceof Command.Cancel || command instanceof Command.Recover) {
             noteUnused();
         }
     }

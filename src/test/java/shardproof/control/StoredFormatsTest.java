@@ -55,9 +55,9 @@ import tools.jackson.databind.JsonNode;
  * be made again. A new format gets its folder from one run with {@code -Dformats.make=true}.
  */
 @ParameterizedClass
-@ValueSource(ints = {1, 2, StoredFormatsTest.NEWEST})
+@ValueSource(ints = {1, 2, 3, StoredFormatsTest.NEWEST})
 class StoredFormatsTest {
-    static final int NEWEST = 3;
+    static final int NEWEST = 4;
 
     private static final String DOUBT = "a file did not answer";
     private static final String INPUT = "s3://example/";
@@ -158,12 +158,12 @@ class StoredFormatsTest {
     }
 
     @Test
-    void aPassOfFormat3NeedsNoReviewWhereNoReadCouldHaveHiddenARow() throws IOException {
+    void everyVerdictOfAnEarlierReaderNeedsAReview() throws IOException {
         Ledger ledger = new Ledger();
         LocalLog.read(state.resolve("ledger"), ledger);
 
         assertThat(ledger.state("notes").shards())
-                .allMatch(shard -> shard.needsReview() == (format < 3 || shard.verdict() == MISMATCH));
+                .allMatch(shard -> shard.needsReview() == (format < 4));
     }
 
     @Test

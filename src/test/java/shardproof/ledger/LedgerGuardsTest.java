@@ -79,15 +79,20 @@ class LedgerGuardsTest {
                         "Observe[job, revision, archive, sources, dataFiles, causes, emptied, live, strays, stamp]",
                         "Raise[job, shards, cause, stamp]",
                         "Decide[job, decisions, stamp, earlierRows]",
-                        "Confirm[job, generations]",
+                        "Confirm[job, generations, reader]",
                         "Doubt[job, cause]",
                         "Resolve[job, doubts]",
                         "Enroll[job, id, shard, files, part]",
-                        "Pass[job]",
+                        "Pass[job, generations, certificateOnly, otherPermissions]",
+"Swept[jobId]",
+"Cancel[jobs, note]",
+"Part[id, index, count, bytes]",
+"DiscardParts[]",
+"DoubtHistory[cause, stamp]",
                         "Misplaced[job, values, stamp]",
                         "Release[job, shards, otherReleases, stamp]");
-        assertThat(new String(Ledger.encode(new Command.Pass(NAME)), UTF_8))
-                .isEqualTo("{\"version\":3,\"command\":{\"command\":\"Pass\",\"job\":\"notes\"}}");
+        assertThat(new String(Ledger.encode(new Command.Remove(NAME)), UTF_8))
+                .isEqualTo("{\"version\":4,\"command\":{\"command\":\"Remove\",\"job\":\"notes\"}}");
     }
 
     @Test
@@ -132,7 +137,7 @@ class LedgerGuardsTest {
                 Ledger.encode(new Command.Import(context(job("old", 2), KEY), Map.of(1, kept("a"), 7, kept("b"))));
 
         ledger.apply(new String(entry, UTF_8)
-                .replace("\"version\":3", "\"version\":2")
+                .replace("\"version\":4", "\"version\":2")
                 .getBytes(UTF_8));
 
         assertThat(ledger.state("old").lastReleases()).containsOnlyKeys(1);

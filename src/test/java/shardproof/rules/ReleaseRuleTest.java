@@ -78,7 +78,7 @@ class ReleaseRuleTest {
         state = pending().withDecision(Samples.decision(VERIFIED, basis(ROWS), "statement", reader));
         assertThat(refusal().code()).isEqualTo(Code.VERIFY_AGAIN);
         assertThat(ReleaseRule.ledgerRefusal(0, state, null, null) != null).isEqualTo(refusedInReplay);
-        state = state.confirmed();
+        state = state.confirmedBy(Decision.READER);
         assertThat(refusal()).isNull();
     }
 

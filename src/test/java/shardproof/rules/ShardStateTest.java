@@ -96,7 +96,7 @@ class ShardStateTest {
         ShardState old = pending().withDecision(new Decision(0, 1, MISMATCH, null, null, basis(ROWS), extra, null, 0));
 
         assertThat(old.reason()).contains("keep");
-        assertThat(old.confirmed().reason()).isNull();
+        assertThat(old.confirmedBy(Decision.READER).reason()).isNull();
         assertThat(pending()
                         .withDecision(Samples.decision(MISMATCH, basis(ROWS), "", 0))
                         .reason())

@@ -107,7 +107,9 @@ final class ApiHandler implements HttpHandler {
     }
 
     private void answer(HttpExchange exchange, Class<?> requestType, Token caller) throws IOException {
-        Request<?> request = reader.read(exchange, requestType, caller.role());
+        Request<?> body = reader.read(exchange, requestType, caller.role());
+        String name = exchange.getRequestHeaders().getFirst(Routes.NAME_HEADER);
+        Request<?> request = name == null ? body : Request.Named.ifNeeded(() -> name, body);
         exchange.getResponseHeaders().remove("Connection");
         require(caller, request.role());
         boolean leaderOnly = exchange.getRequestHeaders().containsKey(Routes.LEADER_ONLY_HEADER);
@@ -125,7 +127,14 @@ final class ApiHandler implements HttpHandler {
             Reply.Deployment deployment = ask(caller, new Request.Overview());
             metrics.addWorkers(deployment);
             for (String job : deployment.jobs()) {
-                metrics.addJob(ask(caller, new Request.Status(job, null, null, false)));
+                try {
+                    metrics.addJob(ask(caller, new Request.Status(job, null, null, false)));
+                } catch (CompletionException e) {
+                    // The only fault that this request can have is a job that was forgotten since the overview.
+                    if (!(e.getCause() instanceof BadInputException)) {
+                        throw e;
+                    }
+                }
             }
         } catch (RuntimeException e) {
             HttpFailure failure = failure(e);

@@ -61,7 +61,7 @@ public final class ControlTransport {
     }
 
     public Response get(URI server, String path) throws IOException {
-        return exchange(server, path, null, false);
+        return exchange(server, path, null, false, null);
     }
 
     /** A node refuses an oversized body unread and hangs up, which its sender could not tell from a failed node. */
@@ -72,12 +72,16 @@ public final class ControlTransport {
         }
     }
 
-    /** Waits for as long as the reply takes. Unless {@code leaderOnly} is set, a follower passes the request on. */
-    public Response post(URI server, String path, byte[] json, boolean leaderOnly) throws IOException {
-        return exchange(server, path, json, leaderOnly);
+    /**
+     * Waits for as long as the reply takes. Unless {@code leaderOnly} is set, a follower passes the request on.
+     *
+     * @param name that of a {@link shardproof.api.Request.Named}
+     */
+    public Response post(URI server, String path, byte[] json, boolean leaderOnly, @Nullable String name) throws IOException {
+        return exchange(server, path, json, leaderOnly, name);
     }
 
-    private Response exchange(URI server, String path, byte @Nullable [] json, boolean leaderOnly) throws IOException {
+    private Response exchange(URI server, String path, byte @Nullable [] json, boolean leaderOnly, @Nullable String name) throws IOException {
         var connection = (HttpsURLConnection) server.resolve(path).toURL().openConnection(Proxy.NO_PROXY);
         connection.setSSLSocketFactory(sockets);
         connection.setInstanceFollowRedirects(false);
@@ -89,6 +93,9 @@ public final class ControlTransport {
             connection.setRequestProperty("Content-Type", "application/json");
             if (leaderOnly) {
                 connection.setRequestProperty(Routes.LEADER_ONLY_HEADER, "true");
+            }
+            if (name != null) {
+                connection.setRequestProperty(Routes.NAME_HEADER, name);
             }
             connection.setDoOutput(true);
             try (OutputStream out = connection.getOutputStream()) {

@@ -20,6 +20,9 @@ public final class Routes {
      */
     static final String LEADER_ONLY_HEADER = "Shardproof-Leader-Only";
 
+    /** Holds the name of a {@link Request.Named}. */
+    static final String NAME_HEADER = "Idempotency-Key";
+
     private Routes() {}
 
     public static String path(Class<?> requestType) {
@@ -27,7 +30,7 @@ public final class Routes {
     }
 
     public static List<Class<?>> requestTypes() {
-        return leaves(Request.class).distinct().toList();
+        return leaves(Request.class).filter(type -> type.isAnnotationPresent(Route.class)).distinct().toList();
     }
 
     private static Stream<Class<?>> leaves(Class<?> type) {

@@ -26,10 +26,11 @@ record EvidenceNames(Set<String> roots, Set<String> archiveNodes, Set<String> pa
         for (JobState state : jobs) {
             String job = state.job().name();
             state.shards().forEach(names::add);
-            ledger.results(job)
+            state.permits().forEach(permit -> names.add(permit.basis()));
+            ledger.resultsIfKept(job)
                     .values()
                     .forEach(kept -> names.add(kept, state.job().live()));
-            for (Event event : ledger.history(job).reversed()) {
+            for (Event event : ledger.historyIfKept(job).reversed()) {
                 if (event.manifest() != null) {
                     names.roots.add(event.manifest().substring(Manifest.PREFIX.length()));
                 }

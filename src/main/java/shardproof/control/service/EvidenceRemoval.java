@@ -56,7 +56,7 @@ public final class EvidenceRemoval {
 
     /** The job's own runs must have no task left. Completes on the loop, and never fails. */
     public CompletableFuture<Void> run() {
-        List<JobState> jobs = jobs();
+        List<JobState> jobs = ledger.states();
         if (before.isEmpty() || own.restored() || jobs.stream().anyMatch(job -> job.restored() || mayWrite(job))) {
             return Futures.done();
         }
@@ -84,13 +84,6 @@ public final class EvidenceRemoval {
                 job.context().id().equals(own.context().id()) && job.revision().equals(own.revision());
         return !(same ? own.runs().keySet() : Set.<Long>of())
                 .containsAll(job.runs().keySet());
-    }
-
-    private List<JobState> jobs() {
-        return ledger.jobNames().stream()
-                .map(ledger::find)
-                .filter(Objects::nonNull)
-                .toList();
     }
 
     /** In batches. An archive's node can have many megabytes, and so is a batch of its own. */
@@ -152,7 +145,7 @@ public final class EvidenceRemoval {
         return log.confirm()
                 .thenRunAsync(
                         () -> {
-                            if (!jobs().equals(jobs)) {
+                            if (!ledger.states().equals(jobs)) {
                                 throw new CancellationException("a job has changed meanwhile");
                             }
                         },

@@ -1,15 +1,16 @@
 package shardproof.control.session;
 
+import shardproof.ledger.Outcome;
+import shardproof.ledger.Entry;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import shardproof.ledger.Command;
-import shardproof.ledger.Ledger;
 import shardproof.log.Log;
 
 /** Appends one {@link Session}'s commands to the log, until that session has ended. */
 final class LedgerWriter {
     private final Environment environment;
     private final Log log;
+    private final Appender appender;
     private CompletableFuture<Void> inherited = Futures.done();
     private CompletableFuture<?> lastAppend = Futures.done();
     private boolean ended;
@@ -17,15 +18,17 @@ final class LedgerWriter {
     LedgerWriter(Environment environment, Log log) {
         this.environment = environment;
         this.log = log;
+        appender = new Appender(environment, log);
     }
 
     /** Completes on the loop. */
-    CompletableFuture<Void> append(Command command) {
+    CompletableFuture<Outcome> append(Entry entry) {
         if (ended) {
             return CompletableFuture.failedFuture(new CancellationException());
         }
-        lastAppend = environment.onLoop(log.append(Ledger.encode(command)));
-        return lastAppend.thenRun(() -> {});
+        CompletableFuture<Outcome> outcome = appender.append(entry);
+        lastAppend = outcome;
+        return outcome;
     }
 
     /** Fails unless this node still leads. */

@@ -1,5 +1,8 @@
 package shardproof.control.session;
 
+import java.util.Objects;
+import shardproof.ledger.Outcome;
+import shardproof.ledger.Entry;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.util.List;
@@ -41,6 +44,7 @@ public final class Session {
     public final TaskCache tasks;
     public final ScanCache scans;
 
+    private final String jobId;
     private final LedgerWriter writer;
     private final KeptResults results;
 
@@ -55,8 +59,9 @@ public final class Session {
         this.ledger = ledger;
         this.log = log;
         this.scheduler = scheduler;
+        jobId = state.context().id();
         writer = new LedgerWriter(environment, log);
-        results = new KeptResults(job.name(), ledger, writer::append);
+        results = new KeptResults(job.name(), ledger, command -> writer.append(Entry.of(command).about(jobId)).thenRun(() -> {}));
         tasks = new TaskCache(
                 this, results, Json.sha256(JobContext.RESULTS, state.context().id(), state.readings(), job.columns()));
         scans = new ScanCache(this, results, state);
@@ -103,10 +108,30 @@ public final class Session {
         scans.onFinding(listener);
     }
 
-    /** Commits a command after every result so far, and completes on the loop. */
+    /** Like {@link #attempt}, for a caller that need not know whether the command's own condition held. */
     public CompletableFuture<Void> commit(Command.OfJob command) {
+        return attempt(command).thenRun(() -> {});
+    }
+
+    /**
+     * Commits a command after every result so far, and completes on the loop with what it did. It is cancelled if this
+     * session's job has been removed or has another revision. A command about another job that is gone does nothing.
+     */
+    public CompletableFuture<Outcome> attempt(Command.OfJob command) {
         results.flush();
-        return writer.append(command).thenRun(this::checkCurrent);
+        boolean own = command.job().equals(job.name());
+        JobState kept = ledger.find(command.job());
+        if (!own && kept == null) {
+            return CompletableFuture.completedFuture(Outcome.STALE);
+        }
+        String subject = own ? jobId : Objects.requireNonNull(kept).context().id();
+        return writer.append(Entry.of(command).about(subject)).thenApply(outcome -> {
+            checkCurrent();
+            if (own && outcome.effect() == Outcome.Effect.STALE) {
+                throw new CancellationException();
+            }
+            return outcome;
+        });
     }
 
     /** Commits items in as many entries as they need, one at a time: a check waits for all that is queued before it. */
@@ -174,7 +199,8 @@ public final class Session {
 
     /** Whoever reads the ledger after a commit must find the job that this session is about. */
     private void checkCurrent() {
-        if (ended() || !state().revision().equals(revision)) {
+        JobState now = ledger.find(job.name());
+        if (ended() || now == null || !now.revision().equals(revision)) {
             throw new CancellationException();
         }
     }

@@ -1,0 +1,73 @@
+package shardproof.control;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import shardproof.control.service.EvidenceRemoval;
+import shardproof.control.service.ScratchRemoval;
+import shardproof.control.session.Alarms;
+import shardproof.control.session.Appender;
+import shardproof.control.session.Environment;
+import shardproof.control.session.Futures;
+import shardproof.ledger.Command;
+import shardproof.ledger.Entry;
+import shardproof.ledger.JobState;
+import shardproof.ledger.Ledger;
+import shardproof.log.Log;
+
+/** Removes jobs. The ledger remembers each one's scratch until it is gone, so that any leader can finish the work. */
+record Removals(Environment environment, Ledger ledger, Log log, Alarms alarms) {
+    /** Time for workers to hear that a removed job's tasks are dropped, so that they write no more scratch. */
+    private static final int DROP_TICKS = 3 * Environment.TICKS_PER_SECOND;
+
+    /** A repeat succeeds, and leaves alone a job that has taken the name since the {@code request} first came. */
+    CompletableFuture<Void> remove(String job, @Nullable String request) {
+        if (ledger.answerTo(request) != null || ledger.wasRemoved(job)) {
+            return sweep(job, true);
+        }
+        JobState before = ledger.state(job);
+        var manifests = new EvidenceRemoval(environment, ledger, log, before);
+        return append(Entry.of(new Command.Remove(job)).about(before.context().id()).answering(request))
+                .thenCompose(removed -> sweep(job, !before.runs().isEmpty()))
+                .thenCompose(swept -> manifests.run());
+    }
+
+    /**
+     * Deletes the scratch of the removed jobs of this name. No later job gets their ids.
+     *
+     * @param busy whether workers may still have their tasks
+     */
+    CompletableFuture<Void> sweep(String job, boolean busy) {
+        List<String> ids = ledger.unswept().entrySet().stream()
+                .filter(gone -> gone.getValue().equals(job))
+                .map(Map.Entry::getKey)
+                .toList();
+        return (busy && !ids.isEmpty() ? alarms.after(DROP_TICKS) : Futures.done())
+                .thenCompose(quiet -> Futures.inTurn(ids, this::deleteScratch));
+    }
+
+    /** Finishes, in the background, what earlier leaders left. */
+    void resume(boolean busy) {
+        ledger.unswept().values().stream().distinct().forEach(job -> {
+            var _ = sweep(job, busy).exceptionally(failure -> {
+                LoggerFactory.getLogger(Removals.class)
+                        .info("Some scratch of {} stays: {}", job, Futures.cause(failure).getMessage());
+                return null;
+            });
+        });
+    }
+
+    private CompletableFuture<Void> deleteScratch(String id) {
+        return environment
+                .onLoop(CompletableFuture.supplyAsync(
+                        () -> ScratchRemoval.run(environment.store(), environment.workFolder(), id),
+                        environment.readers()))
+                .thenCompose(deleted -> append(Entry.of(new Command.Swept(id))));
+    }
+
+    private CompletableFuture<Void> append(Entry entry) {
+        return new Appender(environment, log).append(entry).thenRun(() -> {});
+    }
+}

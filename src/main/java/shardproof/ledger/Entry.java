@@ -1,0 +1,71 @@
+package shardproof.ledger;
+
+import java.util.AbstractList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import shardproof.common.Json;
+import shardproof.log.Log;
+
+/**
+ * A command as the log stores it. It is replayed under the rules of its own format, so whatever changes the effect of a
+ * command needs a new format.
+ *
+ * @param jobId the id of the job that the command is about. If another job has that name by now, nothing changes.
+ * @param request names the client's request. If an entry of that name has been applied, this one only gets its reply.
+ */
+public record Entry(
+        int version,
+        Command command,
+        @Nullable String jobId,
+        @Nullable String request) {
+    /** Since this format, the ledger keeps every release with its terms, and judges edits and releases itself. */
+    static final int GUARDED = 3;
+
+    /** Since this format, entries are fenced and may come in parts, and revisions only rise. */
+    static final int FENCED = 4;
+
+    /** Of what is written today, entries and snapshots alike. All earlier formats are read too. */
+    static final int VERSION = FENCED;
+
+    /** Small entries keep the log's heartbeats flowing. */
+    public static final int PART_BYTES = Log.MAX_ENTRY_BYTES / 8;
+
+    public static Entry of(Command command) {
+        return new Entry(VERSION, command, null, null);
+    }
+
+    public Entry about(String id) {
+        return new Entry(version, command, id, request);
+    }
+
+    public Entry answering(@Nullable String name) {
+        return new Entry(version, command, jobId, name);
+    }
+
+    public byte[] encode() {
+        return Json.bytes(this);
+    }
+
+    /**
+     * The entries that carry one which is too large for the log, each made when it is read. The ledger applies the whole
+     * with the last, and replies to that.
+     *
+     * @param id one that no other unfinished entry has
+     */
+    public static List<byte[]> parts(byte[] whole, String id) {
+        return new AbstractList<>() {
+            @Override
+            public byte[] get(int index) {
+                int start = index * PART_BYTES;
+                byte[] bytes = Arrays.copyOfRange(whole, start, start + Math.min(PART_BYTES, whole.length - start));
+                return of(new Command.Part(id, index, size(), bytes)).encode();
+            }
+
+            @Override
+            public int size() {
+                return Math.ceilDiv(whole.length, PART_BYTES);
+            }
+        };
+    }
+}
