@@ -173,6 +173,11 @@ final class Coordinator implements Service {
             return CompletableFuture.completedFuture(new Reply.Done());
         }
         List<String> jobs = audits.withCopies(job);
+        // A named request is recorded even if nothing runs, since an earlier attempt at it may still be on its way.
+        if (name == null && jobs.stream().allMatch(each -> ledger.state(each).runs().isEmpty())) {
+            jobs.forEach(drivers::replace);
+            return CompletableFuture.completedFuture(new Reply.Done());
+        }
         return intake.append(new Command.Cancel(jobs, "cancelled by " + caller), name).thenApply(ended -> {
             jobs.stream().filter(each -> ledger.find(each) != null).forEach(drivers::replace);
             return new Reply.Done();

@@ -1,0 +1,244 @@
+package shardproof.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static shardproof.ledger.TestLedger.FILES;
+import static shardproof.ledger.TestLedger.STAMP;
+import static shardproof.ledger.TestLedger.job;
+import static shardproof.reconcile.Verdict.MISMATCH;
+import static shardproof.reconcile.Verdict.PENDING;
+import static shardproof.reconcile.Verdict.VERIFIED;
+import static shardproof.reconcile.Verdict.VOID;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import shardproof.api.Event;
+import shardproof.common.BadInputException;
+import shardproof.rules.Decision;
+import shardproof.rules.Permit;
+import shardproof.rules.Release;
+
+/** Each entry counts whole, once, and for the job that it was made for, and its sender learns whether it did. */
+class FencedEntriesTest {
+    private static final String NAME = "notes";
+
+    private final TestLedger test = new TestLedger();
+    private final Ledger ledger = test.ledger;
+
+    @BeforeEach
+    void submit() {
+        test.submit(job(NAME, 4, 10));
+    }
+
+    @Test
+    void aRevisionDoesNotComeBackWithAnUndoneEditAndADroppedListingSaysSo() {
+        String first = state().revision();
+        test.submit(job(NAME, 4, 11));
+        assertThat(test.apply(listing(first)).effect()).isEqualTo(Outcome.Effect.STALE);
+        test.submit(job(NAME, 4, 10));
+
+        assertThat(state().revision()).isNotEqualTo(first);
+        assertThat(test.apply(listing(state().revision())).applied()).isTrue();
+    }
+
+    @Test
+    void eachConditionalCommandNamesTheShardsOnWhichItTookEffect() {
+        List<Decision> decisions = List.of(test.decision(NAME, 0, VERIFIED), test.decision(NAME, 1, VERIFIED));
+        test.apply(new Command.Invalidate(NAME, List.of(0), "changed", STAMP));
+        var receipts = List.of(new Command.Receipted(0, 0, "a"), new Command.Receipted(1, 0, "b"));
+
+        for (Command command : List.of(
+                new Command.Decide(NAME, decisions, STAMP),
+                new Command.Confirm(NAME, Map.of(0, 0L, 1, 0L)),
+                new Command.Pass(NAME, Map.of(0, 0L, 1, 0L), false, 0),
+                new Command.RecordRelease(NAME, receipts, 0, STAMP))) {
+            Outcome outcome = test.apply(command);
+            assertThat(outcome.applied()).isFalse();
+            assertThat(outcome.shards()).containsExactly(1);
+        }
+        assertThat(test.decide(NAME, 0, VERIFIED).applied()).isTrue();
+        test.apply(new Command.Doubt(NAME, "403"));
+        assertThat(test.apply(new Command.Resolve(NAME, 0)).applied()).isFalse();
+        assertThat(test.apply(new Command.Resolve(NAME, 1)).applied()).isTrue();
+    }
+
+    @Test
+    void aLateEntryOfAForgottenJobTouchesNeitherItsSuccessorNorAnyOther() {
+        test.submit(job("other", 1, 10));
+        test.decide("other", 0, VERIFIED);
+        Entry late = Entry.of(new Command.Decide(NAME, List.of(test.decision(NAME, 3, VERIFIED)), STAMP))
+                .about(state().context().id());
+        test.apply(new Command.Remove(NAME));
+        JobState successor = test.submit(job(NAME, 2, 10));
+
+        assertThat(test.apply(late).effect()).isEqualTo(Outcome.Effect.STALE);
+        assertThat(state()).isEqualTo(successor);
+        assertThat(test.verdict("other", 0)).isEqualTo(VERIFIED);
+    }
+
+    @Test
+    void aRepeatedRequestGetsItsFirstReply() {
+        Entry first = Entry.of(test.submission(job(NAME, 4, 11))).answering("request");
+        long run = test.apply(first).number();
+        JobState later = test.submit(job(NAME, 4, 12));
+
+        assertThat(test.apply(first).number()).isEqualTo(run);
+        assertThat(state()).isEqualTo(later);
+    }
+
+    @Test
+    void aLargeEntryCountsOnlyWithItsLastPartAndOnlyIfNoneIsLost() {
+        test.decide(NAME, 0, VERIFIED);
+        byte[] whole = Ledger.encode(new Command.Invalidate(NAME, List.of(0), "x".repeat(2 * Entry.PART_BYTES), STAMP));
+        List<byte[]> lost = Entry.parts(whole, "lost");
+        List<byte[]> parts = Entry.parts(whole, "whole");
+        assertThat(parts).hasSize(3);
+
+        test.apply(lost.get(0));
+        test.apply(lost.get(1));
+        test.apply(new Command.DiscardParts());
+        assertThatThrownBy(() -> test.apply(lost.get(2))).isInstanceOf(BadInputException.class);
+        test.apply(parts.get(0));
+        test.apply(parts.get(1));
+        assertThat(test.verdict(NAME, 0)).isEqualTo(VERIFIED);
+
+        assertThat(test.apply(parts.get(2)).applied()).isTrue();
+        assertThat(test.verdict(NAME, 0)).isEqualTo(VOID);
+        assertThat(ledger.hasUnfinishedParts()).isFalse();
+    }
+
+    @Test
+    void anotherJobsVerdictAddsAdviceAndOnlyItsReleaseVoidsAListOfExtraKeys() {
+        test.decide(NAME, 0, MISMATCH);
+        test.submit(job("other", 2, 10));
+        test.decide("other", 0, VERIFIED);
+        String advice = state().shard(0).reason();
+        test.decide("other", 1, VERIFIED);
+
+        assertThat(test.verdict(NAME, 0)).isEqualTo(MISMATCH);
+        assertThat(state().shard(0).reason()).isEqualTo(advice).contains("the job other", "keep it");
+
+        test.apply(new Command.RecordRelease("other", List.of(new Command.Receipted(0, 0, "receipt")), 0, STAMP));
+        assertThat(test.verdict(NAME, 0)).isEqualTo(VOID);
+    }
+
+    @Test
+    void tooManyMisplacedValuesVoidAListOnlyOnce() {
+        Set<String> values =
+                IntStream.range(0, 10_001).mapToObj(Integer::toString).collect(Collectors.toSet());
+        test.decide(NAME, 0, MISMATCH);
+        test.apply(new Command.NoteMisplaced(NAME, values, STAMP));
+        assertThat(test.verdict(NAME, 0)).isEqualTo(VOID);
+
+        test.decide(NAME, 0, MISMATCH);
+        test.apply(new Command.NoteMisplaced(NAME, values, STAMP));
+        assertThat(test.verdict(NAME, 0)).isEqualTo(MISMATCH);
+    }
+
+    @Test
+    void equalAuditsShareTheirCopy() {
+        var releases = Map.of(0, List.of(new Release(TestLedger.basis(FILES), "certificate", "receipt", null, null)));
+        test.apply(new Command.Restore(test.context(job("audit", 1, 10)), releases, true, STAMP));
+        JobState copy = ledger.state("audit");
+
+        test.apply(new Command.Restore(test.context(job("audit", 1, 10)), releases, true, STAMP));
+
+        assertThat(ledger.state("audit")).isEqualTo(copy);
+    }
+
+    @Test
+    void aWiderReceiptIsNoSecondRelease() {
+        test.decide(NAME, 0, VERIFIED);
+        release(new Command.Receipted(0, 0, "files"));
+        assertThat(release(new Command.Receipted(0, 0, "rows")).applied()).isFalse();
+        assertThat(release(new Command.Receipted(0, 0, "rows", "files")).applied()).isTrue();
+        assertThat(release(new Command.Receipted(0, 0, "late", "files")).applied()).isFalse();
+
+        assertThat(state().shard(0).receipt()).isEqualTo("rows");
+        assertThat(state().shard(0).releases()).map(Release::firstReceipt).containsExactly("files");
+    }
+
+    @Test
+    void aRevokedCredentialReleasesNothing() {
+        test.decide(NAME, 0, VERIFIED);
+        test.apply(new Command.Revoke(STAMP.by(), STAMP));
+
+        assertThat(release(new Command.Receipted(0, 0, "receipt")).applied()).isFalse();
+    }
+
+    @Test
+    void aPermitIsKeptOnceAndOnlyIfItsSenderKnewThoseOfOtherJobs() {
+        test.submit(job("other", 1, 10));
+        test.decide("other", 0, VERIFIED);
+        test.decide(NAME, 0, VERIFIED);
+        test.apply(new Command.Pass("other", Map.of(0, 0L), true, 0));
+        assertThat(ledger.state("other").checked()).isFalse();
+
+        assertThat(test.apply(new Command.Pass(NAME, Map.of(0, 0L), false, 0)).applied()).isFalse();
+        assertThat(release(new Command.Receipted(0, 0, "receipt")).applied()).isFalse();
+        test.apply(new Command.Pass(NAME, Map.of(0, 0L), false, 1));
+        test.apply(new Command.Pass(NAME, Map.of(0, 0L), false, 1));
+
+        assertThat(state().permits()).map(Permit::certificate).containsExactly("certificate 0");
+        assertThat(state().checked()).isTrue();
+    }
+
+    @Test
+    void afterALossEachShardIsUnaccountedUntilItIsVerified() {
+        test.decide(NAME, 0, VERIFIED);
+        assertThat(state().isUnaccounted(1)).isFalse();
+
+        test.apply(ledger.doubtEntry("no mark was found"));
+        assertThat(test.verdict(NAME, 0)).isEqualTo(VERIFIED);
+        assertThat(unaccounted()).containsExactly(1, 2, 3);
+
+        test.apply(ledger.recoveryEntry("an old backup"));
+        test.apply(listing(state().revision()));
+        test.decide(NAME, 1, VERIFIED);
+        test.decide(NAME, 2, MISMATCH);
+        assertThat(test.verdict(NAME, 3)).isEqualTo(PENDING);
+        assertThat(unaccounted()).containsExactly(0, 2, 3);
+    }
+
+    @Test
+    void anEventKeepsItsNumberWhileOlderOnesGiveWay() {
+        churn();
+        test.decide(NAME, 1, VERIFIED);
+        SortedMap<Integer, Event> before = ledger.numberedHistory(NAME);
+
+        churn();
+
+        assertThat(ledger.numberedHistory(NAME).firstKey()).isEqualTo(before.lastKey());
+        assertThat(ledger.numberedHistory(NAME)).containsEntry(before.lastKey(), before.get(before.lastKey()));
+    }
+
+    private void churn() {
+        for (int round = 0; round < History.MAX_EVENTS_PER_SHARD / 2; round++) {
+            test.decide(NAME, 0, VERIFIED);
+            test.apply(new Command.Invalidate(NAME, List.of(0), "changed", STAMP));
+        }
+    }
+
+    private List<Integer> unaccounted() {
+        return state().job().shards().stream().filter(state()::isUnaccounted).toList();
+    }
+
+    private Outcome release(Command.Receipted shard) {
+        return test.apply(new Command.RecordRelease(NAME, List.of(shard), 0, STAMP));
+    }
+
+    private static Command listing(String revision) {
+        var sources = List.of(FILES, FILES, FILES, FILES);
+        return new Command.Observe(NAME, revision, FILES, sources, null, Map.of(), Set.of(), null, Strays.NONE, STAMP);
+    }
+
+    private JobState state() {
+        return ledger.state(NAME);
+    }
+}

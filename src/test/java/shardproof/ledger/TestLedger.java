@@ -1,0 +1,97 @@
+package shardproof.ledger;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import shardproof.job.Job;
+import shardproof.reconcile.Digest;
+import shardproof.reconcile.Offender;
+import shardproof.reconcile.OffenderList;
+import shardproof.reconcile.Verdict;
+import shardproof.row.Column;
+import shardproof.row.ColumnType;
+import shardproof.rules.Decision;
+import shardproof.task.JobContext;
+
+/** A ledger that is loaded from its own snapshot after each entry, so that nothing may live in memory alone. */
+final class TestLedger {
+    static final Command.Stamp STAMP = new Command.Stamp("ann", "2027-01-03T00:00:00Z");
+    static final Digest FILES = new Digest(1, 2, 3);
+    static final Job.Source SOURCE = new Job.Source("/source/{shard}/", null, null);
+
+    final Ledger ledger = new Ledger();
+    private int ids;
+
+    static Job job(String name, int shards, int offenderCap) {
+        return new Job(
+                name,
+                List.of(new Column("id", ColumnType.INT)),
+                List.of("id"),
+                "id",
+                null,
+                Collections.nCopies(shards, SOURCE),
+                "/archive/" + name + "/",
+                offenderCap);
+    }
+
+    static Decision.Basis basis(Digest rows) {
+        return new Decision.Basis(
+                "root", "node", 1, 1, new Decision.Source(SOURCE, List.of(), FILES, rows, "encoding", 0), null);
+    }
+
+    Outcome apply(byte[] entry) {
+        byte[] reply = ledger.apply(entry);
+        var snapshot = new ByteArrayOutputStream();
+        ledger.snapshot(snapshot);
+        ledger.restore(new ByteArrayInputStream(snapshot.toByteArray()));
+        return Outcome.decode(reply);
+    }
+
+    Outcome apply(Entry entry) {
+        return apply(entry.encode());
+    }
+
+    Outcome apply(Command command) {
+        return apply(Entry.of(command));
+    }
+
+    JobContext context(Job job) {
+        return new JobContext("%032x".formatted(ids++), job, Base64.getEncoder().encodeToString(new byte[32]));
+    }
+
+    Command submission(Job job) {
+        return new Command.Submit(context(job), new Run(List.of(0), false, false, STAMP));
+    }
+
+    JobState submit(Job job) {
+        apply(submission(job));
+        return ledger.state(job.name());
+    }
+
+    /** A MISMATCH lists an extra key. */
+    Decision decision(String job, int shard, Verdict verdict) {
+        long generation = ledger.state(job).shard(shard).generation();
+        var extra = new Decision.Offences(OffenderList.EMPTY, true, Map.of(Offender.Kind.EXTRA, 1L), true, null, null);
+        return new Decision(
+                shard,
+                generation,
+                verdict,
+                null,
+                null,
+                basis(FILES),
+                verdict == Verdict.MISMATCH ? extra : null,
+                "certificate " + generation,
+                Decision.READER);
+    }
+
+    Outcome decide(String job, int shard, Verdict verdict) {
+        return apply(new Command.Decide(job, List.of(decision(job, shard, verdict)), STAMP));
+    }
+
+    Verdict verdict(String job, int shard) {
+        return ledger.state(job).shard(shard).verdict();
+    }
+}
