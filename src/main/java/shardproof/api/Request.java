@@ -1,9 +1,9 @@
 package shardproof.api;
 
-import java.util.function.Supplier;
 import java.lang.reflect.ParameterizedType;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Refusal;
 import shardproof.job.Job;
@@ -122,7 +122,8 @@ public sealed interface Request<R> {
      *     deletion
      */
     @Route("/v1/check")
-    record Check(@Nullable Job job, List<Claim> claims, boolean release, boolean certificateOnly) implements Request<Reply.Checked> {
+    record Check(@Nullable Job job, List<Claim> claims, boolean release, boolean certificateOnly)
+            implements Request<Reply.Checked> {
         public Check(@Nullable Job job, List<Claim> claims, boolean release) {
             this(job, claims, release, false);
         }

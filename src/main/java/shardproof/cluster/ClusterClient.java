@@ -1,7 +1,5 @@
 package shardproof.cluster;
 
-import org.jspecify.annotations.Nullable;
-import java.util.UUID;
 import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
 import java.io.IOException;
@@ -10,10 +8,12 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 import shardproof.api.Api;
 import shardproof.api.Reply;
 import shardproof.api.Request;
@@ -82,7 +82,10 @@ public final class ClusterClient implements Api {
     public <R> R call(Request<R> request) {
         try {
             Request<R> sent = Request.Named.ifNeeded(() -> UUID.randomUUID().toString(), request);
-            return (sent instanceof Request.Named<R> named ? new Call<>(named.request(), named.name()) : new Call<>(sent, null)).run();
+            return (sent instanceof Request.Named<R> named
+                            ? new Call<>(named.request(), named.name())
+                            : new Call<>(sent, null))
+                    .run();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new UnavailableException("interrupted while waiting for the cluster");
@@ -145,8 +148,8 @@ public final class ClusterClient implements Api {
 
         private ControlTransport.Response send(URI server, byte[] body) throws IOException, InterruptedException {
             boolean leaderOnly = !finder.relays(server);
-            var exchange =
-                    new FutureTask<>(() -> transport.post(server, Routes.path(request.getClass()), body, leaderOnly, name));
+            var exchange = new FutureTask<>(
+                    () -> transport.post(server, Routes.path(request.getClass()), body, leaderOnly, name));
             ControlTransport.THREADS.execute(exchange);
             try {
                 for (Duration wait = FIRST_PROBE_AFTER; ; ) {

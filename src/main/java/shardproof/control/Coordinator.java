@@ -1,10 +1,10 @@
 package shardproof.control;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.Service;
@@ -59,8 +59,9 @@ final class Coordinator implements Service {
         intake = new Intake(environment, ledger, log, evidence, alarms);
         audits = new Audits(environment, ledger, intake, alarms);
         drivers = new Drivers(ledger, state -> new Session(state, environment, ledger, log, scheduler));
-        readable = current(() -> found().thenCompose(founded -> discardParts()).thenRun(() -> intake.removals().resume(resume))
-.thenCompose(resumed -> resume ? Futures.done() : dropLeftovers()));
+        readable = current(() -> found().thenCompose(founded -> discardParts())
+                .thenRun(() -> intake.removals().resume(resume))
+                .thenCompose(resumed -> resume ? Futures.done() : dropLeftovers()));
         // Taking up a large job keeps the loop busy for a while, and reads do not wait for that.
         ready = readable.thenRunAsync(() -> ledger.jobNames().forEach(drivers::current), environment.loop());
     }
@@ -84,7 +85,11 @@ final class Coordinator implements Service {
     private CompletableFuture<?> route(String caller, Request<?> any, @Nullable String name) {
         return switch (any) {
             case Request.Named<?> named ->
-                route(caller, named.request(), Json.sha256(caller, named.name(), named.request().getClass().getSimpleName()));
+                route(
+                        caller,
+                        named.request(),
+                        Json.sha256(
+                                caller, named.name(), named.request().getClass().getSimpleName()));
             case Request.Read<?> request -> read(() -> views().read(request));
             case Request.Export request -> read(() -> export(request.name()));
             case Request.Context request -> read(() -> context(request.name()));
@@ -174,14 +179,16 @@ final class Coordinator implements Service {
         }
         List<String> jobs = audits.withCopies(job);
         // A named request is recorded even if nothing runs, since an earlier attempt at it may still be on its way.
-        if (name == null && jobs.stream().allMatch(each -> ledger.state(each).runs().isEmpty())) {
+        if (name == null
+                && jobs.stream().allMatch(each -> ledger.state(each).runs().isEmpty())) {
             jobs.forEach(drivers::replace);
             return CompletableFuture.completedFuture(new Reply.Done());
         }
-        return intake.append(new Command.Cancel(jobs, "cancelled by " + caller), name).thenApply(ended -> {
-            jobs.stream().filter(each -> ledger.find(each) != null).forEach(drivers::replace);
-            return new Reply.Done();
-        });
+        return intake.append(new Command.Cancel(jobs, "cancelled by " + caller), name)
+                .thenApply(ended -> {
+                    jobs.stream().filter(each -> ledger.find(each) != null).forEach(drivers::replace);
+                    return new Reply.Done();
+                });
     }
 
     private CompletableFuture<Long> endRuns(String job, String note) {

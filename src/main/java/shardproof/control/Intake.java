@@ -1,8 +1,5 @@
 package shardproof.control;
 
-import shardproof.control.session.Appender;
-import shardproof.ledger.Outcome;
-import shardproof.ledger.Entry;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.List;
@@ -16,17 +13,17 @@ import shardproof.certificate.BadEvidenceException;
 import shardproof.common.BadInputException;
 import shardproof.common.Sha256;
 import shardproof.control.release.MapEdits;
-import shardproof.control.service.EvidenceRemoval;
 import shardproof.control.service.JobExport;
-import shardproof.control.service.ScratchRemoval;
 import shardproof.control.session.Alarms;
+import shardproof.control.session.Appender;
 import shardproof.control.session.Environment;
-import shardproof.control.session.Futures;
 import shardproof.job.Job;
 import shardproof.job.Layout;
 import shardproof.ledger.Command;
+import shardproof.ledger.Entry;
 import shardproof.ledger.JobState;
 import shardproof.ledger.Ledger;
+import shardproof.ledger.Outcome;
 import shardproof.ledger.Run;
 import shardproof.log.Log;
 import shardproof.scan.RowScanner;
@@ -53,7 +50,8 @@ record Intake(Environment environment, Ledger ledger, Log log, EvidenceStore evi
                 .thenCompose(moves -> {
                     String hashKey =
                             Base64.getEncoder().encodeToString(environment.randomBytes(RowScanner.HASH_KEY_BYTES));
-                    return append(new Command.Submit(new JobContext(environment.randomId(), job, hashKey), run, moves), name);
+                    return append(
+                            new Command.Submit(new JobContext(environment.randomId(), job, hashKey), run, moves), name);
                 });
     }
 
@@ -68,9 +66,10 @@ record Intake(Environment environment, Ledger ledger, Log log, EvidenceStore evi
                     export.context().hashKey(),
                     export.context().slots());
             return admit(job, export.map())
-                    .thenCompose(admitted ->
-                            append(new Command.Restore(context, export.releases(), false, environment.stamp(caller)), name))
-                    .thenCompose(restored -> removals().sweep(job.name(), before != null && !before.runs().isEmpty()))
+                    .thenCompose(admitted -> append(
+                            new Command.Restore(context, export.releases(), false, environment.stamp(caller)), name))
+                    .thenCompose(restored -> removals()
+                            .sweep(job.name(), before != null && !before.runs().isEmpty()))
                     .thenApply(done -> new Reply.Imported(
                             job, List.copyOf(export.releases().keySet())));
         });
@@ -110,7 +109,9 @@ record Intake(Environment environment, Ledger ledger, Log log, EvidenceStore evi
 
     /** Commits the command unless a request of that {@code name} has taken effect, and returns its number. */
     CompletableFuture<Long> append(Command command, @Nullable String name) {
-        return new Appender(environment, log).append(Entry.of(command).answering(name)).thenApply(Outcome::number);
+        return new Appender(environment, log)
+                .append(Entry.of(command).answering(name))
+                .thenApply(Outcome::number);
     }
 
     private static JobExport verified(byte[] secret) {

@@ -29,7 +29,9 @@ record Removals(Environment environment, Ledger ledger, Log log, Alarms alarms) 
         }
         JobState before = ledger.state(job);
         var manifests = new EvidenceRemoval(environment, ledger, log, before);
-        return append(Entry.of(new Command.Remove(job)).about(before.context().id()).answering(request))
+        return append(Entry.of(new Command.Remove(job))
+                        .about(before.context().id())
+                        .answering(request))
                 .thenCompose(removed -> sweep(job, !before.runs().isEmpty()))
                 .thenCompose(swept -> manifests.run());
     }
@@ -53,7 +55,10 @@ record Removals(Environment environment, Ledger ledger, Log log, Alarms alarms) 
         ledger.unswept().values().stream().distinct().forEach(job -> {
             var _ = sweep(job, busy).exceptionally(failure -> {
                 LoggerFactory.getLogger(Removals.class)
-                        .info("Some scratch of {} stays: {}", job, Futures.cause(failure).getMessage());
+                        .info(
+                                "Some scratch of {} stays: {}",
+                                job,
+                                Futures.cause(failure).getMessage());
                 return null;
             });
         });

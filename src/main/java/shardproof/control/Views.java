@@ -1,6 +1,5 @@
 package shardproof.control;
 
-import java.util.SortedMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -194,7 +193,7 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
     private Reply.Events history(Request.History request) {
         List<Map.Entry<Integer, Event>> events = ledger
                 .numberedHistory(request.name())
-                .tailMap(Objects.requireNonNullElse(request.from(), 0))
+                .tailMap(Objects.requireNonNullElse(request.from(), 0), true)
                 .entrySet()
                 .stream()
                 .filter(event -> request.shard() == null || event.getValue().shard() == request.shard())

@@ -186,7 +186,10 @@ public sealed interface Command {
      * @param reader the sender's {@link Decision#READER}; absent before format 4
      */
     @JsonTypeName("Confirm")
-    record Confirm(String job, Map<Integer, Long> generations, @Nullable Integer reader) implements OfJob {
+    record Confirm(
+            String job,
+            Map<Integer, Long> generations,
+            @Nullable Integer reader) implements OfJob {
         public Confirm(String job, Map<Integer, Long> generations) {
             this(job, generations, Decision.READER);
         }
@@ -237,7 +240,11 @@ public sealed interface Command {
      *
      * @param replaces the receipt that the certificate has already, if this one licenses more
      */
-    record Receipted(int shard, long generation, String receipt, @Nullable String replaces) {
+    record Receipted(
+            int shard,
+            long generation,
+            String receipt,
+            @Nullable String replaces) {
         public Receipted(int shard, long generation, String receipt) {
             this(shard, generation, receipt, null);
         }

@@ -1,13 +1,13 @@
 package shardproof.ledger;
 
-import java.util.TreeMap;
-import java.util.SortedMap;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Event;
 import shardproof.manifest.Manifest;
@@ -22,7 +22,7 @@ final class History {
 
     private static final int MAX_CAUSE_LENGTH = 4000;
 
-    private final SortedMap<Integer, Event> events = new TreeMap<>();
+    private final NavigableMap<Integer, Event> events = new TreeMap<>();
     private final ListMultimap<Integer, Integer> passingByShard = ArrayListMultimap.create();
     private final List<Event> fresh = new ArrayList<>();
     private boolean numbersKept;
@@ -38,7 +38,7 @@ final class History {
     /** From now on each event keeps its number. Until then that is its place, on which all replicas agree. */
     void keepNumbers() {
         if (!numbersKept) {
-            SortedMap<Integer, Event> byPlace = numbered();
+            NavigableMap<Integer, Event> byPlace = numbered();
             events.clear();
             passingByShard.clear();
             byPlace.forEach(this::put);
@@ -51,7 +51,7 @@ final class History {
         return numbersKept ? List.copyOf(events.keySet()) : null;
     }
 
-    SortedMap<Integer, Event> numbered() {
+    NavigableMap<Integer, Event> numbered() {
         return new TreeMap<>(numbersKept ? events : new History(all(), null).events);
     }
 

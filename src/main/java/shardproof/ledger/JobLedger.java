@@ -1,14 +1,12 @@
 package shardproof.ledger;
 
-import com.google.common.collect.Iterables;
-import java.util.Collection;
-import java.util.function.BiPredicate;
-import shardproof.rules.Permit;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +33,7 @@ import shardproof.rules.Decision;
 import shardproof.rules.EarlierRows;
 import shardproof.rules.EditRule;
 import shardproof.rules.InvalidationRule;
+import shardproof.rules.Permit;
 import shardproof.rules.Placing;
 import shardproof.rules.Release;
 import shardproof.rules.ReleaseRule;
@@ -51,8 +51,10 @@ final class JobLedger {
     /** Beyond this many, every extra key is to be kept. */
     private static final int MAX_MISPLACED_VALUES = 10_000;
 
-    private static final String MANY_MISPLACED = "many source rows have been reported as misplaced, and may have been purged";
-    private static final String KEEP_EXTRA_ROWS = "an extra row may be the only copy of one that was once VERIFIED, so keep it";
+    private static final String MANY_MISPLACED =
+            "many source rows have been reported as misplaced, and may have been purged";
+    private static final String KEEP_EXTRA_ROWS =
+            "an extra row may be the only copy of one that was once VERIFIED, so keep it";
 
     static final String RECOVERED = "the ledger was recovered: ";
 
@@ -308,7 +310,8 @@ final class JobLedger {
     /** Has each list of extra keys say to keep them. Its verdict stands, since its input is the same. */
     void adviseKeeping(String why) {
         shards.replaceAll(state -> InvalidationRule.listsExtraKeys(state)
-                        && !String.valueOf(requireNonNull(state.decision()).reason()).contains(KEEP_EXTRA_ROWS)
+                        && !String.valueOf(requireNonNull(state.decision()).reason())
+                                .contains(KEEP_EXTRA_ROWS)
                 ? state.withDecision(requireNonNull(state.decision()).withAdvice(why + ": " + KEEP_EXTRA_ROWS))
                 : state);
     }
@@ -399,7 +402,8 @@ final class JobLedger {
             }
             case Command.Confirm command -> {
                 int reader = Objects.requireNonNullElse(command.reader(), Migration.FIRST_UNNAMED_READER);
-                Outcome outcome = each(command.generations(), (shard, generation) -> confirm(shard, generation, reader));
+                Outcome outcome =
+                        each(command.generations(), (shard, generation) -> confirm(shard, generation, reader));
                 account(outcome.shards(), version);
                 return outcome;
             }
@@ -470,7 +474,10 @@ final class JobLedger {
             int same = Iterables.indexOf(
                     all,
                     earlier -> earlier.shard() == shard
-                            && earlier.basis().source().pages().equals(basis.source().pages())
+                            && earlier.basis()
+                                    .source()
+                                    .pages()
+                                    .equals(basis.source().pages())
                             && earlier.terms().equals(permit.terms()));
             if (same < 0) {
                 all.add(permit);

@@ -1,6 +1,5 @@
 package shardproof.ledger;
 
-import shardproof.rules.Permit;
 import com.google.common.collect.ImmutableSortedSet;
 import java.util.Arrays;
 import java.util.Collections;
@@ -17,6 +16,7 @@ import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.reconcile.Digest;
 import shardproof.rules.Decision;
+import shardproof.rules.Permit;
 import shardproof.rules.Release;
 import shardproof.rules.ShardState;
 import shardproof.task.JobContext;

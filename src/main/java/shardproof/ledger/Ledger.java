@@ -1,6 +1,5 @@
 package shardproof.ledger;
 
-import java.util.SortedMap;
 import com.google.common.collect.Maps;
 import com.google.common.io.BaseEncoding;
 import java.io.InputStream;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
@@ -283,7 +283,8 @@ public final class Ledger implements Machine {
 
     /** Rises whenever more of these jobs' sources may be deleted. */
     public static long countPermissions(List<JobState> jobs) {
-        return countReleases(jobs) + jobs.stream().mapToLong(job -> job.permits().size()).sum();
+        return countReleases(jobs)
+                + jobs.stream().mapToLong(job -> job.permits().size()).sum();
     }
 
     public synchronized List<Chunk> chunks(String job) {
@@ -317,7 +318,7 @@ public final class Ledger implements Machine {
     }
 
     /** The events by numbers that never change, though older events give way. */
-    public synchronized SortedMap<Integer, Event> numberedHistory(String job) {
+    public synchronized NavigableMap<Integer, Event> numberedHistory(String job) {
         return view(job).history.numbered();
     }
 
@@ -336,7 +337,8 @@ public final class Ledger implements Machine {
         if (earlier != null) {
             return earlier;
         }
-        if (entry.jobId() != null && jobs.values().stream().noneMatch(job -> job.id().equals(entry.jobId()))) {
+        if (entry.jobId() != null
+                && jobs.values().stream().noneMatch(job -> job.id().equals(entry.jobId()))) {
             return Outcome.STALE;
         }
         Outcome outcome = execute(entry.command(), entry.version());
@@ -374,7 +376,9 @@ public final class Ledger implements Machine {
             case Command.Remove command -> remove(command.job(), version);
             case Command.Swept command -> unswept.remove(command.jobId());
             case Command.Cancel command ->
-                command.jobs().stream().filter(jobs::containsKey).forEach(name -> job(name).endRuns(command.note()));
+                command.jobs().stream()
+                        .filter(jobs::containsKey)
+                        .forEach(name -> job(name).endRuns(command.note()));
             case Command.Part _ -> throw new IllegalArgumentException("a part is no command by itself");
             case Command.DiscardParts _ -> deliveries.discardUnfinished();
             case Command.DoubtHistory command -> {
@@ -412,7 +416,8 @@ public final class Ledger implements Machine {
             }
             case Command.NoteMisplaced command -> {
                 if (job(command.job()).apply(command, version).applied()) {
-                    voidOthersLists(command.job(), "found a misplaced row in", Decision::listsExtraKeys, command.stamp());
+                    voidOthersLists(
+                            command.job(), "found a misplaced row in", Decision::listsExtraKeys, command.stamp());
                 }
             }
             case Command.OfJob command -> {
@@ -433,7 +438,9 @@ public final class Ledger implements Machine {
         Outcome outcome = job(name).apply(new Command.Decide(name, decisions, command.stamp()), version);
         if (!protectedRows(before).equals(protectedRows(state(name)))) {
             if (version >= Entry.FENCED) {
-                resembling(name).forEach(other -> other.adviseKeeping("the job " + name + " has verified what may be the same table"));
+                resembling(name)
+                        .forEach(other ->
+                                other.adviseKeeping("the job " + name + " has verified what may be the same table"));
             } else {
                 voidOthersLists(name, "verified", Decision::listsExtraKeys, command.stamp());
             }
@@ -446,7 +453,8 @@ public final class Ledger implements Machine {
         String name = command.job();
         long before = countReleases(List.of(state(name)));
         // A run that is under way when its credential is revoked has read its request to release already.
-        boolean withdrawn = version >= Entry.FENCED && revoked.contains(command.stamp().by());
+        boolean withdrawn =
+                version >= Entry.FENCED && revoked.contains(command.stamp().by());
         if (withdrawn || countPermissions(others(name)) != command.otherReleases()) {
             return Outcome.UNMET;
         }
@@ -460,7 +468,8 @@ public final class Ledger implements Machine {
 
     /** Another job's keys were listed without regard to the rows that this one now protects. */
     private void voidOthersLists(String name, String deed, Predicate<Decision> outdated, Command.Stamp stamp) {
-        resembling(name).forEach(other -> other.voidLists(outdated, "the job " + name + " has " + deed + " a shard", stamp));
+        resembling(name)
+                .forEach(other -> other.voidLists(outdated, "the job " + name + " has " + deed + " a shard", stamp));
     }
 
     /** The other jobs whose extra keys may be rows that this one protects. */
@@ -469,7 +478,8 @@ public final class Ledger implements Machine {
         return state(name).temporary()
                 ? List.of()
                 : jobs.values().stream()
-                        .filter(other -> !other.equals(own) && Table.of(own.job()).resembles(other.job()))
+                        .filter(other ->
+                                !other.equals(own) && Table.of(own.job()).resembles(other.job()))
                         .toList();
     }
 

@@ -165,7 +165,15 @@ public record ShardState(
     public ShardState confirmedBy(int reader) {
         Decision confirmed = Objects.requireNonNull(decision).confirmedBy(reader);
         return new ShardState(
-                generation, sourceFiles, archiveFiles, dataFiles, confirmed, raisedBecause, releases, holding, verified);
+                generation,
+                sourceFiles,
+                archiveFiles,
+                dataFiles,
+                confirmed,
+                raisedBecause,
+                releases,
+                holding,
+                verified);
     }
 
     public ShardState withReleases(List<Release> all, @Nullable Holding since) {

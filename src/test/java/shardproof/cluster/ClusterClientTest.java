@@ -131,6 +131,23 @@ class ClusterClientTest {
     }
 
     @Test
+    void repeatsAWriteUnderItsOwnNameAndGivesTheNextAnother() {
+        controls.answer = _ -> {
+            if (controls.calls.size() == 1) {
+                throw new NotLeaderException("the outcome is unknown");
+            }
+            return new Reply.Done();
+        };
+
+        client.call(new Request.Forget("notes"));
+        client.call(new Request.Forget("notes"));
+
+        List<String> names = controls.calls.stream().map(FakeControls.Call::name).toList();
+        assertThat(names).hasSize(3).doesNotContainNull();
+        assertThat(names.get(1)).isEqualTo(names.get(0)).isNotEqualTo(names.get(2));
+    }
+
+    @Test
     void saysThatARequestIsTooLarge() {
         Request.Import large = new Request.Import(new byte[40 << 20]);
 

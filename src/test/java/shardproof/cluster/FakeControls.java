@@ -1,5 +1,6 @@
 package shardproof.cluster;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.io.Closer;
 import java.io.Closeable;
 import java.io.IOException;
@@ -51,7 +52,7 @@ final class FakeControls implements Closeable {
     private final Closer parts = Closer.create();
     private final HttpClient http;
 
-    record Call(int node, String caller, Request<?> request) {}
+    record Call(int node, String caller, Request<?> request, @Nullable String name) {}
 
     FakeControls(Path folder) throws IOException {
         credentials = new CredentialSet(folder);
@@ -156,8 +157,11 @@ final class FakeControls implements Closeable {
         @Override
         @SuppressWarnings("unchecked") // The test answers for the type.
         public <R> CompletableFuture<R> handle(String caller, Request<R> request) {
-            calls.add(new Call(index, caller, request));
-            return CompletableFuture.completedFuture(request)
+            Call call = request instanceof Request.Named<R> named
+                    ? new Call(index, caller, named.request(), named.name())
+                    : new Call(index, caller, request, null);
+            calls.add(call);
+            return CompletableFuture.completedFuture(call.request())
                     .thenApply(answer)
                     .thenCompose(reply -> reply instanceof CompletableFuture<?> later
                             ? (CompletableFuture<R>) later

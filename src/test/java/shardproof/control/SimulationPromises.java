@@ -125,7 +125,9 @@ final class SimulationPromises {
             checkFinished(finish, before);
         }
         results = state == null ? Map.of() : ledger.results(JOB);
-        if (command instanceof Command.Finish || command instanceof Command.Cancel || command instanceof Command.Recover) {
+        if (command instanceof Command.Finish
+                || command instanceof Command.Cancel
+                || command instanceof Command.Recover) {
             noteUnused();
         }
     }

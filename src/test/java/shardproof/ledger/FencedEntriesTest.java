@@ -13,7 +13,7 @@ import static shardproof.reconcile.Verdict.VOID;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -157,8 +157,10 @@ class FencedEntriesTest {
         test.decide(NAME, 0, VERIFIED);
         release(new Command.Receipted(0, 0, "files"));
         assertThat(release(new Command.Receipted(0, 0, "rows")).applied()).isFalse();
-        assertThat(release(new Command.Receipted(0, 0, "rows", "files")).applied()).isTrue();
-        assertThat(release(new Command.Receipted(0, 0, "late", "files")).applied()).isFalse();
+        assertThat(release(new Command.Receipted(0, 0, "rows", "files")).applied())
+                .isTrue();
+        assertThat(release(new Command.Receipted(0, 0, "late", "files")).applied())
+                .isFalse();
 
         assertThat(state().shard(0).receipt()).isEqualTo("rows");
         assertThat(state().shard(0).releases()).map(Release::firstReceipt).containsExactly("files");
@@ -180,7 +182,8 @@ class FencedEntriesTest {
         test.apply(new Command.Pass("other", Map.of(0, 0L), true, 0));
         assertThat(ledger.state("other").checked()).isFalse();
 
-        assertThat(test.apply(new Command.Pass(NAME, Map.of(0, 0L), false, 0)).applied()).isFalse();
+        assertThat(test.apply(new Command.Pass(NAME, Map.of(0, 0L), false, 0)).applied())
+                .isFalse();
         assertThat(release(new Command.Receipted(0, 0, "receipt")).applied()).isFalse();
         test.apply(new Command.Pass(NAME, Map.of(0, 0L), false, 1));
         test.apply(new Command.Pass(NAME, Map.of(0, 0L), false, 1));
@@ -210,7 +213,7 @@ class FencedEntriesTest {
     void anEventKeepsItsNumberWhileOlderOnesGiveWay() {
         churn();
         test.decide(NAME, 1, VERIFIED);
-        SortedMap<Integer, Event> before = ledger.numberedHistory(NAME);
+        NavigableMap<Integer, Event> before = ledger.numberedHistory(NAME);
 
         churn();
 

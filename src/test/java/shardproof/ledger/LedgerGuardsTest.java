@@ -84,11 +84,11 @@ class LedgerGuardsTest {
                         "Resolve[job, doubts]",
                         "Enroll[job, id, shard, files, part]",
                         "Pass[job, generations, certificateOnly, otherPermissions]",
-"Swept[jobId]",
-"Cancel[jobs, note]",
-"Part[id, index, count, bytes]",
-"DiscardParts[]",
-"DoubtHistory[cause, stamp]",
+                        "Swept[jobId]",
+                        "Cancel[jobs, note]",
+                        "Part[id, index, count, bytes]",
+                        "DiscardParts[]",
+                        "DoubtHistory[cause, stamp]",
                         "Misplaced[job, values, stamp]",
                         "Release[job, shards, otherReleases, stamp]");
         assertThat(new String(Ledger.encode(new Command.Remove(NAME)), UTF_8))

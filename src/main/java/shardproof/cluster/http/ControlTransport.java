@@ -77,11 +77,14 @@ public final class ControlTransport {
      *
      * @param name that of a {@link shardproof.api.Request.Named}
      */
-    public Response post(URI server, String path, byte[] json, boolean leaderOnly, @Nullable String name) throws IOException {
+    public Response post(URI server, String path, byte[] json, boolean leaderOnly, @Nullable String name)
+            throws IOException {
         return exchange(server, path, json, leaderOnly, name);
     }
 
-    private Response exchange(URI server, String path, byte @Nullable [] json, boolean leaderOnly, @Nullable String name) throws IOException {
+    private Response exchange(
+            URI server, String path, byte @Nullable [] json, boolean leaderOnly, @Nullable String name)
+            throws IOException {
         var connection = (HttpsURLConnection) server.resolve(path).toURL().openConnection(Proxy.NO_PROXY);
         connection.setSSLSocketFactory(sockets);
         connection.setInstanceFollowRedirects(false);

@@ -30,7 +30,10 @@ public final class Routes {
     }
 
     public static List<Class<?>> requestTypes() {
-        return leaves(Request.class).filter(type -> type.isAnnotationPresent(Route.class)).distinct().toList();
+        return leaves(Request.class)
+                .filter(type -> type.isAnnotationPresent(Route.class))
+                .distinct()
+                .toList();
     }
 
     private static Stream<Class<?>> leaves(Class<?> type) {

@@ -1,7 +1,7 @@
 package shardproof.control.session;
 
-import java.util.concurrent.CompletableFuture;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import shardproof.ledger.Entry;
 import shardproof.ledger.Outcome;
 import shardproof.log.Log;

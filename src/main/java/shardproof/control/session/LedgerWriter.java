@@ -1,9 +1,9 @@
 package shardproof.control.session;
 
-import shardproof.ledger.Outcome;
-import shardproof.ledger.Entry;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import shardproof.ledger.Entry;
+import shardproof.ledger.Outcome;
 import shardproof.log.Log;
 
 /** Appends one {@link Session}'s commands to the log, until that session has ended. */

@@ -1,11 +1,9 @@
 package shardproof.control.session;
 
-import java.util.Objects;
-import shardproof.ledger.Outcome;
-import shardproof.ledger.Entry;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -19,8 +17,10 @@ import shardproof.control.schedule.Scheduler;
 import shardproof.control.verify.ScanStage;
 import shardproof.job.Job;
 import shardproof.ledger.Command;
+import shardproof.ledger.Entry;
 import shardproof.ledger.JobState;
 import shardproof.ledger.Ledger;
+import shardproof.ledger.Outcome;
 import shardproof.log.Log;
 import shardproof.task.Chunk;
 import shardproof.task.JobContext;
@@ -61,7 +61,10 @@ public final class Session {
         this.scheduler = scheduler;
         jobId = state.context().id();
         writer = new LedgerWriter(environment, log);
-        results = new KeptResults(job.name(), ledger, command -> writer.append(Entry.of(command).about(jobId)).thenRun(() -> {}));
+        results = new KeptResults(
+                job.name(),
+                ledger,
+                command -> writer.append(Entry.of(command).about(jobId)).thenRun(() -> {}));
         tasks = new TaskCache(
                 this, results, Json.sha256(JobContext.RESULTS, state.context().id(), state.readings(), job.columns()));
         scans = new ScanCache(this, results, state);
