@@ -142,7 +142,8 @@ class ClusterClientTest {
         client.call(new Request.Forget("notes"));
         client.call(new Request.Forget("notes"));
 
-        List<String> names = controls.calls.stream().map(FakeControls.Call::name).toList();
+        List<String> names =
+                controls.calls.stream().map(FakeControls.Call::name).toList();
         assertThat(names).hasSize(3).doesNotContainNull();
         assertThat(names.get(1)).isEqualTo(names.get(0)).isNotEqualTo(names.get(2));
     }

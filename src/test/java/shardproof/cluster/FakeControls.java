@@ -1,6 +1,5 @@
 package shardproof.cluster;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.io.Closer;
 import java.io.Closeable;
 import java.io.IOException;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import shardproof.api.Api;
 import shardproof.api.Reply;
 import shardproof.api.Request;
@@ -52,7 +52,15 @@ final class FakeControls implements Closeable {
     private final Closer parts = Closer.create();
     private final HttpClient http;
 
-    record Call(int node, String caller, Request<?> request, @Nullable String name) {}
+    record Call(
+            int node,
+            String caller,
+            Request<?> request,
+            @Nullable String name) {
+        Call(int node, String caller, Request<?> request) {
+            this(node, caller, request, null);
+        }
+    }
 
     FakeControls(Path folder) throws IOException {
         credentials = new CredentialSet(folder);
@@ -159,7 +167,7 @@ final class FakeControls implements Closeable {
         public <R> CompletableFuture<R> handle(String caller, Request<R> request) {
             Call call = request instanceof Request.Named<R> named
                     ? new Call(index, caller, named.request(), named.name())
-                    : new Call(index, caller, request, null);
+                    : new Call(index, caller, request);
             calls.add(call);
             return CompletableFuture.completedFuture(call.request())
                     .thenApply(answer)
