@@ -30,8 +30,13 @@ record ObjectChecksum(ChecksumAlgorithm algorithm, String value, int parts) {
             DefaultChecksumAlgorithm.CRC32C,
             DefaultChecksumAlgorithm.CRC32,
             DefaultChecksumAlgorithm.CRC64NVME,
+            DefaultChecksumAlgorithm.XXHASH128,
+            DefaultChecksumAlgorithm.XXHASH3,
+            DefaultChecksumAlgorithm.XXHASH64,
             DefaultChecksumAlgorithm.SHA256,
-            DefaultChecksumAlgorithm.SHA1);
+            DefaultChecksumAlgorithm.SHA1,
+            DefaultChecksumAlgorithm.SHA512,
+            DefaultChecksumAlgorithm.MD5);
 
     private static final Pattern PART_COUNT = Pattern.compile("-(\\d{1,5})$");
 
@@ -78,6 +83,11 @@ record ObjectChecksum(ChecksumAlgorithm algorithm, String value, int parts) {
 
     boolean is(byte[] computed) {
         return Base64.getEncoder().encodeToString(computed).equals(value);
+    }
+
+    /** False for a copy on MinIO, which has one part but keeps the composite checksum of the original's several. */
+    boolean fits(long objectBytes, PartSizes sizes) throws IOException {
+        return parts < 2 || sizes.of(1) < objectBytes;
     }
 
     /** Nearly every writer makes all parts but the last of one size, so the others' are asked for only if that fails. */

@@ -1,5 +1,6 @@
 package shardproof.store.s3;
 
+import java.util.HashMap;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.Map;
@@ -20,6 +21,7 @@ final class WholeRead {
     private final StoredFile file;
     private final ListedObject object;
     private final MemorySegment into;
+    private final Map<Integer, Long> partSizes = new HashMap<>();
     private Optional<ObjectChecksum> checksum = Optional.empty();
 
     WholeRead(S3Client client, StoredFile file, MemorySegment into) throws IOException {
@@ -59,17 +61,28 @@ final class WholeRead {
     private boolean readAtOnce() throws IOException {
         S3Download download = new S3Download(object, 0, into);
         download.run();
-        checksum = download.checksum();
+        checksum = usable(download.checksum());
         return checksum.isEmpty() || download.matches(checksum.get(), this::partSize);
     }
 
     private boolean readInParts() throws IOException {
         readSpan(object, 0, into);
-        checksum = ObjectChecksum.of(object.head(Map.of(), ObjectChecksum.WANTED));
+        checksum = usable(ObjectChecksum.of(object.head(Map.of(), ObjectChecksum.WANTED)));
         return checksum.isEmpty() || checksum.get().matches(into, this::partSize);
     }
 
+    /** A checksum that cannot be computed confirms nothing, and counts as none. */
+    private Optional<ObjectChecksum> usable(Optional<ObjectChecksum> sent) throws IOException {
+        partSizes.clear();
+        return sent.isPresent() && sent.get().fits(file.size(), this::partSize) ? sent : Optional.empty();
+    }
+
     private long partSize(int part) throws IOException {
-        return Math.max(0, ContentRange.lengthOf(object.head(Map.of("partNumber", "" + part), Map.of())));
+        Long bytes = partSizes.get(part);
+        if (bytes == null) {
+            bytes = Math.max(0, ContentRange.lengthOf(object.head(Map.of("partNumber", "" + part), Map.of())));
+            partSizes.put(part, bytes);
+        }
+        return bytes;
     }
 }
