@@ -268,7 +268,8 @@ final class S3Client implements AutoCloseable {
         String target = redirect.header("location").orElse("").replaceFirst("\\?.*", "");
         String key = request.encodedKey();
         String base = target.endsWith(key) ? target.substring(0, target.length() - key.length()) : target;
-        if (!base.matches("(https|" + from.getScheme() + ")://[a-zA-Z0-9.-]+(:\\d{1,5})?(/[\\w.-]+)*")) {
+        if (!base.matches("(https|" + from.getScheme() + ")://[a-zA-Z0-9.-]+(:\\d{1,5})?(/[\\w.-]+)*")
+                || !S3Settings.isServerUrl(base)) {
             throw new IOException(request.path() + ": S3 answered 307 with a location that cannot be followed");
         }
         return new Location(URI.create(base), region);

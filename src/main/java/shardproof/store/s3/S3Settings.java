@@ -1,5 +1,6 @@
 package shardproof.store.s3;
 
+import java.net.URISyntaxException;
 import com.google.common.base.Ascii;
 import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
@@ -35,6 +36,7 @@ import software.amazon.awssdk.services.s3.endpoints.S3EndpointProvider;
  */
 public final class S3Settings {
     /** What other servers than Amazon's expect in a signature unless they are told otherwise. */
+    private static final int HIGHEST_PORT = 65_535;
     private static final String USUAL_REGION = "us-east-1";
 
     private final Map<String, String> variables;
@@ -109,8 +111,9 @@ public final class S3Settings {
                 .or(() -> property(files, "endpoint_url"));
         Optional<String> endpoint = choose(ownEndpoint, "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL")
                 .filter(_ -> !flag(files, "ignore_configured_endpoint_urls"));
-        if (endpoint.isPresent() && !endpoint.get().matches("https?://[\\w.:\\[\\]-]+(/[\\w./-]*)?")) {
-            throw fault("the S3 endpoint '" + endpoint.get() + "' is not of the form https://host[:port]");
+        if (endpoint.isPresent() && !isServerUrl(endpoint.get())) {
+            throw fault("the S3 endpoint '" + endpoint.get() + "' is not of the form https://host[:port], with a port"
+                    + " up to " + HIGHEST_PORT + " and a valid host name, which has no underscore");
         }
         String region = choose(property(files, "region"), "AWS_REGION", "AWS_DEFAULT_REGION")
                 .or(() -> endpoint.map(_ -> USUAL_REGION))
@@ -122,6 +125,16 @@ public final class S3Settings {
                 flag(files, "use_fips_endpoint"),
                 flag(files, "use_dualstack_endpoint"),
                 credentials(files));
+    }
+
+    /** Whether requests can be signed for this address and sent to it. */
+    static boolean isServerUrl(String text) {
+        try {
+            return text.matches("https?://[\\w.:\\[\\]-]+(/[\\w./-]*)?")
+                    && new URI(text).parseServerAuthority().getPort() <= HIGHEST_PORT;
+        } catch (URISyntaxException e) {
+            return false;
+        }
     }
 
     private Credentials.Source credentials(ProfileFile files) {

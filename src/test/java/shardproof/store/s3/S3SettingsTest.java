@@ -1,5 +1,6 @@
 package shardproof.store.s3;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -56,6 +57,18 @@ class S3SettingsTest {
                                 "AWS_ENDPOINT_URL", "http://127.0.0.1:3", "AWS_ENDPOINT_URL_S3", "http://127.0.0.1:4"))
                         .locate("data", "eu-west-1"))
                 .hasToString("http://127.0.0.1:4/data");
+    }
+
+    @Test
+    void anEndpointThatNoRequestCanNameIsAWrongSetting() throws IOException {
+        for (String wrong : List.of("http://minio_1:9000", "http://minio.1a", "http://minio:70000", "http://[::1")) {
+            assertThatThrownBy(() -> settings(Map.of("AWS_ENDPOINT_URL", wrong)))
+                    .isInstanceOf(WorkerFaultException.class)
+                    .hasMessageContaining(wrong);
+        }
+        for (String sound : List.of("http://minio-1:9000", "http://[::1]:65535", "https://s3.test/a_b")) {
+            assertThat(settings(Map.of("AWS_ENDPOINT_URL", sound)).endpoint()).hasToString(sound);
+        }
     }
 
     @Test
