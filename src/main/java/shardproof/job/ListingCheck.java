@@ -30,7 +30,9 @@ import shardproof.store.StoredFile;
  * the ranges.
  */
 public final class ListingCheck {
-    private static final String TEMPORARY = "_temporary/";
+    static final String TEMPORARY = "_temporary/";
+    private static final String HOLDS_NUL =
+            "its name holds a NUL, which a list of files to delete would show as the names of two others; rename it";
     private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
 
     private final Layout layout;
@@ -71,6 +73,8 @@ public final class ListingCheck {
         }
         if (!file.regular()) {
             refuseShards(layout.shardsOf(file), new Refusal(Code.NOT_A_REGULAR_FILE, path + ": " + Layout.NOT_REGULAR));
+        } else if (path.indexOf('\0') >= 0 && layout.classify(file) instanceof FileRole.Data) {
+            refuseShards(layout.shardsOf(file), new Refusal(Code.NOT_A_REGULAR_FILE, path + ": " + HOLDS_NUL));
         } else if (RdsReport.isOne(path)) {
             reports.add(file);
         } else if (!asFolder.endsWith("/")) {

@@ -2,10 +2,14 @@ package shardproof.job;
 
 import com.google.common.collect.Lists;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Stream;
 import shardproof.store.Listing;
 import shardproof.store.PathRange;
@@ -16,7 +20,8 @@ import shardproof.workstore.ReadAhead;
 
 /**
  * Looks above a top folder, with a few short listings for each level, because a job's path may start inside a table or
- * an export. A folder that may not be listed shows nothing: permissions often end at the job's own prefix.
+ * an export. A folder that may not be listed shows nothing, since permissions often end at the job's own prefix. That is
+ * enough for a verdict, but not for a deletion, which asks {@link #closedFolder} first.
  */
 public final class Surroundings {
     /** Nearly every file in a log's folder gives the format away, so the first few suffice. */
@@ -33,6 +38,9 @@ public final class Surroundings {
 
     /** From the nearest up to the bucket or the file system's root. */
     private final List<String> ancestors = new ArrayList<>();
+
+    /** The folders that the store has refused to list. */
+    private final NavigableSet<String> closed = new ConcurrentSkipListSet<>();
 
     private interface Look<T> {
         Stream<T> in(String folder, String name) throws IOException;
@@ -73,6 +81,23 @@ public final class Surroundings {
                             return table != null && table.folder().equals(ancestor);
                         })
                         .limit(1));
+    }
+
+    /**
+     * A folder above that may not be listed, and that could hide a table's log or the mark of an unfinished export.
+     *
+     * @param source whether the top folder is a source's
+     */
+    public Optional<String> closedFolder(boolean source) throws IOException {
+        var _ = tableFiles();
+        if (source) {
+            // RDS exports to S3. A local folder that may be entered but not read, such as a home, is ordinary.
+            var _ = Stores.isRemote(topFolder) ? rdsReports() : null;
+            for (String parent : partitionedParents()) {
+                var _ = holdsFiles(parent + ListingCheck.TEMPORARY);
+            }
+        }
+        return closed.stream().findFirst();
     }
 
     /** The reports of an RDS export that the top folder lies in. */
@@ -123,6 +148,9 @@ public final class Surroundings {
         } catch (IOException e) {
             if (!Stores.isOffLimits(e)) {
                 throw e;
+            }
+            if (e.getCause() instanceof AccessDeniedException) {
+                closed.add(folder);
             }
         }
         return files;

@@ -147,6 +147,11 @@ final class Router implements Store {
     }
 
     @Override
+    public void deleteOnce(String path) throws IOException {
+        storeOf(path).deleteOnce(path);
+    }
+
+    @Override
     public void delete(String path) throws IOException {
         storeOf(path).delete(path);
     }

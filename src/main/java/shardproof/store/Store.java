@@ -120,6 +120,11 @@ public interface Store extends AutoCloseable {
     /** Removes a file, if it is there. */
     void delete(String path) throws IOException;
 
+    /** Deletes with a single attempt. If it returns, no request of it can still land; after a failure one may, at any later time. */
+    default void deleteOnce(String path) throws IOException {
+        delete(path);
+    }
+
     @Override
     void close();
 

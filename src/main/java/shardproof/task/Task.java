@@ -224,7 +224,10 @@ public sealed interface Task<R extends Result> {
         }
     }
 
-    /** Asks the store when a sample of the shards' files expire, from every {@code parts}th page of an archive's node. */
+    /**
+     * Asks the store when the shards' files expire, from every {@code parts}th page of an archive's node. Part 0 also
+     * requires that the folders above both sides may be listed.
+     */
     @JsonTypeName("expiry")
     record Expiry(String node, List<Integer> shards, int part, int parts) implements Task<Result.Expiries> {}
 

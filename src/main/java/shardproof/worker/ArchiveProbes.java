@@ -1,13 +1,14 @@
 package shardproof.worker;
 
-import com.google.common.hash.Hashing;
+import com.google.common.collect.Iterables;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.Queue;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
@@ -15,14 +16,17 @@ import java.util.stream.IntStream;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.job.Locations;
+import shardproof.job.Surroundings;
 import shardproof.manifest.FileEntry;
 import shardproof.manifest.Node;
 import shardproof.manifest.Page;
 import shardproof.store.FileChangedException;
-import shardproof.store.FileStatus;
 import shardproof.store.FolderIdentity;
+import shardproof.store.ListedButAbsentException;
+import shardproof.store.Retention;
 import shardproof.store.Store;
 import shardproof.store.StoredFile;
+import shardproof.store.Stores;
 import shardproof.store.WorkerFaultException;
 import shardproof.task.Result;
 import shardproof.task.Task;
@@ -30,18 +34,12 @@ import shardproof.workstore.ReadAhead;
 
 /** The tasks that ask the store about the archive what no listing shows. */
 record ArchiveProbes(TaskContext context) {
-    /** The store is asked about all of a shard's files up to this many, and beyond that about a sample of this size. */
-    private static final int FILES_ASKED_PER_SHARD = 1024;
-
-    /** An order that spreads a sample over all paths. */
-    private static final Comparator<FileEntry> SCATTERED = Comparator.comparingLong(entry ->
-            Hashing.farmHashFingerprint64().hashUnencodedChars(entry.path()).asLong());
-
     Result.Identified identify(Task.Identify task) throws IOException {
         Store store = context.store;
         String archive = context.layout.archiveRoot();
         return ask(() -> {
             if (task.sync()) {
+                requireDisk(context.layout.archiveRoot());
                 store.sync(archive);
             }
             FolderIdentity identity = store.identify(archive);
@@ -67,50 +65,87 @@ record ArchiveProbes(TaskContext context) {
         }
     }
 
-    Result.Expiries expiry(Task.Expiry task) throws IOException {
-        Map<Integer, Result.Expiring> first = new TreeMap<>();
-        ReadAhead.forPath(context.layout.archiveRoot())
-                .forEach(sample(task), entry -> 0, entry -> ask(() -> status(entry.file())), (entry, status) -> {
-                    if (status.expires() != null) {
-                        first.merge(
-                                entry.shard(),
-                                new Result.Expiring(entry.path(), status.expires()),
-                                BinaryOperator.minBy(Comparator.comparing(Result.Expiring::at)));
-                    }
-                });
-        return new Result.Expiries(first);
-    }
-
-    private FileStatus status(StoredFile file) throws IOException {
-        try {
-            return context.store.status(file);
-        } catch (FileChangedException e) {
-            throw new RefusalException(
-                    Result.Refused.of(new Refusal(Code.FILE_CHANGED, String.valueOf(e.getMessage()))));
+    /** A sync of a file system in memory succeeds, and saves nothing. */
+    private void requireDisk(String archive) throws IOException {
+        Optional<String> mount = context.store.memoryMount(archive);
+        if (mount.isPresent()) {
+            throw refuse(
+                    Code.ARCHIVE_NOT_DURABLE,
+                    "the archive lies on " + mount.get() + ", which is kept in memory and lost at a restart; copy it"
+                            + " to a disk, and verify it there");
         }
     }
 
-    private List<FileEntry> sample(Task.Expiry task) throws IOException {
+    /** Asks about every file with the shards' rows on this task's pages. The first part also looks above both sides. */
+    Result.Expiries expiry(Task.Expiry task) throws IOException {
+        if (task.part() == 0) {
+            requireOpenSurroundings(task.shards());
+        }
+        String archive = context.layout.archiveRoot();
+        Retention retention = ask(() -> context.store.retention(archive));
         List<Page> pages = Node.parse(context.evidence.get(task.node())).pages();
         List<Page> own = IntStream.iterate(task.part(), index -> index < pages.size(), index -> index + task.parts())
                 .mapToObj(pages::get)
                 .toList();
         Set<Integer> shards = Set.copyOf(task.shards());
-        int size = Math.ceilDiv(FILES_ASKED_PER_SHARD, task.parts());
-        Map<Integer, Queue<FileEntry>> samples = new TreeMap<>();
+        Map<Integer, Result.Expiring> first = new TreeMap<>();
         context.evidence.readAhead().forEach(own, page -> 0, page -> context.evidence.get(page.sha256()), (_, page) -> {
-            for (FileEntry entry : FileEntry.parsePage(page)) {
-                if (entry.rows() > 0 && (entry.shard() == FileEntry.ANY_SHARD || shards.contains(entry.shard()))) {
-                    Queue<FileEntry> sample =
-                            samples.computeIfAbsent(entry.shard(), _ -> new PriorityQueue<>(SCATTERED));
-                    sample.add(entry);
-                    if (sample.size() > size) {
-                        sample.remove();
-                    }
+            List<FileEntry> files = FileEntry.parsePage(page).stream()
+                    .filter(entry -> entry.rows() > 0)
+                    .filter(entry -> entry.shard() == FileEntry.ANY_SHARD || shards.contains(entry.shard()))
+                    .toList();
+            ReadAhead.forPath(archive)
+                    .forEach(files, _ -> 0, entry -> ask(() -> expiry(retention, entry.file())), (entry, expiry) -> {
+                        context.counters.listed(1);
+                        expiry.ifPresent(at -> first.merge(
+                                entry.shard(),
+                                new Result.Expiring(entry.path(), at),
+                                BinaryOperator.minBy(Comparator.comparing(Result.Expiring::at))));
+                    });
+        });
+        return new Result.Expiries(first);
+    }
+
+    private static Optional<Instant> expiry(Retention retention, StoredFile file) throws IOException {
+        try {
+            return Optional.ofNullable(retention.expires(file));
+        } catch (FileChangedException e) {
+            throw refuse(Code.FILE_CHANGED, String.valueOf(e.getMessage()));
+        } catch (ListedButAbsentException e) {
+            // No listing will ever void the verdict, so this has to count as a failed read of the file.
+            throw new RefusalException(
+                    Result.Refused.finding(new Refusal(Code.FILE_UNREADABLE, String.valueOf(e.getMessage()))));
+        }
+    }
+
+    /** A listing passes over a folder above that is closed to it, but a deletion may not rest on that silence. */
+    private void requireOpenSurroundings(List<Integer> shards) throws IOException {
+        String archive = context.layout.archiveRoot();
+        List<String> sources = shards.stream()
+                .map(shard -> context.job.sources().get(shard).path())
+                .filter(Objects::nonNull)
+                .distinct()
+                .map(Locations::topFolder)
+                .toList();
+        for (String top : Iterables.concat(List.of(archive), context.layout.sourceRoots())) {
+            if (top.equals(archive) || sources.stream().anyMatch(source -> source.startsWith(top))) {
+                Surroundings around = new Surroundings(context.store, context.job.profiles(), top);
+                Optional<String> closed = ask(() -> around.closedFolder(!top.equals(archive)));
+                if (closed.isPresent()) {
+                    throw refuse(
+                            Code.STORE_UNAVAILABLE,
+                            closed.get() + ": may not be listed, so " + top + " may lie in a Delta, Iceberg or Hudi"
+                                    + " table, or in an export that never finished. Grant "
+                                    + (Stores.isRemote(top)
+                                            ? "s3:ListBucket on the whole bucket"
+                                            : "the right to read that folder"));
                 }
             }
-        });
-        return samples.values().stream().flatMap(Queue::stream).toList();
+        }
+    }
+
+    private static RefusalException refuse(Code code, String reason) {
+        return new RefusalException(Result.Refused.of(new Refusal(code, reason)));
     }
 
     private interface Question<T> {
@@ -124,8 +159,7 @@ record ArchiveProbes(TaskContext context) {
         } catch (WorkerFaultException e) {
             throw e;
         } catch (IOException e) {
-            throw new RefusalException(
-                    Result.Refused.of(new Refusal(Code.STORE_UNAVAILABLE, String.valueOf(e.getMessage()))));
+            throw refuse(Code.STORE_UNAVAILABLE, String.valueOf(e.getMessage()));
         }
     }
 }

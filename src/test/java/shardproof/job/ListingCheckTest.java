@@ -101,6 +101,21 @@ class ListingCheckTest {
     }
 
     @Test
+    void aSourceFileWhoseNameHoldsANulRefusesItsShard() throws IOException {
+        try (Store store = Stores.open()) {
+            Layout layout = new Layout(folder.load().job());
+            var check = new ListingCheck(layout, store);
+            for (String name : List.of("shard=0/part\1b", "shard=1/part\0b")) {
+                check.visit(new StoredFile(folder.path() + "/source/" + name, 1, "v", true));
+            }
+            var refusals = new ListingRefusals();
+            refusals.add(check.finish(folder.path() + "/source/", false));
+
+            assertThat(refusals.byOwner()).containsOnlyKeys(1);
+        }
+    }
+
+    @Test
     void findingsDoNotGrowWithTheRange() throws IOException {
         try (Store store = Stores.open()) {
             var check = new ListingCheck(new Layout(folder.load().job()), store);

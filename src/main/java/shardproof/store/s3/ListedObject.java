@@ -7,6 +7,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.store.FileChangedException;
+import shardproof.store.ListedButAbsentException;
+import shardproof.store.StoreAccessException;
 import shardproof.store.StoredFile;
 import shardproof.store.WorkerFaultException;
 import shardproof.store.s3.HttpTransport.Response;
@@ -17,6 +19,9 @@ final class ListedObject {
     private final S3Client client;
     private final StoredFile file;
     private final S3Path path;
+
+    /** Whether the last answer denied the version that the listing still shows. */
+    private volatile boolean disowned;
 
     /** An answer suggests that the object is no longer the listed version. */
     static final class Suspect extends IOException {
@@ -41,12 +46,19 @@ final class ListedObject {
     }
 
     Response head(Map<String, String> query, Map<String, String> headers) throws IOException {
-        return retries().run(() -> send("HEAD", query, headers, null));
+        try {
+            return retries().run(() -> send("HEAD", query, headers, null));
+        } catch (StoreAccessException e) {
+            throw e;
+        } catch (IOException e) {
+            throw disowned ? new ListedButAbsentException(String.valueOf(e.getMessage())) : e;
+        }
     }
 
     /** One attempt. A sink must call {@link #requireListedTag} before it takes any byte. */
     Response send(String method, Map<String, String> query, Map<String, String> headers, @Nullable Sink sink)
             throws IOException {
+        disowned = false;
         Map<String, String> pinned = new HashMap<>(headers);
         pinned.put("if-match", '"' + S3Version.eTagOf(file.version()) + '"');
         try {
@@ -78,7 +90,8 @@ final class ListedObject {
 
     /** A change voids verdicts, so one odd answer is not enough: the listing must show it too. */
     private IOException changedOr(String cause) throws IOException {
-        return file.equals(listAgain())
+        disowned = file.equals(listAgain());
+        return disowned
                 ? new RetryableException(cause + ", though it still lists the same version")
                 : new FileChangedException(file.path());
     }

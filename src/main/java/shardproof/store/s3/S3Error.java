@@ -48,6 +48,10 @@ record S3Error(int status, String code, String message, Optional<String> region)
         int status() {
             return status;
         }
+
+        String code() {
+            return code;
+        }
     }
 
     static S3Error of(Response response) {

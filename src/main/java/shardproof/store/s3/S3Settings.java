@@ -1,11 +1,11 @@
 package shardproof.store.s3;
 
-import java.net.URISyntaxException;
 import com.google.common.base.Ascii;
 import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -37,6 +37,7 @@ import software.amazon.awssdk.services.s3.endpoints.S3EndpointProvider;
 public final class S3Settings {
     /** What other servers than Amazon's expect in a signature unless they are told otherwise. */
     private static final int HIGHEST_PORT = 65_535;
+
     private static final String USUAL_REGION = "us-east-1";
 
     private final Map<String, String> variables;

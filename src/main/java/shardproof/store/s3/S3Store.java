@@ -5,18 +5,14 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.net.URI;
 import java.nio.file.NoSuchFileException;
-import java.time.Instant;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeParseException;
 import java.util.Map;
 import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import shardproof.store.FileStatus;
 import shardproof.store.FolderIdentity;
 import shardproof.store.Listing;
 import shardproof.store.NoSuchBucketException;
+import shardproof.store.Retention;
 import shardproof.store.Storage;
 import shardproof.store.Store;
 import shardproof.store.StoredFile;
@@ -26,7 +22,6 @@ import shardproof.store.s3.HttpTransport.Response;
 /** Objects in S3, through one endpoint and one identity. */
 public final class S3Store implements Store {
     private static final long LARGEST_PUT_BYTES = 5L << 30;
-    private static final Pattern EXPIRY_DATE = Pattern.compile("^expiry-date=\"([^\"]*)\"");
 
     private final S3Client client;
     private final String endpointPath;
@@ -82,19 +77,12 @@ public final class S3Store implements Store {
         boolean archived = S3Page.isArchiveTier(storageClass)
                 || head.header("x-amz-archive-status").isPresent();
         boolean restored = head.header("x-amz-restore").orElse("").contains("ongoing-request=\"false\"");
-        Optional<String> expiration = head.header("x-amz-expiration");
-        return new FileStatus(
-                new Storage(storageClass, archived && !restored),
-                expiration.isEmpty() ? null : parseExpiry(file, expiration.get()));
+        return new FileStatus(new Storage(storageClass, archived && !restored), S3Retention.announced(file, head));
     }
 
-    private static Instant parseExpiry(StoredFile file, String header) throws IOException {
-        Matcher date = EXPIRY_DATE.matcher(header);
-        try {
-            return DateTimeFormatter.RFC_1123_DATE_TIME.parse(date.find() ? date.group(1) : "", Instant::from);
-        } catch (DateTimeParseException e) {
-            throw new IOException(file.path() + ": the store says that it will expire, but not when: " + header, e);
-        }
+    @Override
+    public Retention retention(String folder) throws IOException {
+        return new S3Retention(client, S3Path.parse(folder));
     }
 
     @Override
@@ -154,6 +142,18 @@ public final class S3Store implements Store {
             client.call(S3Request.of("DELETE", objectAt(path), Map.of()));
         } catch (NoSuchFileException e) {
             // Amazon answers 204 here, some other stores 404.
+        }
+    }
+
+    /** A request that the store has turned away, as by throttling, is sent again, since it can no longer land. */
+    @Override
+    public void deleteOnce(String path) throws IOException {
+        try {
+            client.send(S3Request.of("DELETE", objectAt(path), Map.of()), null);
+        } catch (NoSuchFileException e) {
+            // As for any deletion.
+        } catch (RetryableException e) {
+            throw new IOException(path + ": " + e.getMessage(), e);
         }
     }
 

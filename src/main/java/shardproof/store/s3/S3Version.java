@@ -4,7 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.net.PercentEscaper;
+import java.io.IOException;
 import java.net.URLDecoder;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import shardproof.store.StoredFile;
 
 /** An object's version is its ETag, which pins reads, and its time, which shows that equal bytes were written again. */
 final class S3Version {
@@ -20,6 +24,16 @@ final class S3Version {
     /** Without its quotes. */
     static String eTagOf(String version) {
         return URLDecoder.decode(version.substring(0, Math.max(0, version.indexOf('@'))), UTF_8);
+    }
+
+    /** When the object was written. */
+    static Instant timeOf(StoredFile file) throws IOException {
+        String time = URLDecoder.decode(file.version().substring(file.version().indexOf('@') + 1), UTF_8);
+        try {
+            return Instant.parse(time);
+        } catch (DateTimeParseException e) {
+            throw new IOException(file.path() + ": the store lists it as written at '" + time + "'", e);
+        }
     }
 
     static String unquote(String eTag) {

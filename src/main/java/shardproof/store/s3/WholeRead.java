@@ -1,8 +1,8 @@
 package shardproof.store.s3;
 
-import java.util.HashMap;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;

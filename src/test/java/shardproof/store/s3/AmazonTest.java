@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.lang.reflect.Field;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,6 +62,7 @@ import shardproof.store.server.LoopbackS3.Answer;
 import shardproof.store.server.LoopbackS3.Request;
 import shardproof.store.server.ServedObject;
 import software.amazon.awssdk.checksums.DefaultChecksumAlgorithm;
+import software.amazon.awssdk.checksums.spi.ChecksumAlgorithm;
 
 /** S3 as Amazon documents it, on eight addresses of one name. Times are scaled down with the retry policy. */
 @Tag("slow")
@@ -101,6 +103,12 @@ class AmazonTest {
         "crc32c, e3069283",
         "crc32, cbf43926",
         "sha1, f7c3bc1d808e04732adf679965ccc34ca7ae3441",
+        "md5, 25f9e794323b453885f5181f1b624d0b",
+        "xxhash64, 8cb841db40e6ae83",
+        "xxhash3, 72dcb18b67a17dff",
+        "xxhash128, 33119477ede5dcd5e9716427681d5860",
+        "sha512, d9e6762dd1c8eaf6d61b3c6192fc408d4d6d5f1176d0c29169bc24e71c3f274a"
+                + "d27fcd5811b313d681f7e55ec02d73d499c95455b6b5bb503acf574fba8ffe85",
         "sha256, 15e2b0d3c33891ebb0f1ef609ec419420c20e320ce94c65fbc8c3312448eb225"
     })
     void oneFlippedBitIsReadAgainAndALastingOneNamesTheFile(String algorithm, String hex) throws IOException {
@@ -114,6 +122,36 @@ class AmazonTest {
         assertThatThrownBy(() -> read(put(flipping(sound, Integer.MAX_VALUE))))
                 .isExactlyInstanceOf(IOException.class)
                 .hasMessageContainingAll(file.path(), "checksum");
+    }
+
+    @Test
+    void everyChecksumThatTheSdkKnowsIsChecked() throws Exception {
+        List<Field> algorithms = Stream.of(DefaultChecksumAlgorithm.class.getFields())
+                .filter(field -> field.getType() == ChecksumAlgorithm.class)
+                .toList();
+        assertThat(algorithms).hasSizeGreaterThanOrEqualTo(10);
+
+        for (Field algorithm : algorithms) {
+            for (List<Long> parts : List.of(List.<Long>of(), List.of(4L, 5L))) {
+                ServedObject object =
+                        ServedObject.of(CONTENT).withChecksum((ChecksumAlgorithm) algorithm.get(null), parts);
+                assertThat(read(put(flipping(object, 1))))
+                        .as(algorithm.getName())
+                        .isEqualTo(CONTENT);
+            }
+        }
+    }
+
+    @Test
+    void aCopyThatKeepsTheChecksumOfItsOriginalsPartsCountsAsUnchecked() throws IOException {
+        ServedObject original = ServedObject.of(CONTENT).withChecksum(DefaultChecksumAlgorithm.CRC32, List.of(4L, 5L));
+        ServedObject copy = new ServedObject(9, original.eTag(), original.content(), original.headers(), List.of(9L));
+        byte[] into = new byte[CONTENT.length];
+
+        assertThat(store.readChecked(put(copy), MemorySegment.ofArray(into))).isEmpty();
+        assertThat(into).isEqualTo(CONTENT);
+        assertThat(store.readChecked(put(original), MemorySegment.ofArray(into)))
+                .isPresent();
     }
 
     static Stream<List<Long>> parts() {
@@ -445,6 +483,23 @@ class AmazonTest {
 
         assertThatThrownBy(() -> first(store))
                 .matches(failure -> Stores.isOffLimits((IOException) failure) == offLimits);
+    }
+
+    @Test
+    void aSingleDeletionIsNeverRepeated() throws IOException {
+        failFirst(1, Answer.error(500, "InternalError"));
+        assertThatThrownBy(() -> store.deleteOnce(file.path())).hasMessageContaining(file.path());
+        assertThat(requests).hasSize(1);
+
+        serve(_ -> {
+            throw new IOException("closes the kept connection");
+        });
+        assertThatThrownBy(() -> store.deleteOnce(file.path())).hasMessageContaining(file.path());
+        assertThat(requests).hasSize(1);
+
+        serve(bucket);
+        store.deleteOnce(file.path());
+        assertThat(bucket.objects()).isEmpty();
     }
 
     @Test

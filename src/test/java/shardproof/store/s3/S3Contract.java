@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +20,7 @@ import shardproof.store.PathRange;
 import shardproof.store.S3Server;
 import shardproof.store.Store;
 import shardproof.store.StoreContract;
+import shardproof.store.StoredFile;
 import shardproof.store.Stores;
 import shardproof.store.WorkerFaultException;
 
@@ -62,6 +65,26 @@ abstract class S3Contract extends StoreContract {
             String bound = folder + all.get(index);
             assertThat(names(new PathRange(null, bound))).isEqualTo(all.subList(0, index + 1));
             assertThat(names(new PathRange(bound, null))).isEqualTo(all.subList(index + 1, all.size()));
+        }
+    }
+
+    @Test
+    void aLifecycleRuleShowsInTheFilesThatItCovers() throws IOException {
+        try (BucketAdmin admin = new BucketAdmin(server)) {
+            folder = admin.create();
+            writeAll(List.of("kept/x", "old/x"));
+            List<StoredFile> files = list(PathRange.ALL);
+            assertThat(store.retention(folder).expires(files.getLast())).isNull();
+
+            admin.configure(folder, "lifecycle", """
+                    <LifecycleConfiguration><Rule><ID>tidy</ID><Status>Enabled</Status>
+                    <Filter><Prefix>old/</Prefix></Filter><Expiration><Days>10</Days></Expiration>
+                    </Rule></LifecycleConfiguration>""");
+
+            Instant written = S3Version.timeOf(files.getLast());
+            assertThat(store.retention(folder).expires(files.getFirst())).isNull();
+            assertThat(store.retention(folder).expires(files.getLast()))
+                    .isBetween(written.plus(Duration.ofDays(10)), written.plus(Duration.ofDays(11)));
         }
     }
 

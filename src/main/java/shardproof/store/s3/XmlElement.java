@@ -1,0 +1,50 @@
+package shardproof.store.s3;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import javax.xml.parsers.DocumentBuilder;
+import javax.xml.parsers.DocumentBuilderFactory;
+import javax.xml.parsers.ParserConfigurationException;
+import org.w3c.dom.Element;
+import org.w3c.dom.NodeList;
+import org.xml.sax.SAXException;
+import org.xml.sax.helpers.DefaultHandler;
+
+/** A part of a small answer of S3. Names are without their namespace. */
+record XmlElement(Element element) {
+    static XmlElement parse(byte[] xml) throws RetryableException {
+        try {
+            DocumentBuilderFactory factory = DocumentBuilderFactory.newDefaultNSInstance();
+            factory.setFeature("http://apache.org/xml/features/disallow-doctype-decl", true);
+            DocumentBuilder builder = factory.newDocumentBuilder();
+            // The standard handler prints each error too.
+            builder.setErrorHandler(new DefaultHandler());
+            return new XmlElement(builder.parse(new ByteArrayInputStream(xml)).getDocumentElement());
+        } catch (SAXException | IOException e) {
+            throw new RetryableException("S3's answer is malformed");
+        } catch (ParserConfigurationException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    String name() {
+        return element.getLocalName();
+    }
+
+    String text() {
+        return element.getTextContent();
+    }
+
+    /** The elements of this name at any depth. */
+    Stream<XmlElement> all(String name) {
+        NodeList found = element.getElementsByTagNameNS("*", name);
+        return IntStream.range(0, found.getLength()).mapToObj(index -> new XmlElement((Element) found.item(index)));
+    }
+
+    Optional<String> text(String name) {
+        return all(name).findFirst().map(XmlElement::text);
+    }
+}
