@@ -279,7 +279,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>${jvm.flags}</argLine>
+          <!-- Many systems keep /tmp in memory, where no archive is released. -->
+          <argLine>${jvm.flags} -Djava.io.tmpdir=/var/tmp</argLine>
           <environmentVariables>
             <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
           </environmentVariables>

@@ -110,11 +110,15 @@ final class CredentialsCommand {
     int revoke(
             @Mixin Folder folder,
             @Option(names = "--name", paramLabel = "NAME", required = true, description = "The credential's name.")
-                    String name)
+                    String name,
+            @Option(names = "--unrecorded", description = "Revoke a name of which this authority has no record.")
+                    boolean unrecorded)
             throws IOException {
-        for (Path list : Authority.open(folder.path).revoke(name)) {
+        Authority authority = Authority.open(folder.path);
+        for (Path list : unrecorded ? authority.revokeUnrecorded(name) : authority.revoke(name)) {
             say(list, "copy into that node's credential, unless it runs from this folder");
         }
+        say(authority.revokedFile(), "copy into the credential of each control node that is not listed here");
         return ExitCode.OK;
     }
 

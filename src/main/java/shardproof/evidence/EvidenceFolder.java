@@ -104,8 +104,13 @@ public record EvidenceFolder(Path folder) implements Manifest.Nodes {
         }
     }
 
-    /** Ends each name with a NUL, which no name can hold. */
+    /** Ends each name with a NUL. An earlier version could release a key that holds one, which would name two files. */
     public void saveSourceFiles(int shard, List<String> files) throws IOException {
+        for (String file : files) {
+            if (file.indexOf('\0') >= 0) {
+                throw new BadInputException("shard " + shard + " has no list, since a name holds a NUL: " + file);
+            }
+        }
         var text = new StringBuilder();
         files.forEach(file -> text.append(file).append('\0'));
         write(sourceFiles(shard), text.toString().getBytes(UTF_8));

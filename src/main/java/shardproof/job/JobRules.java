@@ -91,14 +91,20 @@ final class JobRules {
                         && sources.stream().allMatch(Objects::nonNull),
                 "a job has 1 to %d shards",
                 Job.MAX_SHARDS);
-        Map<String, PathPattern> patterns = new HashMap<>();
+        // A parsed pattern takes a hundred times the memory of its text, so only the last one is kept.
+        String parsed = null;
+        PathPattern pattern = null;
         TreeMap<String, Integer> folders = new TreeMap<>();
         for (int shard = 0; shard < sources.size(); shard++) {
             String path = sources.get(shard).path();
             if (path == null) {
                 continue;
             }
-            String folder = patterns.computeIfAbsent(path, PathPattern::source).folderOf(shard, 0);
+            if (pattern == null || !path.equals(parsed)) {
+                pattern = PathPattern.source(path);
+                parsed = path;
+            }
+            String folder = pattern.folderOf(shard, 0);
             // {shard} matches any number of leading zeros, so folders that differ only in those count as one.
             String unpadded = LEADING_ZEROS.matcher(folder).replaceAll("");
             String below = folders.ceilingKey(unpadded);

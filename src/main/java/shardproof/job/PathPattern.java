@@ -45,7 +45,7 @@ record PathPattern(String root, List<NamePattern> names) {
                 .map(Job.Source::path)
                 .filter(Objects::nonNull)
                 .distinct()
-                .map(path -> source(path).root())
+                .map(PathPattern::rootOf)
                 .sorted()
                 .forEachOrdered(root -> {
                     if (roots.isEmpty() || !root.startsWith(roots.getLast())) {

@@ -106,8 +106,9 @@ record TypeGuess(Column column, String remark) {
             return scalar(reported);
         }
         int scale = scale(archive);
-        // Numbers that are text on both sides stay text: they are more likely codes than amounts.
-        return archived.map(Stream::of)
+        // Numbers that are text on both sides stay text: they are more likely codes than amounts. The reader takes no
+        // text column as a float.
+        return archived.map(column -> Stream.of(column).filter(_ -> column.type() != ColumnType.FLOAT))
                 .orElseGet(() -> texts.isEmpty()
                         ? Stream.empty()
                         : Stream.of(UUID, DATE, TIMESTAMP).map(TypeGuess::scalar))

@@ -94,6 +94,7 @@ class ExactValuesTest {
             '{2024-01-01T10:00:00+05:30}' | [TIMESTAMPTZ '2024-01-01 10:00:00+05:30'] | string
             '1.50' | 1.5::DECIMAL(5,2) | decimal
             '1.1' | 1.1::DECIMAL(5,2) | string
+            '1.5' | 1.5::DOUBLE | string
             """)
     void initKeepsTextUnlessTheArchivesTypeGivesItBack(String source, String archive, String type)
             throws IOException, SQLException {

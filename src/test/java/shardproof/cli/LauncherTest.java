@@ -39,6 +39,9 @@ class LauncherTest {
                         System.out.println(ProcessHandle.current().pid() + " " + System.getProperty("shardproof.launcher"));
                         System.out.println(System.getProperty("sun.jnu.encoding") + " " + System.getProperty("extra")
                                 + " " + String.join("|", arguments));
+                        if (System.getProperty("touch") != null) {
+                            new java.io.File(System.getProperty("touch")).mkdir();
+                        }
                         System.in.read();
                     }
                 }
@@ -82,6 +85,16 @@ class LauncherTest {
         }
         assertThat(builds()).isEqualTo(1);
         assertThat(Result.of(launcher()).err()).isEmpty();
+    }
+
+    @Test
+    void whatANodeWritesIsPrivate() throws Exception {
+        ProcessBuilder node = launcher("node", "worker");
+        node.command().addAll(0, List.of("bash", "-c", "umask 022 && exec \"$@\"", "bash"));
+        node.environment().put("SHARDPROOF_JAVA_OPTS", "-Dtouch=" + root.resolve("scratch"));
+        Result.of(node).expect(0);
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(root.resolve("scratch"))))
+                .isEqualTo("rwx------");
     }
 
     @Test

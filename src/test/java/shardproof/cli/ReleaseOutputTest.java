@@ -1,5 +1,8 @@
 package shardproof.cli;
 
+import shardproof.common.BadInputException;
+import shardproof.evidence.EvidenceFolder;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -38,6 +41,16 @@ class ReleaseOutputTest {
                 .asString()
                 .contains("-0");
         assertThat(new FileList(nowhere, true).obstacle(List.of("/" + name))).isEmpty();
+    }
+
+    @Test
+    void noListHoldsANameWithANul() {
+        List<String> names = List.of("s3://bucket/a\0b");
+        assertThat(new FileList(new PrintWriter(new StringWriter()), true).obstacle(names))
+                .isPresent();
+        assertThatThrownBy(() -> new EvidenceFolder(root).saveSourceFiles(0, names))
+                .isInstanceOf(BadInputException.class);
+        assertThat(root).isEmptyDirectory();
     }
 
     @Test

@@ -23,6 +23,9 @@ public record FileList(PrintWriter out, boolean nulEnded) {
     /** Why the names cannot be printed safely, if they cannot. */
     public Optional<String> obstacle(List<String> names) {
         for (String name : names) {
+            if (name.indexOf('\0') >= 0) {
+                return Optional.of("a name holds a NUL, so that a list would name another file: " + name);
+            }
             if (Utf8.encodedLength(name) >= PIPE_BUF) {
                 return Optional.of("a name is too long to be written in one piece. Repeat with --out: " + name);
             }

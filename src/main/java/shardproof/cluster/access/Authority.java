@@ -57,11 +57,13 @@ public final class Authority {
     private final Path folder;
     private final Credential own;
     private final PrivateKey key;
+    private final Register register;
 
     private Authority(Path folder) {
         this.folder = folder;
         own = new Credential(folder.resolve(OWN_FOLDER));
         key = Credential.key(own.folder().resolve(KEY_FILE));
+        register = new Register(own.folder());
     }
 
     public static boolean exists(Path folder) {
@@ -111,6 +113,10 @@ public final class Authority {
      * @param hosts for a control node, every name and address by which it is reached; otherwise empty
      */
     public Credential issue(Role role, String name, List<String> hosts) throws IOException {
+        return register.update(() -> issueAlone(role, name, hosts));
+    }
+
+    private Credential issueAlone(Role role, String name, List<String> hosts) throws IOException {
         validate(name, hosts);
         if ((role == Role.CONTROL) == hosts.isEmpty()) {
             throw new BadInputException("a control node's credential, and no other, names the node's hosts");
@@ -138,24 +144,42 @@ public final class Authority {
         } catch (GeneralSecurityException | OperatorCreationException e) {
             throw new IllegalStateException(e);
         }
+        register.add(name);
         publish(target, files);
         return new Credential(target);
     }
 
     /**
-     * Adds a name to the list of revoked credentials in each control node's folder here.
+     * Adds a name to the authority's list of revoked credentials, and to that in each control node's folder here.
      *
-     * @return the files that changed
+     * @return the control nodes' files that changed
      */
     public List<Path> revoke(String name) throws IOException {
         validate(name, List.of());
-        if (!Files.exists(folder.resolve(name))) {
-            throw new BadInputException(folder + " holds no credential named '" + name + "'");
+        if (!Files.exists(folder.resolve(name)) && !register.names().contains(name)) {
+            throw new BadInputException(folder + " has issued no credential named '" + name
+                    + "' as far as it knows. If the name is spelt right, and an earlier version or another copy of the authority made it,"
+                    + " repeat with --unrecorded");
         }
+        return revokeUnrecorded(name);
+    }
+
+    /** The same for any name. */
+    public List<Path> revokeUnrecorded(String name) throws IOException {
+        validate(name, List.of());
+        return register.update(() -> revokeAlone(name));
+    }
+
+    /** The authority's own list, which every control node needs. */
+    public Path revokedFile() {
+        return own.folder().resolve(Credential.REVOKED_FILE);
+    }
+
+    private List<Path> revokeAlone(String name) throws IOException {
         Set<String> names = revoked();
         names.add(name);
         String content = lines(names);
-        write(own.folder().resolve(Credential.REVOKED_FILE), content);
+        write(revokedFile(), content);
         List<Path> lists = holding(Credential.CERTIFICATE_FILE).stream()
                 .map(control -> control.folder().resolve(Credential.REVOKED_FILE))
                 .toList();
@@ -172,6 +196,10 @@ public final class Authority {
      * @return the folders that changed
      */
     public List<Path> renew() throws IOException {
+        return register.update(this::renewAlone);
+    }
+
+    private List<Path> renewAlone() throws IOException {
         List<Credential> all = holding(Credential.AUTHORITY_FILE);
         try {
             X509Certificate old = own.authority();

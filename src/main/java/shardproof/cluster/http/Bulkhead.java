@@ -1,24 +1,29 @@
 package shardproof.cluster.http;
 
+import java.util.Map;
 import java.io.IOException;
 import java.util.concurrent.Semaphore;
 import shardproof.api.Role;
 
 /**
- * Keeps the workers' JSON to a part of the cores. Virtual threads run in turn and are never preempted, so a burst of
- * large tasks or results would otherwise hold up every other request.
+ * Keeps the JSON of workers, and that of readers, each to a part of the cores. Virtual threads run in turn and are never
+ * preempted, so a burst of large tasks, results or jobs would otherwise hold up every other request.
  */
 final class Bulkhead {
-    private final Semaphore cores =
-            new Semaphore(Math.max(2, Runtime.getRuntime().availableProcessors() / 4), true);
+    private static final int QUARTER = Runtime.getRuntime().availableProcessors() / 4;
+
+    private final Map<Role, Semaphore> coresByRole = Map.of(
+            Role.WORKER, new Semaphore(Math.max(2, QUARTER), true),
+            Role.READER, new Semaphore(Math.max(1, QUARTER), true));
 
     interface Work<T> {
         T get() throws IOException;
     }
 
-    /** The work must only compute: one that waited for a socket would hold up all workers. */
+    /** The work must only compute: one that waited for a socket would hold up all callers of its role. */
     <T> T compute(Role caller, Work<T> work) throws IOException {
-        if (caller != Role.WORKER) {
+        Semaphore cores = coresByRole.get(caller);
+        if (cores == null) {
             return work.get();
         }
         cores.acquireUninterruptibly();

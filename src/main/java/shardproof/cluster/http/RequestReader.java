@@ -109,13 +109,14 @@ final class RequestReader {
     }
 
     private Request<?> parse(HttpExchange exchange, int lengthBytes, Class<?> type, Role caller) throws IOException {
-        if (caller != Role.WORKER) {
+        if (caller != Role.WORKER && caller != Role.READER) {
             return parse(STRICT, exchange.getRequestBody(), type);
         }
         byte[] body = new byte[lengthBytes];
         ByteStreams.readFully(exchange.getRequestBody(), body);
         // Workers run this very code, and a result has no field that a person could misspell.
-        return bulkhead.compute(caller, () -> parse(Json.MAPPER, new ByteArrayInputStream(body), type));
+        JsonMapper mapper = caller == Role.WORKER ? Json.MAPPER : STRICT;
+        return bulkhead.compute(caller, () -> parse(mapper, new ByteArrayInputStream(body), type));
     }
 
     private static Request<?> parse(JsonMapper mapper, InputStream body, Class<?> type) throws IOException {
