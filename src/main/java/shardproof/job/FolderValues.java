@@ -38,6 +38,13 @@ final class FolderValues {
     FileRole.Data ofArchive(String path, PathMatch match, boolean emptySegment) {
         Map<String, byte[]> unbound = new HashMap<>();
         Refusal fault = match.inexact() == null ? null : inexact(match.inexact());
+        String hidden = pattern.hiddenValue(path);
+        if (hidden != null) {
+            fault = new Refusal(
+                    Code.PATH_HIDDEN,
+                    "the folder '%s' is hidden: query engines skip it, and clean-up jobs delete it. Spell its first character as %%%X"
+                            .formatted(hidden, (int) hidden.charAt(0)));
+        }
         for (NamedFolder folder : NamedFolder.in(path)) {
             Column column = column(folder.name());
             if (column != null && !bound.contains(folder.depth())) {

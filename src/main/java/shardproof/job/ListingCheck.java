@@ -39,6 +39,7 @@ public final class ListingCheck {
     private final Store store;
     private final ListingRefusals found = new ListingRefusals();
     private final List<StoredFile> reports = new ArrayList<>();
+    private final Set<String> exportRoots = new HashSet<>();
     private final Set<String> sourceFolders = new HashSet<>();
 
     /** The files that betray a table, by the table's folder. A log can hold millions, so only the first is kept. */
@@ -106,11 +107,16 @@ public final class ListingCheck {
         int shard = shards.nextSetBit(0);
         sourceFolders.add(folder);
         String above = parentOf(folder);
-        while (!found.knows(above) && layout.sourceFolders().holding(above).get(shard)) {
+        while (!found.knows(above) && holdsOnlyBatchesOf(shard, above)) {
             found.note(above, new Folder(shard, false, false, false, false, null));
             above = parentOf(above);
         }
         found.note(folder, new Folder(shard, marker, false, !marker && mayBeBatch(shard, folder), false, null));
+    }
+
+    private boolean holdsOnlyBatchesOf(int shard, String folder) {
+        BitSet shards = layout.sourceFolders().holdingBatches(folder);
+        return shards.get(shard) && shards.cardinality() == 1;
     }
 
     /** A skipped folder, such as one of logs, is no batch unless it is numbered like one. */
@@ -201,12 +207,29 @@ public final class ListingCheck {
                 }
                 refuseShards(shards, new Refusal(Code.EXPORT_UNFINISHED, report.path() + ": " + part.cause()));
             }
+            if (exportRoots.add(Layout.folderOf(report.path()))) {
+                refuseUnreported(Layout.folderOf(report.path()), from);
+            }
         } catch (StoreAccessException e) {
             throw e;
         } catch (IOException e) {
             Code code = e instanceof FileChangedException ? Code.FILE_CHANGED : Code.FILE_UNREADABLE;
             refuseShards(concerned, new Refusal(code, String.valueOf(e.getMessage())));
         }
+    }
+
+    /** An export that broke off may have left reports on other tables only. */
+    private void refuseUnreported(String root, Store from) throws IOException {
+        BitSet shards = layout.sourceFolders().overlapping(root);
+        RdsReport.reportedFolders(root, from)
+                .forEach(folder -> shards.andNot(layout.sourceFolders().overlapping(folder)));
+        shards.stream()
+                .filter(shard -> !isCountedEmpty(shard))
+                .forEach(shard -> found.refuse(
+                        shard,
+                        new Refusal(
+                                Code.EXPORT_UNFINISHED,
+                                root + ": has RDS's reports, but none on the whole export or on this table")));
     }
 
     private boolean isCountedEmpty(int shard) {

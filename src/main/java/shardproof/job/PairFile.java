@@ -1,15 +1,16 @@
 package shardproof.job;
 
 import com.google.common.base.CharMatcher;
-import com.google.common.base.Splitter;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -23,8 +24,6 @@ final class PairFile {
     /** Room for titles, the header, and the rows of bare delimiters that a spreadsheet leaves below a table. */
     private static final int SPARE_LINES = 1 << 20;
 
-    private static final CharMatcher PADDING = CharMatcher.whitespace().or(CharMatcher.is('"'));
-
     private PairFile() {}
 
     /** Takes one row. A {@link BadInputException} gets the file and the line added. */
@@ -37,7 +36,10 @@ final class PairFile {
     static void read(Path file, String first, String second, int maxRows, Rows rows) {
         try (BufferedReader reader = TextFile.open(file)) {
             TextFile.checkSize(file, maxRows + SPARE_LINES);
-            Header header = header(file, reader, first, second);
+            Header header = header(file, first, second);
+            for (long line = 0; line < header.line(); line++) {
+                var _ = reader.readLine();
+            }
             CSVParser parser = header.format().parse(reader);
             for (CSVRecord record : parser) {
                 long line = header.line() + parser.getCurrentLineNumber();
@@ -55,10 +57,7 @@ final class PairFile {
     }
 
     private static void accept(String[] fields, Header header, long line, Rows rows) {
-        int used = fields.length;
-        while (used > 0 && fields[used - 1].isEmpty()) {
-            used--;
-        }
+        int used = used(Arrays.asList(fields));
         if (used == 0) {
             return;
         }
@@ -69,30 +68,48 @@ final class PairFile {
         rows.accept(fields[header.first()], fields[header.second()], line);
     }
 
-    /** The first line that names both columns is the header, and shows the delimiter. */
-    private static Header header(Path file, BufferedReader reader, String first, String second) throws IOException {
-        for (int line = 1; line <= MAX_HEADER_LINE; line++) {
-            String text = reader.readLine();
-            for (int index = 0; text != null && index < DELIMITERS.length(); index++) {
-                char delimiter = DELIMITERS.charAt(index);
-                List<String> names = Splitter.on(delimiter)
-                        .trimResults(PADDING)
-                        .splitToList(PADDING.or(CharMatcher.is(delimiter))
-                                .trimTrailingFrom(text)
-                                .toLowerCase(Locale.ROOT));
-                if (names.contains(first) && names.contains(second)) {
+    /** The first record that names both columns is the header, and shows the delimiter. */
+    private static Header header(Path file, String first, String second) throws IOException {
+        String head;
+        try (BufferedReader reader = TextFile.open(file)) {
+            head = reader.lines().limit(MAX_HEADER_LINE).collect(Collectors.joining("\n"));
+        }
+        Header earliest = null;
+        for (int index = 0; index < DELIMITERS.length(); index++) {
+            CSVFormat format = CSVFormat.DEFAULT
+                    .builder()
+                    .setDelimiter(DELIMITERS.charAt(index))
+                    .setIgnoreSurroundingSpaces(true)
+                    .get();
+            // A title's quotes need not follow the rules.
+            CSVFormat lenient =
+                    format.builder().setTrailingData(true).setLenientEof(true).get();
+            CSVParser parser = CSVParser.parse(head, lenient);
+            for (CSVRecord record : parser) {
+                List<String> names = record.stream()
+                        .map(name -> CharMatcher.whitespace().trimFrom(name).toLowerCase(Locale.ROOT))
+                        .toList();
+                long line = parser.getCurrentLineNumber();
+                if (names.contains(first) && names.contains(second) && (earliest == null || line < earliest.line())) {
                     if (Collections.frequency(names, first) + Collections.frequency(names, second) > 2) {
                         throw TextFile.fault(file, line, "the header names a column twice");
                     }
-                    CSVFormat format = CSVFormat.DEFAULT
-                            .builder()
-                            .setDelimiter(delimiter)
-                            .setIgnoreSurroundingSpaces(true)
-                            .get();
-                    return new Header(line, format, names.size(), names.indexOf(first), names.indexOf(second));
+                    earliest = new Header(line, format, used(names), names.indexOf(first), names.indexOf(second));
                 }
             }
         }
-        throw TextFile.fault(file, 1, "expected the header " + first + "," + second);
+        if (earliest == null) {
+            throw TextFile.fault(file, 1, "expected the header " + first + "," + second);
+        }
+        return earliest;
+    }
+
+    /** How many fields there are without the empty ones at the end. */
+    private static int used(List<String> fields) {
+        int used = fields.size();
+        while (used > 0 && fields.get(used - 1).isEmpty()) {
+            used--;
+        }
+        return used;
     }
 }

@@ -167,6 +167,28 @@ record PathPattern(String root, List<NamePattern> names) {
         return names.stream().map(name -> name.spell(number) + "/").collect(Collectors.joining("", root, ""));
     }
 
+    /** The pattern of the folder that holds a shard's batches: without a last name that only tells those apart. */
+    PathPattern aboveBatches() {
+        boolean batches = !names.isEmpty()
+                && names.getLast().hasWildcard()
+                && names.getLast().placeholders().stream().noneMatch(Placeholder.Shard.class::isInstance);
+        return batches ? new PathPattern(root, names.subList(0, names.size() - 1)) : this;
+    }
+
+    /** The first name of a path that fits which a column's value makes hidden, or null. */
+    @Nullable
+    String hiddenValue(String path) {
+        int start = root.length();
+        for (NamePattern name : names) {
+            int end = path.indexOf('/', start);
+            if (name.literals().getFirst().isEmpty() && Layout.isHidden(path.substring(start, end))) {
+                return path.substring(start, end);
+            }
+            start = end + 1;
+        }
+        return null;
+    }
+
     /** Each different way in which the start of the path fits. */
     List<PathMatch> match(String path) {
         return walk(path, false).matches;

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import shardproof.common.Json;
+import shardproof.store.PathRange;
 import shardproof.store.Store;
 import shardproof.store.StoredFile;
 import tools.jackson.core.JacksonException;
@@ -97,6 +98,33 @@ public final class RdsReport {
             }
         }
         return unfinished;
+    }
+
+    /** The folders of which the reports at an export's root give any status. Reports may lie in several ranges of a listing. */
+    static List<String> reportedFolders(String root, Store store) throws IOException {
+        if (!list(root, OF_EXPORT, store).isEmpty()) {
+            return List.of(root);
+        }
+        List<String> folders = new ArrayList<>();
+        for (StoredFile file : list(root, OF_TABLES, store)) {
+            JsonNode report = parse(file, store);
+            if (!report.isObject()) {
+                return List.of(root);
+            }
+            report.path("perTableStatus")
+                    .forEach(table -> foldersOf(text(table, "target")).forEach(folder -> folders.add(root + folder)));
+        }
+        return folders;
+    }
+
+    private static List<StoredFile> list(String root, String prefix, Store store) throws IOException {
+        List<StoredFile> files = new ArrayList<>();
+        store.listing().visit(root, new PathRange(root + prefix, root + prefix + "~"), files::add);
+        return files.stream()
+                .filter(file -> file.regular()
+                        && isOne(file.path())
+                        && Layout.folderOf(file.path()).equals(root))
+                .toList();
     }
 
     /**

@@ -50,6 +50,11 @@ final class SourceFolders {
         return belowTopFolder(path, pattern -> pattern.match(path));
     }
 
+    /** The same, and the shards for which {@code {*}} matches this folder's subfolders. */
+    BitSet holdingBatches(String folder) {
+        return belowTopFolder(folder, pattern -> pattern.aboveBatches().match(folder));
+    }
+
     /** The shards whose folder holds this one, is this one, or would lie below it. */
     BitSet overlapping(String folder) {
         BitSet shards = new BitSet();

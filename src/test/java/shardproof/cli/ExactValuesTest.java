@@ -102,6 +102,15 @@ class ExactValuesTest {
         assertThat(draftedType()).isEqualTo(type);
     }
 
+    @ParameterizedTest
+    @CsvSource({"net, net, VERIFIED", ".net, .net, path-hidden", "_a, _a, path-hidden", "_a, %5Fa, VERIFIED"})
+    void aValueMayNotHideItsFolder(String value, String folder, String outcome) throws IOException, SQLException {
+        site.write("src/shard=0/a.parquet", "SELECT 1 AS id, '" + value + "' AS v");
+        site.write("arc/" + folder + "/a.parquet", "SELECT 1 AS id");
+        site.describe("v: string", "path: 'src/shard={shard}/'", "path: 'arc/{v}/'", "");
+        assertThat(site.outcome()).isEqualTo(outcome);
+    }
+
     @Test
     void initKeepsTextOfWhichItHasSampledOnlyNulls() throws IOException, SQLException {
         String rows = "SELECT i AS id, CASE WHEN i = 9999 THEN %s END AS v FROM range(10000) t(i) ORDER BY i %s";

@@ -1,10 +1,8 @@
 package shardproof.cli;
 
-import shardproof.common.BadInputException;
-import shardproof.evidence.EvidenceFolder;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,7 +20,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.cli.output.FileList;
 import shardproof.cli.output.RelayedOutput;
 import shardproof.cli.output.StandardOutput;
+import shardproof.common.BadInputException;
 import shardproof.common.Jvm;
+import shardproof.evidence.EvidenceFolder;
 
 /** What reaches the program that deletes, whatever the names are and however the command ends. */
 @Tag("slow")

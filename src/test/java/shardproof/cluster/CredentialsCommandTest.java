@@ -12,9 +12,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import shardproof.common.Jvm;
 import shardproof.cli.Main;
 import shardproof.cli.Result;
+import shardproof.common.Jvm;
 import shardproof.common.PrivateFiles;
 
 @Timeout(120)

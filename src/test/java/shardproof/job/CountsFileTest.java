@@ -23,6 +23,18 @@ class CountsFileTest {
     }
 
     @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "shard,\"size, GB\",rows,exported\n0,71,5,3",
+                "\"Prod\" counts\r\n\r\n\"shard\";\"size;GB\";\"rows\";exported\r\n0;71;5;3",
+                "db,\"size\nin GB\",shard,rows,exported\na,71,0,5,"
+            })
+    void aQuotedHeadingIsOneColumn(String text) {
+        assertThat(CountsFile.load(new JobFolder(folder).write("counts.csv", text), 1))
+                .isEqualTo(Map.of(0, 5L));
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"1234000", "1234000.0", "1,234,000", "1.234.000", "1\u00A0234\u00A0000", "1'234'000"})
     void readsAFormattedNumber(String rows) {
         Path file = new JobFolder(folder).write("counts.csv", "shard;rows\n1.0;" + rows);

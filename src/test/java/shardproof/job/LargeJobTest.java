@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import shardproof.common.Jvm;
 import shardproof.cli.Result;
+import shardproof.common.Jvm;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
 

@@ -44,6 +44,8 @@ class ListingCheckTest {
             s/{shard} | s/1/1/_SUCCESS s/1/1/x/a s/1/1/y/a s/1/2/x/_SUCCESS s/1/2/x/a | ''
             s/{shard} | s/1/1/_SUCCESS s/1/1/a s/1/logs/run.txt | ''
             s/{shard} | s/1/1/_SUCCESS s/1/1/a s/1/2/_started | 1 export-unfinished
+            s/{shard}/t/{*} | s/0/t/1/a s/0/t/1/_SUCCESS s/0/t/2/a s/1/t/1/a s/2/t/1/a s/2/t/1/_SUCCESS | 0 export-unfinished
+            s/{shard}-{*} | s/0-x/a s/0-x/_SUCCESS s/1-x/a | ''
             s/{shard} | s/0/a s/2/x/_temporary/0/a | 2 export-unfinished
             s/{shard} | s/0/a s/2/a s/2/_temporary/0/ | 2 export-unfinished
             s/{shard} | s/0/a s/2/_temporary_$folder$ | 2 export-unfinished
@@ -87,7 +89,8 @@ class ListingCheckTest {
             export_tables_info_x.json | {"perTableStatus": [{"target": "app.public.my t", "status": "FAILED"}]} | true
             export_tables_info_x.json | {"perTableStatus": [{"target": "app.public.my t"}]} | true
             export_tables_info_x.json | {"perTableStatus": [{"target": "app", "status": "FAILED"}]} | true
-            export_tables_info_x.json | {"perTableStatus": [{"target": "app.public.my", "status": "FAILED"}]} | false
+            export_tables_info_x.json | {"perTableStatus": [{"target": "app.public.my", "status": "FAILED"}, {"target": "app.public.my t", "status": "COMPLETE"}]} | false
+            export_tables_info_x.json | {"perTableStatus": [{"target": "app.public.other", "status": "COMPLETE"}]} | true
             export_tables_info_x.json | [ | true
             """)
     void believesWhatRdsReports(String name, String json, boolean unfinished) throws IOException {
@@ -98,6 +101,19 @@ class ListingCheckTest {
         Job startsBelowIt = folder.load("count: 4", "count: 1", SOURCE, "s/db1-jan/app/public.my_t")
                 .job();
         assertThat(refused(startsBelowIt)).isEqualTo(unfinished ? "0 export-unfinished" : "");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            export_info_x.json | {"status": "COMPLETE"}
+            export_tables_info_y.json | {"perTableStatus": [{"target": "app.public.t", "status": "COMPLETE"}]}
+            """)
+    void aReportOnOtherTablesDoesNoHarmBesideOneThatCounts(String name, String json) throws IOException {
+        Files.createDirectories(folder.path().resolve("s/db1/app/public.t"));
+        folder.write("s/db1/" + name, json);
+        folder.write("s/db1/export_tables_info_x.json", "{\"perTableStatus\": [{\"target\": \"app.public.u\"}]}");
+        assertThat(refused(folder.load(SOURCE, "s/db{shard}/app/public.t").job()))
+                .isEmpty();
     }
 
     @Test

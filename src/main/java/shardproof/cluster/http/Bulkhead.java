@@ -1,7 +1,7 @@
 package shardproof.cluster.http;
 
-import java.util.Map;
 import java.io.IOException;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 import shardproof.api.Role;
 

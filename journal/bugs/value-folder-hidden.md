@@ -1,0 +1,13 @@
+# Archive rows were released in a folder that a column's value made hidden
+
+**Found by** the tester of the clients and connectors (a model).
+
+**How it showed.** Under `arc/{author}/`, the folders `_system/` and `.net/` passed, and pyarrow read one row of three.
+
+**Cause.** Only `{*}` was kept from matching a hidden name.
+
+**Fix.** Such a file has a deferred `path-hidden` fault, so that earlier releases still audit. The message gives the percent-encoded spelling.
+
+**Cost.** None.
+
+**Test.** `ExactValuesTest.aValueMayNotHideItsFolder`.
