@@ -35,7 +35,7 @@ final class CertificateCommand extends JobCommand {
         EvidenceFolder evidence = folder == null ? null : EvidenceFolder.create(folder);
         int exitCode = ExitCode.OK;
         try (Connection service = where.open()) {
-            for (Reply.Outcome outcome : service.check(new Request.Check(job, claims, false))) {
+            for (Reply.Outcome outcome : service.check(new Request.Check(job, claims, false, true))) {
                 if (outcome.refusal() != null) {
                     remark("Shard " + outcome.shard() + " has no certificate: " + Text.refusal(outcome));
                     exitCode = ExitCode.FAILED;

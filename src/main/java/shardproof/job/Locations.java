@@ -7,9 +7,11 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import shardproof.common.BadInputException;
+import shardproof.row.Column;
 
 /** Gives each folder that an operator can type one spelling, so that overlap shows in the text. */
 public final class Locations {
@@ -46,6 +48,11 @@ public final class Locations {
     /** The top folder of one of a job's path patterns. */
     public static String topFolder(String pattern) {
         return PathPattern.rootOf(pattern);
+    }
+
+    /** The columns whose values an archive's folder names hold. */
+    public static Set<String> columnsInFolders(String archivePattern, List<Column> columns) {
+        return PathPattern.archive(archivePattern, columns).columns();
     }
 
     /** Whether one of two folders lies in the other, or they are the same. */

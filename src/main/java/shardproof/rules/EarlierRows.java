@@ -150,7 +150,7 @@ public final class EarlierRows {
                 || other.shards().stream().anyMatch(state -> state.verified() != null && !onlyReleasedRows(state));
     }
 
-    private static boolean onlyReleasedRows(ShardState state) {
+    static boolean onlyReleasedRows(ShardState state) {
         Release release = state.release();
         return release != null
                 && release.source()

@@ -2,20 +2,14 @@ package shardproof.rules;
 
 import java.time.LocalDate;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.certificate.BadEvidenceException;
 import shardproof.certificate.Certificate;
 import shardproof.certificate.Envelope;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
-import shardproof.job.Job;
-import shardproof.job.Locations;
 import shardproof.reconcile.Verdict;
-import shardproof.row.Column;
 
 /**
  * Whether a shard's source may be deleted now. Every certificate, check and release passes through {@link #refusal},
@@ -155,31 +149,6 @@ public final class ReleaseRule {
      */
     public static boolean mayDelete(boolean listed, boolean read, long rowsOutsideRange) {
         return listed && read && rowsOutsideRange == 0;
-    }
-
-    /**
-     * Why a source may not go that is the archive of another job's release; null if it may. Its files hold the only copy
-     * of the released rows, so none of their columns may be left uncompared, or be compared as another type.
-     */
-    public static @Nullable Refusal chainRefusal(List<Column> columns, Job.Source export, Job other, Terms released) {
-        String source = Locations.topFolder(Objects.requireNonNull(export.path()));
-        if (Stream.of(other.archivePath(), released.archivePath())
-                .noneMatch(archive -> Locations.overlap(source, Locations.topFolder(archive)))) {
-            return null;
-        }
-        Map<String, String> types = columns.stream()
-                .collect(Collectors.toMap(column -> export.settings().nameInFiles(column.name()), Column::typeText));
-        return released.columns().stream()
-                .map(column -> column.named(released.archiveSettings().nameInFiles(column.name())))
-                .filter(column -> export.settings().uncompared().contains(column.name())
-                        || !types.getOrDefault(column.name(), column.typeText()).equals(column.typeText()))
-                .map(Column::name)
-                .findFirst()
-                .map(column -> new Refusal(
-                        Code.RELEASED_ROWS_AT_RISK,
-                        source + " holds rows that the job " + other.name() + " has released, and their column "
-                                + column + " is not compared here as it was there; keep these files, or compare it"))
-                .orElse(null);
     }
 
     /** Why a job may not be removed; null if it may. After a check, too, its source may have been deleted. */

@@ -3,6 +3,7 @@ package shardproof.task;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.google.common.base.CaseFormat;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import shardproof.manifest.Node;
@@ -212,13 +213,33 @@ public sealed interface Task<R extends Result> {
     @JsonTypeName("covered")
     record Covered(List<Page> pages, List<Files> now, boolean deletable) implements Task<Result.Named> {}
 
-    /** Looks in {@code now}, under any path, for the files with rows that {@code pages} and {@code nodes} list. */
+    /**
+     * Looks in {@code now}, under any path, for the files with rows that {@code pages} and {@code nodes} list.
+     *
+     * @param nowNodes whose pages are searched as well as {@code now}
+     * @param madeBefore if set, any local file that was made before this time counts too, since a manifest is lost
+     */
     @JsonTypeName("recognize")
-    record Recognize(List<Page> pages, List<String> nodes, List<Files> now, By by) implements Task<Result.Recognized> {
+    record Recognize(
+            List<Page> pages,
+            List<String> nodes,
+            List<Files> now,
+            List<String> nowNodes,
+            By by,
+            @Nullable Instant madeBefore)
+            implements Task<Result.Recognized> {
+        public Recognize(List<Page> pages, List<String> nodes, List<Files> now, By by) {
+            this(pages, nodes, now, List.of(), by, null);
+        }
+
         /** Equal content shows a copy. An equal version shows the very same local file. */
         public enum By {
             CONTENT,
             LOCAL_VERSION,
+            /** The same path, or the same local file, whatever has been done to its name, mode or times. */
+            SAME_FILE,
+            /** The same name, content and time of writing, which a folder shares with an S3 gateway that serves it. */
+            SERVED_FILE,
             /** The same path and version with another checksum, which shows that one of the two reads was bad. */
             OTHER_CONTENT
         }
@@ -231,9 +252,20 @@ public sealed interface Task<R extends Result> {
     @JsonTypeName("expiry")
     record Expiry(String node, List<Integer> shards, int part, int parts) implements Task<Result.Expiries> {}
 
-    /** Finds where the archive's top folder really lies, and first makes its files durable if {@code sync} is set. */
+    /**
+     * Finds where the archive's top folder really lies, and first makes its files durable if {@code sync} is set.
+     *
+     * @param source a source's top folder to hold the others against, in place of the archive
+     */
     @JsonTypeName("identify")
-    record Identify(List<String> otherFolders, boolean sync) implements Task<Result.Identified> {}
+    record Identify(
+            List<String> otherFolders,
+            boolean sync,
+            @Nullable String source) implements Task<Result.Identified> {
+        public Identify(List<String> otherFolders, boolean sync) {
+            this(otherFolders, sync, null);
+        }
+    }
 
     /** Some released files' fingerprints in the evidence area, and the spans of their pages. */
     record FingerprintsRef(String sha256, List<Span> spans) {}

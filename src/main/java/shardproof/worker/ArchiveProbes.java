@@ -36,7 +36,7 @@ import shardproof.workstore.ReadAhead;
 record ArchiveProbes(TaskContext context) {
     Result.Identified identify(Task.Identify task) throws IOException {
         Store store = context.store;
-        String archive = context.layout.archiveRoot();
+        String archive = task.source() != null ? task.source() : context.layout.archiveRoot();
         return ask(() -> {
             if (task.sync()) {
                 requireDisk(context.layout.archiveRoot());
@@ -45,7 +45,7 @@ record ArchiveProbes(TaskContext context) {
             FolderIdentity identity = store.identify(archive);
             List<String> overlapping = new ArrayList<>();
             for (String folder : task.otherFolders()) {
-                if (overlaps(folder, identity)) {
+                if (overlaps(folder, archive, identity)) {
                     overlapping.add(folder);
                 }
             }
@@ -54,14 +54,14 @@ record ArchiveProbes(TaskContext context) {
     }
 
     /** Only its name is known of a folder that is closed to this worker, such as a source that was given up years ago. */
-    private boolean overlaps(String folder, FolderIdentity archive) throws IOException {
+    private boolean overlaps(String folder, String own, FolderIdentity archive) throws IOException {
         try {
             return context.store.identify(folder).overlaps(archive);
         } catch (IOException e) {
             if (context.layout.sourceRoots().contains(folder)) {
                 throw e;
             }
-            return Locations.overlap(folder, context.layout.archiveRoot());
+            return Locations.overlap(folder, own);
         }
     }
 

@@ -107,7 +107,7 @@ record Manifests(TaskContext context, Scratch scratch) {
         }
         List<FileEntry> deletable = entries.stream()
                 .filter(entry ->
-                        ReleaseRule.mayDelete(listed.contains(entry.file()), entry.sha256() != null, entry.outside()))
+                        ReleaseRule.mayDelete(listed.contains(entry.file()), isCompared(entry), entry.outside()))
                 .toList();
         if (deletable.isEmpty()) {
             return List.of();
@@ -166,14 +166,21 @@ record Manifests(TaskContext context, Scratch scratch) {
     }
 
     private boolean mayHoldRowsOf(int shard, FileEntry entry) {
-        return (entry.shard() == shard || entry.shard() == FileEntry.ANY_SHARD) && counts(entry.file());
+        // Today's job may pass over a file that was read, and held rows, when its manifest was written.
+        return (entry.shard() == shard || entry.shard() == FileEntry.ANY_SHARD)
+                && (entry.sha256() != null || counts(entry.file()));
+    }
+
+    /** A file that was read for its release may have been named under {@code skip} since. */
+    private boolean isCompared(FileEntry entry) {
+        return entry.sha256() != null && !(context.layout.classify(entry.file()) instanceof FileRole.Skipped);
     }
 
     private boolean counts(StoredFile file) {
         return !(context.layout.classify(file) instanceof FileRole.PassedOver);
     }
 
-    private List<Changes.Part> parts(List<Page> pages) {
+    List<Changes.Part> parts(List<Page> pages) {
         return pages.stream()
                 .map(page -> new Changes.Part(page.sha256(), page.span(), () -> page(page.sha256())))
                 .toList();

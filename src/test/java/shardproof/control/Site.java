@@ -222,9 +222,16 @@ final class Site implements AutoCloseable {
     }
 
     String certificate(int shard) {
-        Reply.Outcome outcome = check(shard, null);
+        Reply.Outcome outcome = fetch(shard);
         assertThat(outcome.refusal()).isNull();
         return outcome.signed().certificate();
+    }
+
+    /** Asks as {@code certificate} does. */
+    Reply.Outcome fetch(int shard) {
+        return call(new Request.Check(job(), List.of(new Request.Claim(shard, null, null)), false, true))
+                .outcomes()
+                .getFirst();
     }
 
     Reply.Outcome check(int shard, @Nullable String certificate) {

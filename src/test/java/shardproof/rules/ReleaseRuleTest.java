@@ -13,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,10 +20,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import shardproof.certificate.Envelope;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
-import shardproof.job.Job;
-import shardproof.job.SideSettings;
-import shardproof.row.Column;
-import shardproof.row.ColumnType;
 
 /** Each test takes a claim that passes, and spoils one fact. */
 class ReleaseRuleTest {
@@ -157,34 +152,6 @@ class ReleaseRuleTest {
         assertThat(ReleaseRule.mayDelete(false, true, 0)).isFalse();
         assertThat(ReleaseRule.mayDelete(true, false, 0)).isFalse();
         assertThat(ReleaseRule.mayDelete(true, true, 1)).isFalse();
-    }
-
-    @Test
-    void anotherJobsArchiveMayGoOnlyIfAllItsReleasedColumnsWereCompared() {
-        Terms terms = Samples.terms(JOB);
-        Job moved = JOB.withArchive("/moved/", false, null, SideSettings.NONE);
-
-        assertThat(ReleaseRule.chainRefusal(JOB.columns(), export("/archive/{shard}/", "body"), moved, terms)
-                        .code())
-                .isEqualTo(Code.RELEASED_ROWS_AT_RISK);
-        assertThat(ReleaseRule.chainRefusal(JOB.columns(), export("/moved/", "body"), moved, terms)
-                        .reason())
-                .contains("body", "keep");
-        assertThat(ReleaseRule.chainRefusal(JOB.columns(), export("/archive/", "loaded_at"), moved, terms))
-                .isNull();
-        assertThat(ReleaseRule.chainRefusal(
-                                List.of(new Column("body", ColumnType.JSONB)),
-                                export("/archive/", "loaded_at"),
-                                moved,
-                                terms)
-                        .reason())
-                .contains("body");
-        assertThat(ReleaseRule.chainRefusal(JOB.columns(), export("/elsewhere/", "body"), moved, terms))
-                .isNull();
-    }
-
-    private static Job.Source export(String path, String uncompared) {
-        return new Job.Source(path, null, null, new SideSettings(null, Map.of(), List.of(uncompared), List.of()));
     }
 
     @Test

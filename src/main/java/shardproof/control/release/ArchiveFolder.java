@@ -3,6 +3,7 @@ package shardproof.control.release;
 import com.google.common.base.Strings;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -17,15 +18,19 @@ import shardproof.control.session.Futures;
 import shardproof.control.session.Session;
 import shardproof.control.session.TaskFailures;
 import shardproof.job.FileRole;
+import shardproof.job.Job;
 import shardproof.job.Layout;
 import shardproof.job.Locations;
 import shardproof.ledger.JobState;
-import shardproof.ledger.Ledger;
 import shardproof.manifest.Page;
+import shardproof.rules.Clearance;
+import shardproof.rules.ClearedFileRule;
 import shardproof.rules.Decision;
-import shardproof.rules.EarlierRows;
 import shardproof.rules.Release;
 import shardproof.rules.Terms;
+import shardproof.store.NoSuchBucketException;
+import shardproof.store.PathRange;
+import shardproof.store.StoredFile;
 import shardproof.store.Stores;
 import shardproof.task.Task;
 
@@ -35,12 +40,10 @@ import shardproof.task.Task;
  *
  * @param objections why the archive is not fit to be compared
  * @param sharing the other jobs that have, or had at a release, an archive that overlaps this one
- * @param otherReleases how many releases the other jobs had
  */
 public record ArchiveFolder(
         List<Refusal> objections,
         List<JobState> sharing,
-        long otherReleases,
         @Nullable String fuseMount) {
 
     public static CompletableFuture<ArchiveFolder> inspect(Session session, ListingSnapshot listing) {
@@ -84,8 +87,32 @@ public record ArchiveFolder(
                             others.stream()
                                     .filter(other -> archives(other).anyMatch(overlapping::contains))
                                     .toList(),
-                            Ledger.countReleases(others),
                             identified.fuseMount()));
+        });
+    }
+
+    /** The job's sources that may have been deleted. */
+    public static List<Clearance> clearances(JobState job) {
+        return Clearance.of(job.job(), job.shards(), job.permits(), job.checked());
+    }
+
+    /** Whether a job's archive has no data file, and so may have moved. */
+    public static CompletableFuture<Boolean> holdsNoFile(Session session, Job job, boolean ifUnknown) {
+        return session.offLoop(() -> {
+            List<StoredFile> first = new ArrayList<>();
+            try {
+                session.environment
+                        .store()
+                        .withProfiles(job.profiles())
+                        .listing()
+                        .visit(
+                                Locations.topFolder(job.archivePath()),
+                                PathRange.ALL,
+                                file -> Layout.holdsNoRows(file) || !first.add(file));
+                return first.isEmpty();
+            } catch (IOException e) {
+                return ifUnknown || e instanceof NoSuchBucketException;
+            }
         });
     }
 
@@ -119,20 +146,18 @@ public record ArchiveFolder(
             Session session, ListingSnapshot listing, List<JobState> others) {
         String archive = Locations.topFolder(session.job.archivePath());
         List<Page> pages = Stream.concat(Stream.of(session.state()), others.stream())
-                .filter(job -> EarlierRows.similarKeys(EarlierRows.keyNames(session.job), job.job()))
-                .flatMap(job -> job.shards().stream())
-                .flatMap(shard -> shard.releases().stream())
-                .filter(release -> release.terms() == null
-                        || !Locations.topFolder(release.terms().archivePath()).equals(archive))
-                .flatMap(release -> release.source().pages().stream())
-                .filter(page -> !Stores.isRemote(page.span().first()))
+                .flatMap(job -> clearances(job).stream())
+                .filter(earlier -> earlier.kind().grounds() == Clearance.Grounds.RELEASE)
+                .map(earlier -> new ClearedFileRule(session.job, earlier))
+                .filter(ClearedFileRule::needsSearch)
+                .flatMap(rule -> rule.pages().stream())
                 .toList();
         if (pages.isEmpty() || Stores.isRemote(archive)) {
             return CompletableFuture.completedFuture(List.of());
         }
         Task.Recognize task = new Task.Recognize(
                 pages, List.of(), List.copyOf(listing.chunks().get(FileRole.ARCHIVE)), Task.Recognize.By.LOCAL_VERSION);
-        // A lost manifest must not stop the audit of an archive that has moved.
+        // A lost manifest must not stop the audit of an archive that has moved. The gate searches again.
         return TaskFailures.ignore(session.run(task).thenApply(found -> releasedRefusals(found.paths())), List.of());
     }
 

@@ -1,9 +1,8 @@
 package shardproof.control.release;
 
-import static shardproof.control.session.Environment.TICKS_PER_SECOND;
-
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.Collection;
@@ -28,6 +27,7 @@ import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.UnavailableException;
 import shardproof.certificate.SigningKey;
+import shardproof.common.BadInputException;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.control.listing.ChangeDetector;
@@ -36,7 +36,6 @@ import shardproof.control.session.Futures;
 import shardproof.control.session.ManifestInspector;
 import shardproof.control.session.Session;
 import shardproof.control.session.TaskFailedException;
-import shardproof.control.session.TaskFailures;
 import shardproof.job.FileRole;
 import shardproof.ledger.Command;
 import shardproof.ledger.JobState;
@@ -47,7 +46,6 @@ import shardproof.manifest.Page;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.Bindings;
 import shardproof.rules.Decision;
-import shardproof.rules.Release;
 import shardproof.rules.ReleaseRule;
 import shardproof.rules.ShardState;
 import shardproof.task.Result;
@@ -58,8 +56,11 @@ import shardproof.task.Task;
  * is slow comes before the listing, so that the answer follows the listing as closely as it can.
  */
 public final class ReleaseCheck {
-    /** A check starts again if a work object is lost under it, or if another job releases a shard meanwhile. */
+    /** A check starts again if a work object is lost under it, or if another job clears a source meanwhile. */
     private static final int MAX_ATTEMPTS = 4;
+
+    /** These say nothing of a shard, so a check that meets one has no answer. */
+    private static final Set<Code> OUTAGES = Set.of(Code.STORE_UNAVAILABLE, Code.CREDENTIALS, Code.WORK_STORE);
 
     private final Session session;
     private final ChangeDetector detector;
@@ -67,6 +68,8 @@ public final class ReleaseCheck {
     private final String caller;
     private final JobState before;
     private final SigningKey key;
+    private final Patience patience;
+    private final OnlyCopies copies;
     private final int attempt;
 
     /** The claimed shards that were VERIFIED when the check began. */
@@ -80,54 +83,69 @@ public final class ReleaseCheck {
     private final Map<List<?>, Optional<Refusal>> presented = new ConcurrentHashMap<>();
 
     private @Nullable String fuseMount;
-    private long otherReleases;
+    private long otherPermissions;
 
-    private ReleaseCheck(Session session, ChangeDetector detector, Request.Check request, String caller, int attempt) {
+    private ReleaseCheck(
+            Session session,
+            ChangeDetector detector,
+            Request.Check request,
+            String caller,
+            Patience patience,
+            int attempt) {
         this.session = session;
         this.detector = detector;
         this.request = request;
         this.caller = caller;
+        this.patience = patience;
         this.attempt = attempt;
         before = session.state();
         key = Statements.signingKey(session.ledger);
         request.claims().stream()
                 .filter(claim -> isShard(claim) && before.shard(claim.shard()).verdict() == Verdict.VERIFIED)
                 .forEach(claim -> verified.add(claim.shard()));
+        copies = new OnlyCopies(session, Maps.toMap(verified, this::basis));
     }
 
     public static CompletableFuture<Reply.Checked> run(
             Session session, ChangeDetector detector, Request.Check request, String caller) {
-        return new ReleaseCheck(session, detector, request, caller, 1).run();
+        if (request.release() && request.certificateOnly()) {
+            throw new BadInputException("a check cannot both release and only fetch certificates");
+        }
+        Patience patience = new Patience(session);
+        return patience.watch(new ReleaseCheck(session, detector, request, caller, patience, 1).run());
     }
 
     private CompletableFuture<Reply.Checked> run() {
-        return CompletableFuture.allOf(inspectManifests(), inspectStorage())
-                .thenCompose(inspected -> unlessStoreIsDown(
-                        detector.listAndRecord(
-                                List.of(),
-                                new ChangeDetector.Scope(
-                                        true, !before.standing().isEmpty()),
-                                caller),
-                        1))
+        return CompletableFuture.allOf(inspectManifests(), inspectStorage(), inspectSides())
+                .thenCompose(inspected -> {
+                    patience.require();
+                    return detector.listAndRecord(
+                            List.of(),
+                            new ChangeDetector.Scope(true, !before.standing().isEmpty()),
+                            caller);
+                })
                 .thenCompose(listing -> inspectFolder(listing).thenCompose(done -> findDeletable(listing)))
                 .thenCompose(done -> record())
-                .thenCompose(done -> Ledger.countReleases(session.ledger.others(session.job.name())) != otherReleases
-                                && request.release()
-                                && !verified.isEmpty()
-                                && attempt < MAX_ATTEMPTS
-                        ? again()
-                        : outcomes())
+                .thenCompose(done -> isOvertaken() && attempt < MAX_ATTEMPTS ? again() : outcomes())
                 .exceptionallyCompose(failure -> {
                     if (TaskFailedException.of(failure) instanceof Result.Lost && attempt < MAX_ATTEMPTS) {
                         return again();
                     }
-                    throw new UnavailableException("the stores cannot be listed: "
+                    throw new UnavailableException("the stores cannot be read: "
                             + Futures.cause(failure).getMessage());
                 });
     }
 
+    /** The ledger records nothing if another job has cleared a source since this one's files were held against them. */
+    private boolean isOvertaken() {
+        JobState now = session.state();
+        return Ledger.countPermissions(session.ledger.others(session.job.name())) != otherPermissions
+                && !passing(now).stream().allMatch(claim -> isRecorded(claim, now));
+    }
+
     private CompletableFuture<Reply.Checked> again() {
-        return new ReleaseCheck(session, detector, request, caller, attempt + 1).run();
+        patience.require();
+        return new ReleaseCheck(session, detector, request, caller, patience, attempt + 1).run();
     }
 
     private CompletableFuture<?> inspectManifests() {
@@ -136,8 +154,13 @@ public final class ReleaseCheck {
                 verified,
                 shard -> evidence.intact(basis(shard))
                         .thenCompose(whole -> whole && request.release()
-                                ? TaskFailures.succeeds(ReleasedShard.prepare(
-                                        session, shard, basis(shard).source()))
+                                ? OnlyCopies.ifLost(
+                                        ReleasedShard.prepare(
+                                                        session,
+                                                        shard,
+                                                        basis(shard).source())
+                                                .thenApply(done -> true),
+                                        () -> CompletableFuture.completedFuture(false))
                                 : CompletableFuture.completedFuture(whole))
                         .thenAccept(ready -> {
                             if (ready) {
@@ -148,7 +171,7 @@ public final class ReleaseCheck {
 
     /** Makes a local archive durable, and asks the store whether it means to delete any of it. */
     private CompletableFuture<?> inspectStorage() {
-        if (verified.isEmpty() || request.claims().stream().noneMatch(this::precedesDeletion)) {
+        if (verified.isEmpty() || request.certificateOnly()) {
             return Futures.done();
         }
         Map<String, List<Integer>> byNode = verified.stream()
@@ -185,20 +208,12 @@ public final class ReleaseCheck {
         });
     }
 
-    /** A run waits for a store to come back, but here a caller holds a request open. */
-    private CompletableFuture<ListingSnapshot> unlessStoreIsDown(
-            CompletableFuture<ListingSnapshot> listing, long second) {
-        return CompletableFuture.anyOf(listing, session.alarms.after(TICKS_PER_SECOND))
-                .thenCompose(either -> {
-                    if (listing.isDone()) {
-                        return listing;
-                    }
-                    String outage = session.scheduler.listingOutage(session.job.name(), second * TICKS_PER_SECOND);
-                    if (outage != null) {
-                        throw new TaskFailedException(Result.Refused.of(new Refusal(Code.STORE_UNAVAILABLE, outage)));
-                    }
-                    return unlessStoreIsDown(listing, second + 1);
-                });
+    private CompletableFuture<?> inspectSides() {
+        return objectIfRefused(
+                verified,
+                copies.secondName()
+                        .thenAccept(refusal ->
+                                verified.forEach(shard -> refusal.ifPresent(each -> objections.put(shard, each)))));
     }
 
     private CompletableFuture<?> inspectFolder(ListingSnapshot listing) {
@@ -207,20 +222,18 @@ public final class ReleaseCheck {
         }
         Stream.ofNullable(listing.refusals().get(FileRole.ARCHIVE))
                 .forEach(refusal -> verified.forEach(shard -> objections.put(shard, refusal)));
-        for (JobState other : session.ledger.others(session.job.name())) {
-            other.lastReleases().values().stream()
-                    .map(Release::terms)
-                    .filter(Objects::nonNull)
-                    .distinct()
-                    .forEach(terms -> verified.forEach(shard -> Stream.ofNullable(ReleaseRule.chainRefusal(
-                                    session.job.columns(), basis(shard).source().export(), other.job(), terms))
-                            .forEach(refusal -> objections.put(shard, refusal))));
-        }
-        return objectIfRefused(verified, ArchiveFolder.inspect(session, listing).thenAccept(folder -> {
-            fuseMount = folder.fuseMount();
-            otherReleases = folder.otherReleases();
-            verified.forEach(shard -> objections.putAll(shard, folder.objections()));
-        }));
+        List<JobState> others = session.ledger.others(session.job.name());
+        otherPermissions = Ledger.countPermissions(others);
+        return objectIfRefused(
+                verified,
+                ArchiveFolder.inspect(session, listing)
+                        .thenCompose(folder -> {
+                            fuseMount = folder.fuseMount();
+                            verified.forEach(shard -> objections.putAll(shard, folder.objections()));
+                            return copies.objections(Stream.concat(Stream.of(session.state()), others.stream())
+                                    .toList());
+                        })
+                        .thenAccept(objections::putAll));
     }
 
     private CompletableFuture<?> findDeletable(ListingSnapshot listing) {
@@ -239,11 +252,18 @@ public final class ReleaseCheck {
 
     private CompletableFuture<Void> record() {
         JobState now = session.state();
+        requireAnswer(now);
         List<Request.Claim> passing = passing(now);
         if (!request.release()) {
-            return now.checked() || passing.stream().noneMatch(this::precedesDeletion)
+            Map<Integer, Long> generations = new TreeMap<>();
+            passing.stream()
+                    .filter(claim -> !isRecorded(claim, now))
+                    .forEach(claim -> generations.put(
+                            claim.shard(), now.shard(claim.shard()).generation()));
+            return generations.isEmpty()
                     ? Futures.done()
-                    : session.commit(new Command.Pass(session.job.name()));
+                    : session.commit(new Command.Pass(
+                            session.job.name(), generations, request.certificateOnly(), otherPermissions));
         }
         Command.Stamp stamp = session.environment.stamp(caller);
         List<Command.Receipted> shards = passing.stream()
@@ -252,7 +272,18 @@ public final class ReleaseCheck {
                         Statements.receipt(session, claim.shard(), now.shard(claim.shard()), claim.liveRows(), stamp))
                 .toList();
         return session.commit(
-                shards, part -> new Command.RecordRelease(session.job.name(), part, otherReleases, stamp));
+                shards, part -> new Command.RecordRelease(session.job.name(), part, otherPermissions, stamp));
+    }
+
+    /** Nothing is recorded for a caller who gets no answer. */
+    private void requireAnswer(JobState now) {
+        patience.require();
+        for (Request.Claim claim : request.claims()) {
+            Refusal refusal = objections.containsKey(claim.shard()) ? refusal(claim, now) : null;
+            if (refusal != null && OUTAGES.contains(refusal.code())) {
+                throw new UnavailableException(refusal.reason());
+            }
+        }
     }
 
     private List<Request.Claim> passing(JobState state) {
@@ -276,16 +307,29 @@ public final class ReleaseCheck {
             return Reply.Outcome.refused(shard, refusal);
         }
         ShardState state = now.shard(shard);
-        boolean recorded = request.release()
-                ? state.receipt() != null && deletable.containsKey(shard)
-                : now.checked() || !precedesDeletion(claim);
-        return recorded
+        return isRecorded(claim, now)
                 ? Reply.Outcome.passed(
                         shard,
                         Manifest.PREFIX + basis(shard).manifest(),
                         Statements.sign(key, state.statement(), state.receipt()),
                         deletable.get(shard))
                 : Reply.Outcome.refused(shard, new Refusal(Code.TRY_AGAIN, "the answer was not recorded; try again"));
+    }
+
+    /** No permission is given that the ledger does not have, since every other job must respect it. */
+    private boolean isRecorded(Request.Claim claim, JobState now) {
+        int shard = claim.shard();
+        ShardState state = now.shard(shard);
+        if (request.release()) {
+            return state.receipt() != null
+                    && !Statements.licensesLess(state.receipt(), claim.liveRows())
+                    && deletable.containsKey(shard);
+        }
+        return (now.checked() || request.certificateOnly())
+                && (state.hasReleased(basis(shard).source())
+                        || now.permits().stream()
+                                .anyMatch(permit -> permit.shard() == shard
+                                        && permit.certificate().equals(state.statement())));
     }
 
     private @Nullable Refusal refusal(Request.Claim claim, JobState now) {
@@ -311,7 +355,7 @@ public final class ReleaseCheck {
                 now.unread(),
                 List.copyOf(objections.get(shard)),
                 claim.liveRows(),
-                precedesDeletion(claim)
+                !request.certificateOnly()
                         ? new ReleaseRule.Storage(fuseMount, expiring.get(shard), session.job.keptUntil(), today)
                         : null));
     }
@@ -327,11 +371,6 @@ public final class ReleaseCheck {
                 ? new Refusal(
                         Code.OTHER_JOB, "the job file, its map or its counts differ from those that were verified")
                 : certificate;
-    }
-
-    /** False if the caller only fetches a certificate. */
-    private boolean precedesDeletion(Request.Claim claim) {
-        return request.release() || claim.certificate() != null;
     }
 
     private Decision.Basis basis(int shard) {

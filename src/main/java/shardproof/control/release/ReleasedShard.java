@@ -121,10 +121,12 @@ public final class ReleasedShard {
         Decision.Source source =
                 Objects.requireNonNullElse(state.standing(), basis).source();
         String difference = digestApplies() ? otherExport(source, layout) : "other columns or another key";
+        boolean readable = listing.digest(shard).equals(source.files())
+                && !(audit && source.pages().isEmpty());
         if (difference == null) {
-            return new StandIn(source, null);
+            return readable && skipsMore(source) ? null : new StandIn(source, null);
         }
-        if (listing.digest(shard).equals(source.files())) {
+        if (readable) {
             return null;
         }
         Refusal refusal = new Refusal(
@@ -240,17 +242,27 @@ public final class ReleasedShard {
     /** How the job asks about something else than what was released. What it leaves unsaid is no difference. */
     private @Nullable String otherExport(Decision.Source source, Layout layout) {
         Job.Source asked = session.job.sources().get(shard);
-        if (asked.path() != null
-                && source.pages().stream()
-                        .limit(1)
-                        .anyMatch(page ->
-                                layout.ownerOf(new StoredFile(page.span().first(), 0, "", true)) != shard)) {
+        if (asked.path() != null && !liesAt(source, asked, layout)) {
             return "another source path";
         }
         if (asked.snapshot() != null && !asked.snapshot().equals(source.export().snapshot())) {
             return "another snapshot";
         }
         return asked.rows() != null && asked.rows() != source.rows().count() ? "another count of rows" : null;
+    }
+
+    private boolean skipsMore(Decision.Source source) {
+        return !source.export()
+                .settings()
+                .skip()
+                .containsAll(session.job.settingsOf(shard).skip());
+    }
+
+    /** A pattern may be spelt anew, so the files decide. An export without files is known by its path or its count. */
+    private boolean liesAt(Decision.Source source, Job.Source asked, Layout layout) {
+        return source.pages().isEmpty()
+                ? Objects.equals(asked.path(), source.export().path()) || asked.rows() != null
+                : layout.ownerOf(new StoredFile(source.pages().getFirst().span().first(), 0, "", true)) == shard;
     }
 
     /** Holds chunks against the released pages that no listed chunk equals. The manifest's root is not needed. */

@@ -44,10 +44,24 @@ public final class Statements {
         try {
             String receipt =
                     Receipt.statementFor(Objects.requireNonNull(state.statement()), liveRows, stamp.by(), stamp.at());
-            return new Command.Receipted(shard, state.generation(), receipt);
+            String earlier = state.receipt();
+            return new Command.Receipted(
+                    shard,
+                    state.generation(),
+                    receipt,
+                    earlier != null && licensesLess(earlier, liveRows) ? earlier : null);
         } catch (BadEvidenceException e) {
             throw new IllegalStateException(
                     "a certificate of " + session.job.name() + " in the ledger cannot be read", e);
+        }
+    }
+
+    /** Whether a recorded receipt lacks the database's count that a caller now gives, and so must give way to a new one. */
+    static boolean licensesLess(String receipt, @Nullable Long liveRows) {
+        try {
+            return liveRows != null && Receipt.parse(receipt).liveRows() == null;
+        } catch (BadEvidenceException e) {
+            throw new IllegalStateException("a receipt in the ledger cannot be read", e);
         }
     }
 

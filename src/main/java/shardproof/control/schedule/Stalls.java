@@ -11,7 +11,7 @@ import shardproof.task.Result;
 final class Stalls {
     private static final int LEAST_SHOWN_TICKS = 3 * TICKS_PER_SECOND;
 
-    /** By job, when a listing last found its store down. */
+    /** By job, when a task last found a store down. */
     private final Map<String, Stall> outages = new HashMap<>();
 
     private @Nullable Stall last;
@@ -22,7 +22,7 @@ final class Stalls {
     void note(OpenTask task, Result.Stalled stalled, long now) {
         last = new Stall(stalled.cause(), now);
         movedSinceLast = false;
-        if (stalled.storeDown() && task.lists()) {
+        if (stalled.storeDown()) {
             outages.put(task.assignment.job(), last);
         }
     }

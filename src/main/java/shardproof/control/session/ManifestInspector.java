@@ -33,7 +33,7 @@ public final class ManifestInspector {
                         (source, archive) -> source.isEmpty() && archive.isEmpty());
     }
 
-    /** The names of what is absent or damaged among a node and its pages. */
+    /** The names of what is absent or damaged among a node and its pages. It fails if the store cannot say. */
     public CompletableFuture<List<String>> lost(String node, int pages) {
         int parts = parts(pages);
         return lostByNode.computeIfAbsent(
@@ -45,7 +45,8 @@ public final class ManifestInspector {
     private CompletableFuture<List<String>> inspect(String node, int part, int parts) {
         return session.run(new Task.Inspect(node, part, parts))
                 .thenApply(done -> List.<String>of())
-                .exceptionally(failure ->
-                        TaskFailedException.of(failure) instanceof Result.Lost lost ? lost.names() : List.of(node));
+                .exceptionallyCompose(failure -> TaskFailedException.of(failure) instanceof Result.Lost lost
+                        ? CompletableFuture.completedFuture(lost.names())
+                        : CompletableFuture.failedFuture(failure));
     }
 }

@@ -1,7 +1,5 @@
 package shardproof.control.verify;
 
-import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -17,21 +15,16 @@ import shardproof.control.session.Futures;
 import shardproof.control.session.Session;
 import shardproof.control.session.TaskFailures;
 import shardproof.job.Job;
-import shardproof.job.Layout;
-import shardproof.job.Locations;
 import shardproof.ledger.JobState;
 import shardproof.manifest.Changes;
 import shardproof.manifest.Page;
 import shardproof.reconcile.Comparison;
-import shardproof.rules.Decision;
+import shardproof.rules.ChainRule;
+import shardproof.rules.Clearance;
 import shardproof.rules.EarlierRows;
 import shardproof.rules.Release;
 import shardproof.rules.ReleasedRowsGuard;
 import shardproof.rules.ShardState;
-import shardproof.store.NoSuchBucketException;
-import shardproof.store.PathRange;
-import shardproof.store.Store;
-import shardproof.store.StoredFile;
 import shardproof.task.Task;
 
 /** Gathers the facts for a shard's {@link ReleasedRowsGuard}, from the ledger and from earlier manifests. */
@@ -115,53 +108,53 @@ record Guards(
         Set<String> sharing =
                 folder.sharing().stream().map(other -> other.job().name()).collect(Collectors.toSet());
         return Futures.each(session.ledger.others(session.job.name()), other -> {
-            CompletableFuture<EarlierRows.Place> place = sharing.contains(
-                            other.job().name())
-                    ? CompletableFuture.completedFuture(EarlierRows.Place.SAME)
-                    : holdsCopy(session, archive, other)
-                            .thenCompose(copy -> copy
-                                    ? CompletableFuture.completedFuture(EarlierRows.Place.SAME)
-                                    : session.offLoop(() -> holdsNoFile(session.environment.store(), other.job())
-                                            ? EarlierRows.Place.VANISHED
-                                            : EarlierRows.Place.ELSEWHERE));
+            CompletableFuture<EarlierRows.Place> place =
+                    sharing.contains(other.job().name())
+                            ? CompletableFuture.completedFuture(EarlierRows.Place.SAME)
+                            : place(session, archive, other);
             return place.thenApply(found -> new EarlierRows.OtherJob(kept(other), found));
         });
     }
 
-    /** Whether the archive has the bytes of a file that held the other job's released rows; true if that cannot be told. */
-    private static CompletableFuture<Boolean> holdsCopy(Session session, ScanStage.Scans archive, JobState other) {
-        Collection<Release> releases = other.lastReleases().values();
-        if (releases.isEmpty() || !EarlierRows.similarKeys(EarlierRows.keyNames(session.job), other.job())) {
+    /** An archive that this node may not list counts as gone, if this job could read its files. */
+    private static CompletableFuture<EarlierRows.Place> place(
+            Session session, ScanStage.Scans archive, JobState other) {
+        Job job = session.job;
+        List<Clearance> related = ArchiveFolder.clearances(other).stream()
+                .filter(earlier -> ChainRule.sharesColumn(job, job.archiveSettings(), earlier))
+                .toList();
+        boolean alike = related.stream().anyMatch(earlier -> ChainRule.couldRead(job, job.archiveSettings(), earlier));
+        return holdsCopy(session, archive, other, related, alike)
+                .thenCompose(copy -> copy
+                        ? CompletableFuture.completedFuture(EarlierRows.Place.SAME)
+                        : ArchiveFolder.holdsNoFile(session, other.job(), alike)
+                                .thenApply(gone -> gone ? EarlierRows.Place.VANISHED : EarlierRows.Place.ELSEWHERE));
+    }
+
+    /**
+     * Whether the archive has the bytes of a file that held rows which the other job has cleared, whatever the jobs call
+     * their keys. If that cannot be told, it is taken to have them where the keys or the columns are alike.
+     */
+    private static CompletableFuture<Boolean> holdsCopy(
+            Session session, ScanStage.Scans archive, JobState other, List<Clearance> related, boolean alike) {
+        if (related.isEmpty()) {
             return CompletableFuture.completedFuture(false);
         }
+        Collection<Release> releases = other.lastReleases().values();
         Task.Recognize task = new Task.Recognize(
                 releases.stream()
                         .flatMap(release -> release.source().pages().stream())
                         .toList(),
-                Stream.concat(releases.stream().map(Release::basis), other.standing().stream())
-                        .map(Decision.Basis::archiveNode)
+                Stream.concat(
+                                releases.stream().map(release -> release.basis().archiveNode()),
+                                related.stream().flatMap(earlier -> earlier.archiveNodes().stream()))
                         .distinct()
                         .toList(),
                 archive.written(),
                 Task.Recognize.By.CONTENT);
         return TaskFailures.ignore(
-                session.run(task).thenApply(found -> !found.paths().isEmpty()), true);
-    }
-
-    /** False too if this node may not look: the rows are then to be kept only if the jobs have the same key. */
-    private static boolean holdsNoFile(Store store, Job job) {
-        List<StoredFile> first = new ArrayList<>();
-        try {
-            store.withProfiles(job.profiles())
-                    .listing()
-                    .visit(
-                            Locations.topFolder(job.archivePath()),
-                            PathRange.ALL,
-                            file -> Layout.holdsNoRows(file) || !first.add(file));
-            return first.isEmpty();
-        } catch (IOException e) {
-            return e instanceof NoSuchBucketException;
-        }
+                session.run(task).thenApply(found -> !found.paths().isEmpty()),
+                alike || EarlierRows.similarKeys(EarlierRows.keyNames(session.job), other.job()));
     }
 
     private static EarlierRows.KeptJob kept(JobState job) {

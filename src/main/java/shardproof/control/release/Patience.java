@@ -1,0 +1,63 @@
+package shardproof.control.release;
+
+import static shardproof.control.session.Environment.TICKS_PER_SECOND;
+
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import shardproof.api.UnavailableException;
+import shardproof.control.session.Session;
+
+/**
+ * Ends a check that cannot go on. A run waits for a store or a worker to come back, but a release must follow its
+ * request closely. A check that has been given up records nothing.
+ */
+final class Patience {
+    /** Long enough for a worker to restart, and shorter than a command waits. */
+    private static final int SECONDS_WITHOUT_WORKERS = 20;
+
+    private final Session session;
+    private int secondsWithoutWorkers;
+    private @Nullable UnavailableException givenUp;
+
+    Patience(Session session) {
+        this.session = session;
+    }
+
+    <T> CompletableFuture<T> watch(CompletableFuture<T> work) {
+        return watch(work, 1);
+    }
+
+    /** Throws if the caller has been told that there is no answer. */
+    void require() {
+        if (givenUp != null) {
+            throw givenUp;
+        }
+    }
+
+    private <T> CompletableFuture<T> watch(CompletableFuture<T> work, long second) {
+        return CompletableFuture.anyOf(work, session.alarms.after(TICKS_PER_SECOND))
+                .thenCompose(either -> {
+                    if (work.isDone()) {
+                        return work;
+                    }
+                    String outage = session.scheduler.listingOutage(session.job.name(), second * TICKS_PER_SECOND);
+                    if (outage != null) {
+                        giveUp("a store cannot be reached: " + outage);
+                    }
+                    countSecond();
+                    return watch(work, second + 1);
+                });
+    }
+
+    private void countSecond() {
+        secondsWithoutWorkers = session.scheduler.workers().isEmpty() ? secondsWithoutWorkers + 1 : 0;
+        if (secondsWithoutWorkers == SECONDS_WITHOUT_WORKERS) {
+            giveUp("no worker is connected to list the stores; start one, and run this again");
+        }
+    }
+
+    private void giveUp(String cause) {
+        givenUp = new UnavailableException(cause);
+        require();
+    }
+}

@@ -1,0 +1,143 @@
+package shardproof.rules;
+
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
+import shardproof.job.Job;
+import shardproof.job.Locations;
+import shardproof.job.SideSettings;
+import shardproof.row.Column;
+
+/**
+ * Whether a source may go that may be the archive of a {@link Clearance}. Its files would hold the only copy of those
+ * rows, so each of their columns must be compared here as it was there.
+ *
+ * @param job the job whose source is to go
+ * @param source the settings under which that source was read
+ */
+public record ChainRule(Job job, SideSettings source, Clearance earlier) {
+    /** What the stores and manifests show of the source and the earlier archive. */
+    public enum Finding {
+        /** The two folders overlap, or the source has the bytes of one of that archive's files. */
+        SAME,
+        /** That archive's manifest is lost. */
+        MANIFEST_LOST,
+        /** Its folder holds no file any more, so it may have been rewritten into this source. */
+        VANISHED,
+        ELSEWHERE
+    }
+
+    /** Whether the answer depends on the {@link Finding}. It does not for a faithful copy, or for another table. */
+    public boolean needsFinding() {
+        return sharesColumn(job, source, earlier) && lostColumn() != null;
+    }
+
+    /** Null if the source may go. Where nothing is known, only a job that could read that archive's files is stopped. */
+    public @Nullable Refusal refusal(Finding finding) {
+        if (!needsFinding() || finding == Finding.ELSEWHERE || (finding != Finding.SAME && !couldReadArchive())) {
+            return null;
+        }
+        String other = earlier.job().name();
+        String doubt = finding == Finding.VANISHED ? "whose archive has left its folder" : "whose manifest is lost";
+        return new Refusal(
+                Code.RELEASED_ROWS_AT_RISK,
+                "the source " + (finding == Finding.SAME ? "holds" : "may hold") + " the archive of rows that "
+                        + earlier.deed() + (finding == Finding.SAME ? "" : ", and " + doubt) + ". Their column "
+                        + lostColumn() + " is not compared here as it was there; keep these files, or compare it"
+                        + (finding == Finding.SAME
+                                ? ""
+                                : ". If that archive lies elsewhere, give the job " + other
+                                        + " its path, and verify that job"));
+    }
+
+    /** Whether one file could be read both on a side of {@code job} and as a file of the earlier archive. */
+    public static boolean sharesColumn(Job job, SideSettings side, Clearance earlier) {
+        Set<String> known = knownNames(job.columns(), side);
+        return earlier.kind().terms().columns().stream()
+                .anyMatch(column -> !Collections.disjoint(known, namesInArchive(earlier, column)));
+    }
+
+    /** The names that a side's files may have for their columns. The reader refuses a file with any other. */
+    static Set<String> knownNames(List<Column> columns, SideSettings side) {
+        return Stream.concat(
+                        columns.stream().map(column -> side.nameInFiles(column.name())), side.uncompared().stream())
+                .collect(Collectors.toSet());
+    }
+
+    /** The columns that every file of a clearance had, or else the names of its folders. */
+    static Stream<Column> certainColumns(Clearance earlier) {
+        Terms terms = earlier.kind().terms();
+        return terms.columns().stream()
+                .filter(column -> earlier.kind().exact()
+                        ? !terms.optional().contains(column.name())
+                        : terms.key().contains(column.name()));
+    }
+
+    private static List<String> namesInArchive(Clearance earlier, Column column) {
+        return List.of(
+                earlier.kind().terms().archiveSettings().nameInFiles(column.name()),
+                earlier.job().archiveSettings().nameInFiles(column.name()));
+    }
+
+    /** The first earlier column whose values could end with this source. */
+    private @Nullable String lostColumn() {
+        Map<String, Column> compared = job.columns().stream()
+                .collect(Collectors.toMap(column -> source.nameInFiles(column.name()), column -> column));
+        Set<String> inFolders = couldReadArchive() ? folderColumns(earlier) : Set.of();
+        List<String> unexplained = unexplained();
+        for (Column column : earlier.kind().terms().columns()) {
+            List<String> names = namesInArchive(earlier, column);
+            List<Column> here = names.stream()
+                    .filter(compared::containsKey)
+                    .map(compared::get)
+                    .toList();
+            boolean leftOut = !Collections.disjoint(names, source.uncompared());
+            boolean retyped = here.stream().anyMatch(own -> !own.typeText().equals(column.typeText()));
+            // Files that lack an optional column read as NULL, whatever their folders say.
+            boolean unread = inFolders.contains(column.name())
+                    && here.stream().allMatch(own -> job.optional().contains(own.name()));
+            boolean mayBeRenamed = here.isEmpty() && !unexplained.isEmpty();
+            if (leftOut || retyped || unread || mayBeRenamed) {
+                return names.getLast();
+            }
+        }
+        return earlier.kind().exact() || unexplained.isEmpty() ? null : unexplained.getFirst();
+    }
+
+    /** The columns that are left uncompared here, and were not in the earlier archive. */
+    private List<String> unexplained() {
+        return source.uncompared().stream()
+                .filter(name ->
+                        !earlier.kind().terms().archiveSettings().uncompared().contains(name)
+                                && !earlier.job().archiveSettings().uncompared().contains(name))
+                .toList();
+    }
+
+    private boolean couldReadArchive() {
+        return couldRead(job, source, earlier);
+    }
+
+    /** Whether a side of {@code job} has a name for each column that the earlier archive's files must have. */
+    public static boolean couldRead(Job job, SideSettings side, Clearance earlier) {
+        Set<String> known = knownNames(job.columns(), side);
+        Set<String> inFolders = folderColumns(earlier);
+        return certainColumns(earlier)
+                .allMatch(column -> inFolders.contains(column.name())
+                        || !Collections.disjoint(known, namesInArchive(earlier, column)));
+    }
+
+    private static Set<String> folderColumns(Clearance earlier) {
+        Terms terms = earlier.kind().terms();
+        Set<String> names = new HashSet<>(Locations.columnsInFolders(terms.archivePath(), terms.columns()));
+        names.addAll(Locations.columnsInFolders(
+                earlier.job().archivePath(), earlier.job().columns()));
+        return names;
+    }
+}

@@ -1,0 +1,82 @@
+package shardproof.rules;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
+import shardproof.job.Job;
+import shardproof.job.Locations;
+import shardproof.manifest.Page;
+import shardproof.manifest.Span;
+import shardproof.store.Stores;
+
+/** A source file of a {@link Clearance} may be deleted at any time, so it never counts as a file of a job's archive. */
+public record ClearedFileRule(Job job, Clearance earlier) {
+    /**
+     * Whether the archive has to be searched for those files. A bare verdict clears none, or two jobs with swapped sides
+     * would stop each other for good. To move a file into its own archive is a repair.
+     */
+    public boolean needsSearch() {
+        Clearance.Kind kind = earlier.kind();
+        return kind.grounds() != Clearance.Grounds.VERDICT
+                && !(kind.exact()
+                        && archive().startsWith(Locations.topFolder(kind.terms().archivePath())))
+                && !Collections.disjoint(
+                        namesHere(), ChainRule.knownNames(kind.terms().columns(), kind.settings()));
+    }
+
+    /** The pages on which an archive file may be listed. Only a local file stays the same under another path. */
+    public List<Page> pages() {
+        return earlier.pages().stream()
+                .filter(page -> liesInArchive(page.span())
+                        || !(Stores.isRemote(archive())
+                                || Stores.isRemote(page.span().first())))
+                .toList();
+    }
+
+    public Refusal found(String path) {
+        return new Refusal(
+                Code.RELEASED_FILE_IN_ARCHIVE,
+                path + ": is a file that " + earlier.deed() + ", so it cannot count as an archive file."
+                        + " If it is meant to stay, put a copy under another name in its place");
+    }
+
+    /** Whether a lost manifest leaves a doubt. It leaves none about a job that could not read those files. */
+    public boolean couldReadSource() {
+        Set<String> known = namesHere();
+        return ChainRule.certainColumns(earlier)
+                .allMatch(column -> known.contains(earlier.kind().settings().nameInFiles(column.name())));
+    }
+
+    /**
+     * Why nothing may go although the manifest is lost; null if it may.
+     *
+     * @param older archive files that were made before the clearance, and so may be its files under other names
+     */
+    public @Nullable Refusal withoutManifest(List<String> older) {
+        String suspect = earlier.pages().stream().anyMatch(page -> liesInArchive(page.span()))
+                ? archive()
+                : older.stream().findFirst().orElse(null);
+        return suspect == null
+                ? null
+                : new Refusal(
+                        Code.RELEASED_FILE_IN_ARCHIVE,
+                        suspect + ": may be among the files that " + earlier.deed() + ", whose manifest is lost."
+                                + " Copy the files of its manifest/, as `manifest --out` or a bundle saved them, into"
+                                + " the work store's evidence/. Or copy this archive to a new folder, and verify that");
+    }
+
+    private boolean liesInArchive(Span span) {
+        return span.first().startsWith(archive()) || span.last().startsWith(archive()) || span.holds(archive());
+    }
+
+    private Set<String> namesHere() {
+        return ChainRule.knownNames(job.columns(), job.archiveSettings());
+    }
+
+    private String archive() {
+        return Locations.topFolder(job.archivePath());
+    }
+}

@@ -1,0 +1,84 @@
+package shardproof.worker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Instant;
+import java.util.Optional;
+import shardproof.job.Layout;
+import shardproof.manifest.FileEntry;
+import shardproof.store.Stores;
+import shardproof.store.local.LocalVersion;
+import shardproof.store.s3.ObjectTime;
+import shardproof.task.Task;
+
+/** The marks by which a file is known again, each as a 64-bit hash, and what a local file says of itself today. */
+final class FileIdentities {
+    private FileIdentities() {}
+
+    /** A file with this mark may be the same as another with it, in the sense of {@code by}. */
+    static long mark(FileEntry entry, Task.Recognize.By by) {
+        return hash(
+                switch (by) {
+                    case CONTENT -> String.valueOf(entry.sha256());
+                    case LOCAL_VERSION -> entry.file().version();
+                    case SAME_FILE ->
+                        LocalVersion.of(entry.file())
+                                .map(version -> version.inode() + " " + entry.sha256())
+                                .orElse(entry.file().toString());
+                    case SERVED_FILE ->
+                        entry.path().substring(Layout.folderOf(entry.path()).length()) + " " + entry.sha256() + " "
+                                + writtenMillis(entry).map(String::valueOf).orElse(entry.path());
+                    case OTHER_CONTENT -> entry.file().toString();
+                });
+    }
+
+    static long path(FileEntry entry) {
+        return hash(entry.path());
+    }
+
+    static long reading(FileEntry entry) {
+        return hash(entry.file() + " " + entry.sha256());
+    }
+
+    /** A hard link has its file's inode, but is a copy that outlasts the other name's deletion. */
+    static boolean hasOneName(FileEntry entry) throws IOException {
+        try {
+            return Files.getAttribute(Path.of(entry.path()), "unix:nlink").equals(1);
+        } catch (NoSuchFileException e) {
+            return false;
+        }
+    }
+
+    /** Whether a local file existed by then. Where the file system keeps no time of birth, that of the last write serves. */
+    static boolean madeBy(FileEntry entry, Instant time) throws IOException {
+        try {
+            return !Stores.isRemote(entry.path())
+                    && !Files.readAttributes(Path.of(entry.path()), BasicFileAttributes.class)
+                            .creationTime()
+                            .toInstant()
+                            .isAfter(time);
+        } catch (NoSuchFileException e) {
+            return false;
+        }
+    }
+
+    /** A download is often given its object's time afterwards, so a local time counts only if nothing came after it. */
+    private static Optional<Long> writtenMillis(FileEntry entry) {
+        Optional<Instant> written = Stores.isRemote(entry.path())
+                ? ObjectTime.of(entry.file())
+                : LocalVersion.of(entry.file())
+                        .filter(version -> version.changedNanos() == version.modifiedNanos())
+                        .map(LocalVersion::modified);
+        return written.map(Instant::toEpochMilli);
+    }
+
+    private static long hash(String text) {
+        return Hashing.murmur3_128().hashString(text, UTF_8).asLong();
+    }
+}

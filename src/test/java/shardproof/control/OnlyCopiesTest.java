@@ -1,0 +1,275 @@
+package shardproof.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static shardproof.control.Site.archive;
+import static shardproof.control.Site.code;
+import static shardproof.control.Site.source;
+import static shardproof.control.Site.verdicts;
+import static shardproof.reconcile.Verdict.VERIFIED;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.api.Request;
+import shardproof.common.Code;
+import shardproof.format.TestColumn;
+import shardproof.format.TestFile;
+
+/** The gate knows a file that may be deleted, and an archive that may be the only copy, under any name. */
+class OnlyCopiesTest extends OnSite {
+    private static final String COLUMNS = "workspace: int, id: int, title: string";
+    private static final String FAITHFUL = COLUMNS + ", body: string";
+
+    /** The ways in which a source comes to be deleted. */
+    enum Way {
+        RELEASE,
+        CHECK,
+        CERTIFICATE
+    }
+
+    @ParameterizedTest
+    @EnumSource(Way.class)
+    void aMovedArchiveGoesOnlyWithAllItsColumns(Way way) throws IOException {
+        clear(way);
+        site.delete("source");
+        site.move("archive", "old");
+        site.write("cold/all", allRows());
+
+        assertThat(release(lossy("old/"))).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+        assertThat(site.fetch(0).code()).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+        assertThat(release(job("faithful", FAITHFUL, "path: old/", "path: cold/")))
+                .isNull();
+    }
+
+    @Test
+    void soDoesOneWhoseCertificateWasOnlyRead() throws IOException {
+        site.verify();
+        site.delete("source");
+        site.verify();
+        site.move("archive", "old");
+        site.write("cold/all", allRows());
+
+        assertThat(release(lossy("old/"))).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+
+        site.call(new Request.Forget("notes"));
+        assertThat(site.release(0, null).code()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"moved", "mounted", "wiped"})
+    void andOneThatWasRewrittenSinceItsLastVerdict(String fate) throws IOException {
+        site.verifyAndRelease();
+        site.delete("source");
+        site.write("old/all", allRows());
+        site.write("cold/all", allRows());
+        switch (fate) {
+            case "moved" -> site.delete("archive");
+            case "mounted" -> site.store.mounts.put(site.path("old") + "/", site.path("archive") + "/");
+            default -> wipe();
+        }
+
+        assertThat(release(lossy("old/"))).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @Test
+    void anotherTableOfTheSameColumnsMayLeaveOneOut() throws IOException {
+        site.verifyAndRelease();
+        site.delete("source");
+        site.write("export/all", Row.range(1, 11, 13));
+        site.write("cold/all", Row.range(1, 11, 13));
+
+        assertThat(release(lossy("export/"))).isNull();
+    }
+
+    @Test
+    void aColumnThatLivesInFolderNamesMustBeRead() throws IOException {
+        site.delete("archive");
+        site.delete("source");
+        site.write("source/all", List.of(Row.of(0, 1).withBody("text")));
+        site.write("archive/text/all", withoutBody(1));
+        site.write("cold/all", withoutBody(1));
+        assertThat(release(job("notes", FAITHFUL, "path: source/", "path: 'archive/{body}/'")))
+                .isNull();
+
+        assertThat(release(job("lacking", COLUMNS, "path: archive/", "path: cold/")))
+                .isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+        assertThat(release(job("optional", FAITHFUL, "path: archive/", "path: cold/") + "optional: [body]"))
+                .isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @ParameterizedTest
+    @EnumSource(Way.class)
+    void theOtherCopyOfASourceThatMayGoStays(Way way) throws IOException {
+        clear(way);
+        Files.setPosixFilePermissions(site.path(source(0)), PosixFilePermissions.fromString("rw-rw----"));
+
+        assertThat(release(job("swapped", FAITHFUL, "path: archive/", "path: source/")))
+                .isNotNull();
+        assertThat(site.fetch(0).code()).isNotNull();
+    }
+
+    @ParameterizedTest
+    @EnumSource(Way.class)
+    void evenIfItsFilesAreMovedAndTouchedAndTheKeyIsAnother(Way way) throws IOException {
+        clear(way);
+        for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
+            site.move(source(workspace), "bin/" + workspace);
+            Files.setLastModifiedTime(site.path("bin/" + workspace), FileTime.fromMillis(0));
+        }
+        String swapped = job("swapped", FAITHFUL, "path: archive/", "path: bin/");
+
+        assertThat(release(swapped.replace("key: [workspace, id]", "key: [workspace, body]")))
+                .isEqualTo(Code.RELEASED_FILE_IN_ARCHIVE);
+    }
+
+    @Test
+    void orIfTheSameJobIsTurnedRoundAfterACheck() throws IOException {
+        String job = job("notes", FAITHFUL, "path: source/, uncompared: [shard]", "path: archive/");
+        site.verifyAs(job);
+        assertThat(site.check(0, null).code()).isNull();
+
+        assertThat(release(job("notes", FAITHFUL, "path: archive/", "path: source/")))
+                .isEqualTo(Code.RELEASED_FILE_IN_ARCHIVE);
+        assertThat(release(job)).isNull();
+    }
+
+    @Test
+    void aVerdictAloneDoesNotDecideWhichCopyGoes() throws IOException {
+        site.verify();
+
+        assertThat(release(job("swapped", FAITHFUL, "path: archive/", "path: source/")))
+                .isNull();
+    }
+
+    /** File systems hand a deleted file's inode to the next new file. */
+    @Test
+    void aCopyThatWasMadeAfterTheDeletionIsAnArchive() throws IOException {
+        site.verifyAndRelease();
+        for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
+            site.delete(source(workspace));
+            Files.copy(
+                    site.path(archive(workspace)),
+                    site.path(source(workspace) + ".copy"),
+                    StandardCopyOption.COPY_ATTRIBUTES);
+        }
+        site.move("source", "cold");
+
+        assertThat(release(job("move", FAITHFUL, "path: archive/", "path: cold/")))
+                .isNull();
+    }
+
+    @Test
+    void withoutTheManifestOnlyANewerCopyIsOne() throws IOException {
+        site.verifyAndRelease();
+        site.move("source", "bin");
+        wipe();
+
+        assertThat(release(job("swapped", FAITHFUL, "path: archive/", "path: bin/")))
+                .isEqualTo(Code.RELEASED_FILE_IN_ARCHIVE);
+
+        site.write("cold/all", allRows());
+        assertThat(release(job("move", FAITHFUL, "path: archive/", "path: cold/")))
+                .isNull();
+    }
+
+    @Test
+    void andALostManifestStopsNoOtherTable() throws IOException {
+        site.write("export/all", withoutBody(7));
+        site.write("cold/all", withoutBody(7));
+        site.verifyAndRelease();
+        site.delete("source");
+        wipe();
+
+        assertThat(release(job("titles", COLUMNS, "path: export/", "path: cold/")))
+                .isNull();
+    }
+
+    @Test
+    void releasedKeysAreNotExtraUnderAnotherKey() throws IOException {
+        site.verifyAndRelease();
+        for (Path file : site.filesBelow("archive")) {
+            site.write("copy/" + file.getParent().getFileName().toString().replace('=', '-'), Files.readAllBytes(file));
+        }
+        site.write("export/all", Row.all(0));
+        String next = job("next", FAITHFUL, "path: export/", "path: copy/")
+                .replace("key: [workspace, id]", "key: [workspace, body]");
+
+        assertThat(code(site.verifyAs(next), 0)).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @Test
+    void aCheckWithoutACertificateIsAWholeCheck() {
+        site.verify();
+        site.store.fuseMount = "/mnt/bucket";
+
+        assertThat(site.check(0, null).code()).isEqualTo(Code.ARCHIVE_NOT_DURABLE);
+        assertThat(site.fetch(0).code()).isNull();
+    }
+
+    private void clear(Way way) {
+        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+        for (int shard = 0; shard < Site.SHARDS; shard++) {
+            var outcome = switch (way) {
+                case RELEASE -> site.release(shard, null);
+                case CHECK -> site.check(shard, null);
+                case CERTIFICATE -> site.fetch(shard);
+            };
+            assertThat(outcome.refusal()).isNull();
+        }
+    }
+
+    private void wipe() throws IOException {
+        site.close();
+        site.delete("state/work");
+    }
+
+    /** Verifies a job of one shard, and returns the code with which the verdict or the release is refused. */
+    private @Nullable Code release(String job) throws IOException {
+        Code verdict = code(site.verifyAs(job), 0);
+        assertThat(verdict != null || verdicts(site.status()).equals(List.of(VERIFIED)))
+                .as("%s", site.status())
+                .isTrue();
+        assertThat(verdict).isIn(null, Code.RELEASED_FILE_IN_ARCHIVE);
+        return verdict != null ? verdict : site.release(0, null).code();
+    }
+
+    private static String lossy(String source) {
+        return job("lossy", COLUMNS, "path: " + source + ", uncompared: [body]", "path: cold/, uncompared: [body]");
+    }
+
+    private static String job(String name, String columns, String source, String archive) {
+        return """
+                name: %s
+                columns: {%s}
+                key: [workspace, id]
+                shards: {count: 1, column: workspace, rule: modulo}
+                source: {%s}
+                archive: {%s}
+                """.formatted(name, columns, source, archive);
+    }
+
+    private static List<Row> allRows() {
+        return IntStream.range(0, Site.WORKSPACES)
+                .boxed()
+                .flatMap(workspace -> Row.all(workspace).stream())
+                .toList();
+    }
+
+    private static byte[] withoutBody(long id) {
+        return new TestFile(
+                        TestColumn.longs("workspace", 0L),
+                        TestColumn.longs("id", id),
+                        TestColumn.text("title", "title " + id))
+                .bytes();
+    }
+}

@@ -1,0 +1,142 @@
+package shardproof.rules;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static shardproof.rules.ChainRule.Finding.ELSEWHERE;
+import static shardproof.rules.ChainRule.Finding.MANIFEST_LOST;
+import static shardproof.rules.ChainRule.Finding.SAME;
+import static shardproof.rules.ChainRule.Finding.VANISHED;
+import static shardproof.rules.Samples.BODY;
+import static shardproof.rules.Samples.ID;
+import static shardproof.rules.Samples.JOB;
+import static shardproof.rules.Samples.LATER;
+import static shardproof.rules.Samples.YEAR;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import shardproof.common.Code;
+import shardproof.job.Job;
+import shardproof.job.SideSettings;
+import shardproof.row.Column;
+import shardproof.row.ColumnType;
+
+class ChainRuleTest {
+    private static final Job WITHOUT_BODY = JOB.withColumns(List.of(ID, YEAR), List.of());
+    private static final Job BODY_IN_FOLDERS = JOB.withArchive("/archive/{body}/", false, null, SideSettings.NONE);
+    private static final Job BODY_AS_TEXT = JOB.withArchive("/archive/", false, null, named("body", "text"));
+
+    @Test
+    void aFaithfulCopyNeedsNoFinding() {
+        ChainRule rule = new ChainRule(JOB, leaving("loaded_at"), cleared(JOB, JOB));
+
+        assertThat(rule.needsFinding()).isFalse();
+        assertThat(rule.refusal(SAME)).isNull();
+    }
+
+    @Test
+    void aColumnThatIsLeftOutStopsASourceUnlessTheArchiveLiesElsewhere() {
+        ChainRule rule = new ChainRule(WITHOUT_BODY, leaving("body"), cleared(JOB, JOB));
+
+        assertThat(rule.refusal(SAME).code()).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+        assertThat(rule.refusal(SAME).reason())
+                .contains("source holds", "notes has released. Their column body")
+                .endsWith("compare it");
+        assertThat(rule.refusal(VANISHED).reason()).contains("may hold", "left its folder", "verify that job");
+        assertThat(rule.refusal(MANIFEST_LOST).reason()).contains("manifest is lost");
+        assertThat(rule.refusal(ELSEWHERE)).isNull();
+    }
+
+    @Test
+    void soDoesOneOfAnotherType() {
+        Job retyped = JOB.withColumns(List.of(ID, YEAR, new Column("body", ColumnType.JSONB)), List.of());
+
+        assertThat(lost(retyped, SideSettings.NONE, cleared(JOB, JOB))).contains("body");
+    }
+
+    @Test
+    void aColumnIsKnownByItsNameInTheFilesThenAndNow() {
+        for (Clearance earlier : List.of(cleared(BODY_AS_TEXT, JOB), cleared(JOB, BODY_AS_TEXT))) {
+            assertThat(lost(JOB, leaving("text"), earlier)).isNotNull();
+            assertThat(lost(JOB, named("body", "text"), earlier)).isNull();
+        }
+    }
+
+    @Test
+    void oneThatIsNotComparedMayHaveBeenRenamedToAnyThatIsLeftOut() {
+        Job leaving = JOB.withArchive("/archive/", false, null, leaving("text"));
+
+        assertThat(lost(WITHOUT_BODY, leaving("text"), cleared(JOB, JOB))).contains("body");
+        assertThat(lost(WITHOUT_BODY, leaving("text"), cleared(leaving, JOB))).isNull();
+        assertThat(lost(WITHOUT_BODY, leaving("text"), cleared(JOB, leaving))).isNull();
+        // The reader has shown that no file holds it.
+        assertThat(lost(WITHOUT_BODY, SideSettings.NONE, cleared(JOB, JOB))).isNull();
+    }
+
+    @Test
+    void aColumnInFolderNamesMustBeComparedAndNotBeOptional() {
+        Job optional = JOB.withColumns(JOB.columns(), List.of("body"));
+
+        for (Clearance earlier : List.of(cleared(BODY_IN_FOLDERS, JOB), cleared(JOB, BODY_IN_FOLDERS))) {
+            assertThat(lost(WITHOUT_BODY, SideSettings.NONE, earlier)).contains("body");
+            assertThat(lost(optional, SideSettings.NONE, earlier)).contains("body");
+            assertThat(lost(JOB, SideSettings.NONE, earlier)).isNull();
+        }
+        assertThat(lost(optional, SideSettings.NONE, cleared(JOB, JOB))).isNull();
+    }
+
+    @Test
+    void aJobThatCouldNotReadTheArchiveIsNotStoppedByADoubt() {
+        Job other = JOB.withColumns(List.of(ID, LATER), List.of());
+        Job fewRequired = JOB.withColumns(JOB.columns(), List.of("year", "body"));
+
+        assertThat(new ChainRule(other, leaving("note"), cleared(JOB, JOB)).refusal(MANIFEST_LOST))
+                .isNull();
+        assertThat(new ChainRule(other, leaving("note"), cleared(fewRequired, JOB)).refusal(MANIFEST_LOST))
+                .isNotNull();
+        assertThat(lost(other, SideSettings.NONE, cleared(BODY_IN_FOLDERS, JOB)))
+                .isNull();
+    }
+
+    @Test
+    void norIsOneWithNoColumnInCommonByAnything() {
+        Job other = JOB.withColumns(List.of(ID), List.of());
+        var side = new SideSettings(null, Map.of("id", "number"), List.of("note"), List.of());
+
+        assertThat(lost(other, side, cleared(JOB, JOB))).isNull();
+    }
+
+    @Test
+    void underUnknownTermsAnyColumnMayHaveBeenReleased() {
+        var kind = new Clearance.Kind(Clearance.Grounds.RELEASE, Samples.terms(JOB), false, SideSettings.NONE);
+        Clearance unknown = new Clearance(JOB, kind, List.of());
+        Job keyOnly = JOB.withColumns(List.of(ID), List.of());
+
+        assertThat(lost(JOB, leaving("title"), unknown)).contains("title");
+        assertThat(lost(JOB, SideSettings.NONE, unknown)).isNull();
+        assertThat(ChainRule.couldRead(keyOnly, SideSettings.NONE, unknown)).isTrue();
+        assertThat(ChainRule.couldRead(keyOnly, named("id", "number"), unknown)).isFalse();
+        assertThat(ChainRule.couldRead(
+                        JOB.withColumns(List.of(ID, BODY), List.of()), SideSettings.NONE, cleared(JOB, JOB)))
+                .isFalse();
+    }
+
+    private static String lost(Job job, SideSettings source, Clearance earlier) {
+        var refusal = new ChainRule(job, source, earlier).refusal(SAME);
+        return refusal == null ? null : refusal.reason();
+    }
+
+    private static Clearance cleared(Job then, Job now) {
+        return new Clearance(
+                now,
+                new Clearance.Kind(Clearance.Grounds.RELEASE, Samples.terms(then), true, SideSettings.NONE),
+                List.of());
+    }
+
+    private static SideSettings leaving(String column) {
+        return new SideSettings(null, Map.of(), List.of(column), List.of());
+    }
+
+    private static SideSettings named(String column, String inFiles) {
+        return new SideSettings(null, Map.of(column, inFiles), List.of(), List.of());
+    }
+}
