@@ -28,7 +28,7 @@ public final class ControlService implements Service, AutoCloseable {
     private final Coordinator coordinator;
 
     @SuppressWarnings("FutureReturnValueIgnored") // Ticks go on until the loop is shut down.
-    ControlService(Ledger ledger, Log log, Store store, String workFolder, Duration relistEvery, boolean resume) {
+    ControlService(Ledger ledger, Log log, Store store, String workFolder, Duration relistEvery, boolean cluster) {
         Environment environment = new Environment(
                 loop,
                 Thread::startVirtualThread,
@@ -36,8 +36,9 @@ public final class ControlService implements Service, AutoCloseable {
                 new SecureRandom(),
                 store,
                 workFolder.endsWith("/") ? workFolder : workFolder + "/",
-                Math.ceilDiv(relistEvery.toMillis(), TICK_MILLIS));
-        coordinator = new Coordinator(environment, ledger, log, resume);
+                Math.ceilDiv(relistEvery.toMillis(), TICK_MILLIS),
+                !cluster);
+        coordinator = new Coordinator(environment, ledger, log, cluster);
         loop.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 

@@ -19,7 +19,6 @@ import shardproof.workstore.Scratch;
  * @param sound false if a fault ended the read; the record then covers the rows up to the fault, so that they can be
  *     subtracted again
  * @param shards those whose compared rows it holds, ascending
- * @param checkedByStore whether the bytes matched the store's own checksum, so that they were not misread
  * @param misplaced the first of its misplaced keys
  * @param deferredFault a fault that kept no row from being compared
  */
@@ -29,14 +28,13 @@ public record FileRecord(
         List<Integer> shards,
         FileCells cells,
         BlockChecksums checksums,
-        boolean checkedByStore,
         List<MisplacedKey> misplaced,
         @Nullable Refusal deferredFault) {
     /** The id of the block, which lies before those of the shards. */
     private static final int BLOCK = -1;
 
     public static FileRecord withoutRows(int serial, boolean sound) {
-        return new FileRecord(serial, sound, List.of(), FileCells.EMPTY, BlockChecksums.NONE, false, List.of(), null);
+        return new FileRecord(serial, sound, List.of(), FileCells.EMPTY, BlockChecksums.NONE, List.of(), null);
     }
 
     public boolean canBeSubtracted() {
@@ -50,7 +48,7 @@ public record FileRecord(
             out.count(file.serial).count(file.sound ? 1 : 0);
             writeList(file.shards, out, shard -> out.count(shard));
             out.count(file.cells.detail().ordinal()).sized(file.cells.stored());
-            out.sized(file.checksums.stored()).count(file.checkedByStore ? 1 : 0);
+            out.sized(file.checksums.stored());
             writeList(file.misplaced, out, key -> key.write(out));
             out.sized(ByteBuffer.wrap(file.deferredFault == null ? new byte[0] : Json.bytes(file.deferredFault)));
         });
@@ -68,7 +66,6 @@ public record FileRecord(
                         readList(in, () -> Packer.readInt(in)),
                         new FileCells(FileCells.Detail.values()[Packer.readInt(in)], Packer.readSized(in)),
                         new BlockChecksums(Packer.readSized(in)),
-                        Packer.readInt(in) == 1,
                         readList(in, () -> MisplacedKey.read(in)),
                         refusal(Packer.readSized(in))));
     }

@@ -44,7 +44,6 @@ public final class Summary {
     private final BitSet fileShards = new BitSet();
     private final Set<MisplacedKey> fileMisplaced = new LinkedHashSet<>();
     private int misplacedRoom = MOST_MISPLACED_KEYS;
-    private boolean fileHasMisplacedRows;
     private int fileDigests;
     private int tableBits;
     private int occupiedShards;
@@ -80,7 +79,6 @@ public final class Summary {
         digests.beginFile(mayFail ? Integer.MAX_VALUE : Math.max(fileDigests, MANY_CELLS));
         fileShards.clear();
         fileMisplaced.clear();
-        fileHasMisplacedRows = false;
     }
 
     public void add(RowBatch batch) {
@@ -111,16 +109,7 @@ public final class Summary {
         }
     }
 
-    public boolean fileHasMisplacedRows() {
-        return fileHasMisplacedRows;
-    }
-
-    public FileRecord endFile(
-            int serial,
-            boolean sound,
-            BlockChecksums checksums,
-            boolean checkedByStore,
-            @Nullable Refusal deferredFault) {
+    public FileRecord endFile(int serial, boolean sound, BlockChecksums checksums, @Nullable Refusal deferredFault) {
         FileCells cells = digests.endFile(sound ? fileDigests : Integer.MAX_VALUE, MANY_CELLS);
         fileMisplaced.forEach(key -> shard(key.shard()).note(key));
         return new FileRecord(
@@ -129,7 +118,6 @@ public final class Summary {
                 fileShards.stream().boxed().toList(),
                 cells,
                 checksums,
-                checkedByStore,
                 List.copyOf(fileMisplaced),
                 deferredFault);
     }
@@ -242,7 +230,6 @@ public final class Summary {
     }
 
     private void noteMisplaced(RowBatch batch) {
-        fileHasMisplacedRows = true;
         for (int row = 0; row < batch.size() && misplacedRoom > 0; row++) {
             if (batch.misplaced(row)) {
                 long key = DifferenceTable.shortFingerprint(batch.keyFingerprints()[row]);

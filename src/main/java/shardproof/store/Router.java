@@ -95,6 +95,16 @@ final class Router implements Store {
     }
 
     @Override
+    public Map<String, String> mounts(String folder) throws IOException {
+        return Stores.isRemote(folder) ? Map.of() : local.mounts(folder);
+    }
+
+    @Override
+    public void uncache(StoredFile file) throws IOException {
+        storeOf(file.path()).uncache(file);
+    }
+
+    @Override
     public void sync(String folder) throws IOException {
         storeOfFolder(folder).sync(folder);
     }

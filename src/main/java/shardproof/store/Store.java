@@ -41,6 +41,17 @@ public interface Store extends AutoCloseable {
         return file -> status(file).expires();
     }
 
+    /**
+     * What is mounted at the folder and at each mount point below it. Only one machine's answers can be compared with
+     * each other.
+     */
+    default Map<String, String> mounts(String folder) throws IOException {
+        return Map.of();
+    }
+
+    /** Drops this machine's cached copy of a file, where it can, so that the next read is no echo of the last. */
+    default void uncache(StoredFile file) throws IOException {}
+
     /** Returns once every file that is below the folder now would outlast a power loss. */
     default void sync(String folder) throws IOException {}
 

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
@@ -271,6 +272,16 @@ public sealed interface Result {
             return new Refused(List.of(refusal), refusal);
         }
     }
+
+    /**
+     * What one node sees.
+     *
+     * @param found the signs that it was asked about and sees, and the first file of each such folder
+     * @param mounts its mount points below those folders
+     * @param failed why it could not look for a sign
+     */
+    @JsonTypeName("seen")
+    record Seen(Set<String> found, Set<String> mounts, Map<String, String> failed) implements Result {}
 
     /**
      * Work objects that the task needs are absent or damaged.

@@ -63,12 +63,16 @@ public sealed interface Task<R extends Result> {
 
     record Known(Span span, boolean scanned) {}
 
+    /** Looks for signs of the input, so that the nodes' views of it can be compared. A sign is a folder that holds a file, or a file. */
+    @JsonTypeName("look")
+    record Look(List<String> signs) implements Task<Result.Seen> {}
+
     /** Cuts a chunk that is yet to be scanned into chunks of about {@code bytes}. */
     @JsonTypeName("split")
     record Split(Chunk chunk, Ref files, long bytes) implements Task<Result.Parts> {}
 
     /**
-     * Reads a chunk's files once, for their checksums, their summary and the index of their keys.
+     * Reads a chunk's files, for their checksums, their summary and the index of their keys.
      *
      * @param base an earlier scan of some of the same files, which need not be read again
      * @param earlierPage the page of an earlier reading of the very same files, whose checksums should not have changed
@@ -126,19 +130,9 @@ public sealed interface Task<R extends Result> {
     @JsonTypeName("join")
     record Join(int shard, long shardBytes, List<Input> inputs, Slice slice, int cap) implements Task<Result.Joined> {}
 
-    /** Reads again the files that could hold rows of {@code shards}, only to see that their checksums are as recorded. */
+    /** Reads the local files of some manifest pages again, and names the first few whose bytes have changed under the same version. */
     @JsonTypeName("reread")
-    record Reread(List<Stored> scans, List<Integer> shards) implements Task<Result.Done> {}
-
-    /**
-     * Reads again the bytes in which a wrong bit could have hidden a row, to see that their checksums are as recorded.
-     *
-     * @param lacking the shards in which a row could lie under another key
-     * @param unexplained the shards to which rows could have moved
-     */
-    @JsonTypeName("confirm-placement")
-    record ConfirmPlacement(List<Stored> scans, List<Integer> lacking, List<Integer> unexplained)
-            implements Kept<Result.Done> {}
+    record Reread(List<Page> pages) implements Task<Result.Named> {}
 
     /** Sums up a shard's archive rows as they were read for an earlier release. */
     @JsonTypeName("redigest")

@@ -11,7 +11,6 @@ import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Refusal;
 import shardproof.format.FileContent;
-import shardproof.reconcile.BlockChecksums;
 import shardproof.store.StoreAccessException;
 import shardproof.store.StoredFile;
 import shardproof.store.Stores;
@@ -32,7 +31,7 @@ final class FileBlocks implements FileContent, AutoCloseable {
 
     private final TaskContext context;
     private final StoredFile file;
-    private final BlockChecksums checksums;
+    private final Checksums checksums;
     private final boolean whole;
     private final boolean remote;
     private final long mostKeptBytes;
@@ -54,6 +53,11 @@ final class FileBlocks implements FileContent, AutoCloseable {
         }
     }
 
+    interface Checksums {
+        /** Whether some whole blocks, of which the file's last may be short, are as they were. */
+        boolean match(long offset, MemorySegment blocks);
+    }
+
     private record Range(long start, Buffers.Buffer buffer) {
         long end() {
             return start + buffer.bytes().byteSize();
@@ -61,7 +65,7 @@ final class FileBlocks implements FileContent, AutoCloseable {
     }
 
     /** For {@code whole}, see {@link FileContent#isWhole}. */
-    FileBlocks(TaskContext context, StoredFile file, BlockChecksums checksums, boolean whole) {
+    FileBlocks(TaskContext context, StoredFile file, Checksums checksums, boolean whole) {
         this.context = context;
         this.file = file;
         this.checksums = checksums;

@@ -17,22 +17,17 @@ import shardproof.reconcile.Summary;
 import shardproof.scan.RowScanner;
 import shardproof.store.StoreAccessException;
 import shardproof.store.StoredFile;
-import shardproof.task.Result;
 
-/** Reads the files of one scan, each whole and once, into its summary and key index. */
+/** Reads the files of one scan, each whole, into its summary and key index. It parses only confirmed bytes. */
 final class FileScans {
-    /** So many faulty files are read again, in case the read was at fault. More than that is no accident. */
-    private static final int MAX_CONFIRMED_FAULTS = 8;
-
     private final TaskContext context;
     private final InputReader reader;
     private final Summary summary;
     private final KeyIndex index;
     private final ScanFaults faults;
-    private int confirmedFaults;
     private int nextSerial;
 
-    /** The rows of a read that later reads have contradicted are in the sums. */
+    /** A file that is read in blocks has failed or changed, and some of its rows are in the sums. */
     static final class BadRead extends RuntimeException {
         final transient Refusal refusal;
 
@@ -72,7 +67,7 @@ final class FileScans {
             }
         }
         try (FileParser parser = new FileParser(context, null)) {
-            reader.forEach(
+            reader.forEachConfirmed(
                     List.copyOf(toRead.entrySet()),
                     each -> files.get(each.getKey()),
                     (each, fetched) -> done[each.getKey()] = fetched.failure() != null
@@ -87,7 +82,7 @@ final class FileScans {
         try {
             return switch (role) {
                 case FileRole.Faulty faulty -> faulty.refusal(file.path());
-                case FileRole.Skipped _ -> context.layout.examineSkipped(file, context.store);
+                case FileRole.Skipped _ -> examineSkipped(file);
                 default -> null;
             };
         } catch (StoreAccessException e) {
@@ -97,16 +92,26 @@ final class FileScans {
         }
     }
 
+    /** A file is passed over only if two reads allow it. */
+    private @Nullable Refusal examineSkipped(StoredFile file) throws IOException {
+        Refusal fault = context.layout.examineSkipped(file, context.store);
+        if (fault != null) {
+            return fault;
+        }
+        context.store.uncache(file);
+        return context.layout.examineSkipped(file, context.store);
+    }
+
     private ScannedFile withoutRows(StoredFile file, @Nullable Refusal fault) {
         if (fault != null) {
-            faults.note(fault, fault.code() != Code.FILE_UNREADABLE);
+            faults.note(fault, fault.code() != Code.FILE_UNREADABLE && fault.code() != Code.FILE_UNSTABLE);
         }
         return new ScannedFile(FileEntry.unread(file), FileRecord.withoutRows(nextSerial++, fault == null));
     }
 
     private ScannedFile read(InputReader.Fetched fetched, FileRole.Data role, FileParser parser) throws IOException {
         StoredFile file = fetched.file();
-        String sha256 = reader.checksum(fetched);
+        String sha256 = fetched.sha256();
         int serial = nextSerial++;
         summary.beginFile(file.size(), context.job.mapSha256() != null);
         RowScanner.Result result;
@@ -118,44 +123,17 @@ final class FileScans {
         } catch (FileBlocks.Failure failure) {
             throw new BadRead(failure.refusal);
         } catch (FileFault fault) {
-            if (fault.liesInFile() && ++confirmedFaults <= MAX_CONFIRMED_FAULTS) {
-                confirm(fetched, sha256);
-            }
             faults.findings.read(file, sha256);
             faults.note(ChunkScan.refusal(file, fault), fault.liesInFile());
-            return new ScannedFile(
-                    FileEntry.unread(file), summary.endFile(serial, false, BlockChecksums.NONE, false, null));
+            return new ScannedFile(FileEntry.unread(file), summary.endFile(serial, false, BlockChecksums.NONE, null));
         }
         boolean sound = result.unmapped().isEmpty();
-        FileRecord record = summary.endFile(
-                serial, sound, fetched.blockChecksums(), fetched.checkedByStore(), deferredFault(file, role, result));
-        // One wrong bit in the shard column moves rows to another shard, where nothing else would have them read again.
-        if (summary.fileHasMisplacedRows()
-                || ((!sound || result.deferredFault() != null) && ++confirmedFaults <= MAX_CONFIRMED_FAULTS)) {
-            confirm(fetched, sha256);
-        }
+        FileRecord record = summary.endFile(serial, sound, fetched.blockChecksums(), deferredFault(file, role, result));
         faults.findings.read(file, sha256);
         faults.noteUnmapped(file, result.unmapped());
         int shard = record.shards().size() == 1 ? record.shards().getFirst() : FileEntry.ANY_SHARD;
         long outside = result.outsideRows();
         return new ScannedFile(new FileEntry(file, sha256, result.rows() - outside, shard, outside), record);
-    }
-
-    /** Reads a file again before anything is concluded from it that a bad read could have caused. */
-    private void confirm(InputReader.Fetched fetched, String sha256) throws IOException {
-        Refusal failure = reader.fetchAgain(fetched);
-        if (failure != null) {
-            throw new BadRead(failure);
-        }
-        String again = reader.checksum(fetched);
-        if (!again.equals(sha256)) {
-            Refusal unstable = InputReader.unstable(fetched.file());
-            switch (reader.stability(fetched, sha256, again)) {
-                case AS_BEFORE -> {}
-                case AS_LATER -> throw new BadRead(unstable);
-                case UNSTABLE -> throw new RefusalException(Result.Refused.of(unstable));
-            }
-        }
     }
 
     private static @Nullable Refusal deferredFault(StoredFile file, FileRole.Data role, RowScanner.Result result) {

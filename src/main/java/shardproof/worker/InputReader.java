@@ -1,5 +1,6 @@
 package shardproof.worker;
 
+import static java.util.Objects.requireNonNull;
 import static shardproof.reconcile.BlockChecksums.BLOCK_BYTES;
 
 import java.io.IOException;
@@ -26,22 +27,24 @@ import shardproof.store.StoredFile;
 import shardproof.store.Stores;
 import shardproof.workstore.ReadAhead;
 
-/** Fetches and checksums one task's input files, and counts what it has read. */
+/** Fetches and checksums one task's input files, and counts them. A read that only confirms another is not counted. */
 final class InputReader {
 
     /** So many bytes stay in a core's cache while they are checksummed. */
     private static final int STEP_BYTES = 32 * BLOCK_BYTES;
 
+    /** A file is unstable unless two reads in a row agree within this many. */
+    private static final int MOST_READS = 4;
+
     private final TaskContext context;
     private final Consumer<String> beforeFile;
-    private final MessageDigest digest = Sha256.digest();
     private long filesRead;
     private long bytesRead;
     private @Nullable String currentFile;
 
     /**
-     * One read of a whole file. Its content is exactly what {@link InputReader#checksum} covers: either a private copy,
-     * or for a large local file blocks that are read again and held to the checksums that they had then.
+     * One read of a whole file. Its content is exactly what {@link #sha256} covers: either a private copy,
+     * or for a large local file blocks that are read again and held to the hashes that they had then.
      */
     final class Fetched implements AutoCloseable {
         private final StoredFile file;
@@ -50,7 +53,7 @@ final class InputReader {
         private @Nullable Refusal failure;
         private @Nullable String sha256;
         private @Nullable BlockChecksums blocks;
-        private boolean checkedByStore;
+        private @Nullable BlockHashes hashes;
 
         private Fetched(StoredFile file, Buffers.Buffer buffer) {
             this.file = file;
@@ -67,8 +70,12 @@ final class InputReader {
             return failure;
         }
 
-        boolean checkedByStore() {
-            return checkedByStore;
+        /** The file's SHA-256. */
+        String sha256() throws IOException {
+            if (sha256 == null) {
+                sha256 = file.size() > STEP_BYTES ? checksumInSteps() : Sha256.hex(buffer.bytes());
+            }
+            return sha256;
         }
 
         BlockChecksums blockChecksums() {
@@ -81,7 +88,7 @@ final class InputReader {
             if (isHeldWhole()) {
                 return FileContent.of(buffer.bytes());
             }
-            FileBlocks content = new FileBlocks(context, file, blockChecksums(), true);
+            FileBlocks content = new FileBlocks(context, file, requireNonNull(hashes)::match, true);
             opened.add(content);
             return content;
         }
@@ -96,17 +103,11 @@ final class InputReader {
             return buffer.bytes().byteSize() == file.size();
         }
 
-        private void fill() throws StoreAccessException {
-            failure = null;
-            sha256 = null;
-            blocks = null;
+        /** Reads the file, and if it is to be {@code confirmed}, until the store's checksum or the next read agrees. */
+        private void fill(boolean confirmed) throws StoreAccessException {
             try {
-                if (isHeldWhole()) {
-                    Optional<Store.Checked> checked = context.store.readChecked(file, buffer.bytes());
-                    checkedByStore = checked.isPresent();
-                    sha256 = checked.flatMap(Store.Checked::sha256).orElse(null);
-                } else {
-                    sha256 = checksumInSteps();
+                if (!read() && confirmed) {
+                    confirm();
                 }
             } catch (StoreAccessException e) {
                 throw e;
@@ -115,16 +116,42 @@ final class InputReader {
             }
         }
 
-        /** Takes both checksums of each step while it is in the cache, and reads it first unless the file is held. */
+        private void confirm() throws IOException {
+            for (int reads = 2; reads <= MOST_READS; reads++) {
+                String before = sha256();
+                context.store.uncache(file);
+                if (read() || sha256().equals(before)) {
+                    return;
+                }
+            }
+            failure = unstable(file);
+        }
+
+        /** Returns whether the bytes have matched a checksum that the store keeps. */
+        private boolean read() throws IOException {
+            sha256 = null;
+            blocks = null;
+            if (!isHeldWhole()) {
+                sha256 = checksumInSteps();
+                return false;
+            }
+            Optional<Store.Checked> checked = context.store.readChecked(file, buffer.bytes());
+            sha256 = checked.flatMap(Store.Checked::sha256).orElse(null);
+            return checked.isPresent();
+        }
+
+        /** Takes the checksums of each step while it is in the cache, and reads it first unless the file is held. */
         private String checksumInSteps() throws IOException {
             long size = file.size();
             ByteBuffer checksums =
                     ByteBuffer.allocate(Math.toIntExact(Math.ceilDiv(size, BLOCK_BYTES) * Integer.BYTES));
-            digest.reset();
+            MessageDigest digest = Sha256.digest();
+            hashes = isHeldWhole() ? null : new BlockHashes(size);
             for (long at = 0; at < size; at += STEP_BYTES) {
                 MemorySegment step = buffer.bytes().asSlice(isHeldWhole() ? at : 0, Math.min(STEP_BYTES, size - at));
-                if (!isHeldWhole()) {
+                if (hashes != null) {
                     context.store.read(file, at, step);
+                    hashes.note(at, step);
                 }
                 checksums.put(BlockChecksums.checksums(step));
                 digest.update(step.asByteBuffer());
@@ -138,22 +165,26 @@ final class InputReader {
         void visit(T item, Fetched fetched) throws IOException;
     }
 
-    /** How further reads of a file compare, after two reads have differed. */
-    enum Stability {
-        /** They agree with the earlier read, so the later one was a glitch. */
-        AS_BEFORE,
-        /** They agree with the later read, so the earlier one was wrong or the content has changed since. */
-        AS_LATER,
-        UNSTABLE
-    }
-
     InputReader(TaskContext context, Consumer<String> beforeFile) {
         this.context = context;
         this.beforeFile = beforeFile;
     }
 
-    /** Hands over each item's bytes in order. They are valid only during that call. */
+    /**
+     * Hands over each item's bytes in order, once the store's checksum or a second read has confirmed them. They are valid
+     * only during that call.
+     */
+    <T> void forEachConfirmed(List<T> items, Function<T, StoredFile> files, Visitor<T> visitor) throws IOException {
+        forEach(items, files, true, visitor);
+    }
+
+    /** The same after one read, for a caller that holds the bytes to the checksums of a scan. */
     <T> void forEach(List<T> items, Function<T, StoredFile> files, Visitor<T> visitor) throws IOException {
+        forEach(items, files, false, visitor);
+    }
+
+    private <T> void forEach(List<T> items, Function<T, StoredFile> files, boolean confirmed, Visitor<T> visitor)
+            throws IOException {
         if (items.isEmpty()) {
             return;
         }
@@ -170,7 +201,7 @@ final class InputReader {
             ahead.forEach(
                     items,
                     item -> files.apply(item).size(),
-                    item -> fetch(files.apply(item), buffers),
+                    item -> fetch(files.apply(item), confirmed, buffers),
                     (item, fetched) -> {
                         try (fetched) {
                             begin(fetched.file());
@@ -195,34 +226,14 @@ final class InputReader {
         currentFile = null;
     }
 
-    /** Reads the same file again, and returns why it could not, if so. */
-    @Nullable
-    Refusal fetchAgain(Fetched fetched) throws IOException {
-        fetched.fill();
-        count(fetched);
-        return fetched.failure();
-    }
-
-    /** The file's SHA-256. */
-    String checksum(Fetched fetched) throws IOException {
-        if (fetched.sha256 != null) {
-            return fetched.sha256;
+    /** Whether a file holds the bytes that a scan has recorded. One read that differs is not believed. */
+    boolean isAsScanned(Fetched fetched, String sha256) throws IOException {
+        if (fetched.failure() == null && !fetched.sha256().equals(sha256)) {
+            context.store.uncache(fetched.file());
+            fetched.fill(true);
+            count(fetched);
         }
-        return fetched.file.size() > STEP_BYTES
-                ? fetched.checksumInSteps()
-                : Sha256.hex(digest, fetched.buffer.bytes());
-    }
-
-    /** Reads a file that has given two different checksums twice more. The content is then the last read's. */
-    Stability stability(Fetched fetched, String before, String later) throws IOException {
-        String third = fetchAgain(fetched) == null ? checksum(fetched) : "";
-        if (fetchAgain(fetched) != null || !checksum(fetched).equals(third)) {
-            return Stability.UNSTABLE;
-        }
-        if (third.equals(before)) {
-            return Stability.AS_BEFORE;
-        }
-        return third.equals(later) ? Stability.AS_LATER : Stability.UNSTABLE;
+        return fetched.failure() == null && fetched.sha256().equals(sha256);
     }
 
     static Refusal unstable(StoredFile file) {
@@ -250,10 +261,10 @@ final class InputReader {
         }
     }
 
-    private Fetched fetch(StoredFile file, Buffers.Lender buffers) throws IOException {
+    private Fetched fetch(StoredFile file, boolean confirmed, Buffers.Lender buffers) throws IOException {
         Fetched fetched = new Fetched(file, buffers.take(heldBytes(file)));
         try {
-            fetched.fill();
+            fetched.fill(confirmed);
             return fetched;
         } catch (StoreAccessException e) {
             fetched.close();

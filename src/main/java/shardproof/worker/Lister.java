@@ -82,6 +82,7 @@ final class Lister {
             throw new RefusalException(
                     Result.Refused.of(new Refusal(Code.STORE_UNAVAILABLE, String.valueOf(e.getMessage()))));
         }
+        context.sight.requireMounted(List.of(task.folder()));
         List<Task.Files> chunks = new ArrayList<>();
         Map<Integer, Digest> digests = new TreeMap<>();
         scratch.readAhead().forEach(cut(), cut -> 0, this::store, (cut, chunk) -> {

@@ -1,12 +1,12 @@
 package shardproof.worker;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.collect.ImmutableMultiset;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -14,9 +14,10 @@ import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.format.FileContent;
 import shardproof.format.FileFault;
-import shardproof.format.parquet.ColumnBytes;
 import shardproof.job.FileRole;
+import shardproof.manifest.Changes;
 import shardproof.manifest.FileEntry;
+import shardproof.manifest.Page;
 import shardproof.reconcile.Collisions;
 import shardproof.reconcile.JoinRecords;
 import shardproof.reconcile.Leads;
@@ -73,24 +74,27 @@ record SecondRead(TaskContext context, TaskStores stores, InputReader reader) {
         return new Result.Counted(collisions.count());
     }
 
-    Result.Done reread(Task.Reread task) throws IOException {
-        Set<Integer> shards = Set.copyOf(task.shards());
-        List<Target> targets = Target.all(context, stores, task.scans(), null).stream()
-                .filter(target -> target.scanned().record().shards().stream().anyMatch(shards::contains)
-                        || couldHideRows(target.scanned().entry()))
-                .toList();
-        reader.forEach(targets, Target::file, this::requireSameSha256);
-        return new Result.Done();
-    }
-
-    Result.Done confirmPlacement(Task.ConfirmPlacement task) throws IOException {
-        DecidingColumns deciding = new DecidingColumns(context, task);
-        read(
-                Target.all(context, stores, task.scans(), ImmutableMultiset.of()).stream()
-                        .filter(target -> !deciding.of(target.scanned()).isEmpty())
-                        .toList(),
-                (target, content, _) -> ColumnBytes.fetch(content.get(), deciding.of(target.scanned())));
-        return new Result.Done();
+    /** A file that is gone or has another version is left to the listing. */
+    Result.Named reread(Task.Reread task) throws IOException {
+        List<String> changed = new ArrayList<>();
+        for (Page page : task.pages()) {
+            List<FileEntry> files = FileEntry.parsePage(stores.evidence().get(page.sha256())).stream()
+                    .filter(entry -> entry.sha256() != null)
+                    .toList();
+            reader.forEach(files, FileEntry::file, (entry, fetched) -> {
+                if (reader.isAsScanned(fetched, requireNonNull(entry.sha256()))) {
+                    return;
+                }
+                Refusal failure = fetched.failure();
+                if (failure != null && failure.code() != Code.FILE_CHANGED) {
+                    throw new RefusalException(Result.Refused.of(failure));
+                }
+                if (failure == null && changed.size() < Changes.MAX_NAMES) {
+                    changed.add(entry.path());
+                }
+            });
+        }
+        return new Result.Named(changed);
     }
 
     Result.Redigested redigest(Task.Redigest task) throws IOException {
@@ -102,13 +106,6 @@ record SecondRead(TaskContext context, TaskStores stores, InputReader reader) {
                     (_, content, role) -> reading.add(content.get(), role));
             return reading.result();
         }
-    }
-
-    /** Whether a wrong bit could have moved a row out of the range, or to another shard without making it misplaced. */
-    private boolean couldHideRows(FileEntry entry) {
-        return context.layout.classify(entry.file()) instanceof FileRole.Data role
-                && (entry.outside() > 0
-                        || (role.pathShard() < 0 && !role.pathValues().containsKey(context.job.shardColumn())));
     }
 
     private void read(List<Target> targets, Parse parse) throws IOException {
@@ -131,7 +128,7 @@ record SecondRead(TaskContext context, TaskStores stores, InputReader reader) {
         reader.begin(target.file());
         Queue<FileBlocks> opened = new ConcurrentLinkedQueue<>();
         Supplier<FileContent> content = () -> {
-            FileBlocks blocks = new FileBlocks(context, target.file(), target.checksums(), false);
+            FileBlocks blocks = new FileBlocks(context, target.file(), target.checksums()::match, false);
             opened.add(blocks);
             return blocks;
         };
@@ -154,13 +151,8 @@ record SecondRead(TaskContext context, TaskStores stores, InputReader reader) {
     }
 
     private void requireSameSha256(Target target, InputReader.Fetched fetched) throws IOException {
-        if (fetched.failure() != null) {
-            throw contradiction(target, fetched.failure());
-        }
-        String before = requireNonNull(target.scanned().entry().sha256());
-        String now = reader.checksum(fetched);
-        if (!now.equals(before) && reader.stability(fetched, before, now) != InputReader.Stability.AS_BEFORE) {
-            throw contradiction(target, InputReader.unstable(target.file()));
+        if (!reader.isAsScanned(fetched, requireNonNull(target.scanned().entry().sha256()))) {
+            throw contradiction(target, requireNonNullElse(fetched.failure(), InputReader.unstable(target.file())));
         }
     }
 

@@ -54,6 +54,7 @@ public final class TaskContext {
     final FileFingerprints fileFingerprints;
     final Buffers buffers;
     final WriteProbe writeProbe;
+    final Sight sight;
 
     /** Permits for threads that help with a large file. */
     final Semaphore helpers;
@@ -93,6 +94,7 @@ public final class TaskContext {
         workStore = store;
         writeProbe = new WriteProbe(store);
         layout = new Layout(job);
+        sight = new Sight(this.store, layout.roots());
         evidence = new EvidenceStore(store, context.workFolder());
         listingDigest = new ListingDigest(context.context().hashKeyBytes());
         fileFingerprints = new FileFingerprints(context.context().hashKeyBytes());
@@ -116,6 +118,7 @@ public final class TaskContext {
         workStore = whole.workStore;
         writeProbe = whole.writeProbe;
         layout = whole.layout;
+        sight = whole.sight;
         evidence = whole.evidence;
         listingDigest = whole.listingDigest;
         fileFingerprints = whole.fileFingerprints;

@@ -33,7 +33,7 @@ public final class TaskRunner {
         InputReader reader = new InputReader(context, beforeFile);
         Result result;
         try {
-            result = run(assignment.task(), context, stores, reader);
+            result = context.sight.whileMounted(() -> run(assignment.task(), context, stores, reader));
         } catch (RefusalException e) {
             result = e.trouble();
         } catch (LostObjectException e) {
@@ -73,12 +73,12 @@ public final class TaskRunner {
         Manifests manifests = new Manifests(context, scratch);
         return switch (any) {
             case Task.ListFiles task -> new Lister(context, scratch, task).run();
+            case Task.Look task -> context.sight.look(task);
             case Task.Split task -> FileLists.split(scratch, task);
             case Task.Scan task -> ChunkScan.run(context, stores, reader, task);
             case Task.Extract task -> secondRead.extract(task);
             case Task.CountCollisions task -> secondRead.countCollisions(task);
             case Task.Reread task -> secondRead.reread(task);
-            case Task.ConfirmPlacement task -> secondRead.confirmPlacement(task);
             case Task.Redigest task -> secondRead.redigest(task);
             case Task.CheckUnique task -> reconciliations.checkUnique(task);
             case Task.Merge task -> reconciliations.merge(task);

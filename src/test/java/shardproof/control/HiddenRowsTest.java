@@ -9,10 +9,8 @@ import static shardproof.reconcile.Verdict.MISMATCH;
 import static shardproof.reconcile.Verdict.VERIFIED;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -111,71 +109,13 @@ class HiddenRowsTest extends OnSite {
     }
 
     @Test
-    void aCleanJobReadsEachFileOnce() throws IOException {
-        site.write("job.yaml", UNBOUND + "range: {column: id, before: 3}");
-
-        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
-        assertThat(site.takeReads()).doesNotHaveDuplicates();
-    }
-
-    @Test
-    void damageThatIsListedInFullCostsNoReadOfOtherShardsFiles() throws IOException {
-        site.write("job.yaml", UNBOUND);
-        site.write(archive(1), Row.range(1, 1, 2));
-
-        assertThat(offenders(site.verify(), 1)).containsExactly("missing 1/3");
-        assertThat(site.counter("confirmPlacementTasks")).isZero();
-    }
-
-    @Test
-    void otherDamageCostsOnlyTheColumnThatCouldHideARowAndOnlyOnce() throws IOException {
+    void damageCostsNoFurtherReadOfFilesThatHoldNoOffender() throws IOException {
         site.write("job.yaml", RANGED);
-        List<Row> wide = Row.range(4, 1, 500).stream()
-                .map(row -> row.withBody(row.body().repeat(100)))
-                .toList();
-        site.writeBoth(4, wide);
-        site.writeBoth(
-                2, Stream.concat(Row.all(2).stream(), Stream.of(Row.of(2, 200))).toList());
-        site.write(archive(1), Row.range(1, 1, 2));
-        long stored = Files.size(site.path(source(4))) + Files.size(site.path(archive(4)));
-
-        assertThat(offenders(site.verify(), 1)).containsExactly("missing 1/3");
-        assertThat(site.counter("bytesRead")).isBetween(stored, stored * 104 / 100);
-        List<String> reads = site.takeReads();
-        assertThat(reads).containsOnlyOnce(archive(0), source(2), source(4));
-        assertThat(reads).filteredOn(archive(4)::equals).hasSizeGreaterThan(1);
-
-        site.write(source(1), Row.all(1));
-        assertThat(offenders(site.verify(), 1)).containsExactly("missing 1/3");
-        assertThat(site.takeReads()).doesNotContain(archive(4));
-    }
-
-    @Test
-    void aFileThatMatchedTheStoresChecksumNeedsNoConfirmation() throws IOException {
-        site.write("job.yaml", RANGED);
-        site.writeBoth(4, Row.range(4, 98, 101));
         site.writeBoth(5, Row.range(5, 98, 101));
         site.write(archive(1), Row.range(1, 1, 2));
-        site.store.keepsChecksum = path -> path.endsWith(archive(4));
 
         assertThat(offenders(site.verify(), 1)).containsExactly("missing 1/3");
-        List<String> reads = site.takeReads();
-        assertThat(reads).containsOnlyOnce(archive(4));
-        assertThat(reads).filteredOn(archive(5)::equals).hasSizeGreaterThan(1);
-    }
-
-    @Test
-    void whatOneWaveHasConfirmedServesTheNext() throws IOException {
-        site.write("job.yaml", Site.JOB.replace("count: 3", "count: 6"));
-        for (int workspace = 0; workspace < 6; workspace++) {
-            site.delete(source(workspace));
-            site.write("source/shard=" + workspace + "/part", Row.range(workspace, 1, 4));
-        }
-        assertThat(offenders(site.verify(0), 0)).containsExactly("missing 0/4");
-        site.takeReads();
-
-        assertThat(offenders(site.verify(1), 1)).containsExactly("missing 1/4");
-        assertThat(site.takeReads()).doesNotContain(archive(2), archive(3), archive(4), archive(5));
+        assertThat(site.takeReads()).containsOnlyOnce(archive(0), archive(5), source(2), source(5));
     }
 
     /** Has the file's next read give its first row another key. */

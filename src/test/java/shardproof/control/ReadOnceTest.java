@@ -127,7 +127,9 @@ class ReadOnceTest extends OnSite {
         site.store.once(Moment.AFTER_READ, archive(1), 1, site.store::behave);
 
         assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
-        assertThat(site.counter("extractTasks")).isPositive();
+        assertThat(site.store.confirmations())
+                .filteredOn(path -> path.endsWith(archive(1)))
+                .hasSize(2);
     }
 
     @ParameterizedTest

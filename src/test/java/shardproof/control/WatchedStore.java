@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.time.Instant;
@@ -14,6 +15,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import shardproof.store.FileChangedException;
 import shardproof.store.FileStatus;
 import shardproof.store.FolderIdentity;
 import shardproof.store.Listing;
@@ -29,11 +31,19 @@ final class WatchedStore implements Store {
 
     private final Store store = Stores.open(Map.of());
     private final Queue<String> reads = new ConcurrentLinkedQueue<>();
+    private final Queue<String> confirmations = new ConcurrentLinkedQueue<>();
+    private final Set<String> uncached = ConcurrentHashMap.newKeySet();
     private final Queue<Hook> hooks = new ConcurrentLinkedQueue<>();
     private final Map<String, byte[]> rotten = new ConcurrentHashMap<>();
 
     /** For a folder, the one of which it is a mount. */
     final Map<String, String> mounts = new ConcurrentHashMap<>();
+
+    /** This machine's mount points, with what is mounted there. */
+    final Map<String, String> volumes = new ConcurrentHashMap<>();
+
+    /** The files that this machine does not see, as if their volume were not mounted. */
+    volatile Predicate<String> hides = _ -> false;
 
     final Map<String, Instant> expiries = new ConcurrentHashMap<>();
     final Set<String> synced = ConcurrentHashMap.newKeySet();
@@ -55,7 +65,7 @@ final class WatchedStore implements Store {
 
     private record Hook(Moment moment, String pathPart, AtomicInteger countdown, boolean repeats, Step step) {}
 
-    /** Takes the step the {@code nth} time from now, counted from 1, that a path with {@code pathPart} gets there. */
+    /** Takes the step the {@code nth} time from now, counted from 1, that a path with {@code pathPart} gets there. A read that only confirms another does not count. */
     void once(Moment moment, String pathPart, int nth, Step step) {
         hooks.add(new Hook(moment, pathPart, new AtomicInteger(nth), false, step));
     }
@@ -74,7 +84,12 @@ final class WatchedStore implements Store {
         rotten.clear();
     }
 
-    /** The input files that were read since the last call. */
+    /** The input files that were read only to confirm the read before, once for each time. */
+    List<String> confirmations() {
+        return List.copyOf(confirmations);
+    }
+
+    /** The input files that were read since the last call, without the {@link #confirmations}. */
     List<String> takeReads() {
         List<String> taken = new ArrayList<>(reads);
         reads.clear();
@@ -86,7 +101,7 @@ final class WatchedStore implements Store {
         Listing listing = store.listing();
         return (folder, range, visitor) -> {
             reach(Moment.BEFORE_LISTING, folder);
-            listing.visit(folder, range, visitor);
+            listing.visit(folder, range, file -> hides.test(file.path()) || visitor.test(file));
             reach(Moment.AFTER_LISTING, folder);
         };
     }
@@ -107,6 +122,16 @@ final class WatchedStore implements Store {
     }
 
     @Override
+    public Map<String, String> mounts(String folder) {
+        return Map.copyOf(Maps.filterKeys(volumes, point -> point.startsWith(folder)));
+    }
+
+    @Override
+    public void uncache(StoredFile file) {
+        uncached.add(file.path());
+    }
+
+    @Override
     public void sync(String folder) {
         synced.add(folder);
     }
@@ -118,14 +143,18 @@ final class WatchedStore implements Store {
 
     @Override
     public void read(StoredFile file, MemorySegment into) throws IOException {
-        reach(Moment.BEFORE_READ, file.path());
+        boolean confirms = uncached.remove(file.path());
+        reach(Moment.BEFORE_READ, file.path(), !confirms);
+        if (hides.test(file.path())) {
+            throw new FileChangedException(file.path());
+        }
         store.read(file, into);
         byte[] other = rotten.get(file.path());
         if (other != null) {
             into.copyFrom(MemorySegment.ofArray(other));
         }
-        reads.add(file.path());
-        reach(Moment.AFTER_READ, file.path());
+        (confirms ? confirmations : reads).add(file.path());
+        reach(Moment.AFTER_READ, file.path(), !confirms);
     }
 
     @Override
@@ -163,10 +192,14 @@ final class WatchedStore implements Store {
     public void close() {}
 
     private void reach(Moment moment, String path) throws IOException {
+        reach(moment, path, true);
+    }
+
+    private void reach(Moment moment, String path, boolean counts) throws IOException {
         for (Hook hook : hooks) {
             if (hook.moment == moment
                     && path.contains(hook.pathPart)
-                    && (hook.repeats || hook.countdown.decrementAndGet() == 0)) {
+                    && (hook.repeats || (counts && hook.countdown.decrementAndGet() == 0))) {
                 hook.step.run();
             }
         }

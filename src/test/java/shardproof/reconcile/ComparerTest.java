@@ -204,7 +204,7 @@ class ComparerTest {
         Summary scanned = new Summary(3, CAP, AMPLE);
         scanned.beginFile(0, false);
         Lists.partition(rows, 100).forEach(batch -> scanned.add(new Rows(batch)));
-        scanned.endFile(0, true, BlockChecksums.NONE, false, null);
+        scanned.endFile(0, true, BlockChecksums.NONE, null);
         Summary sum = new Summary(3, CAP, AMPLE);
         scanned.blocks(tableBytes).forEach(sum::add);
         return sum;

@@ -118,7 +118,7 @@ class FileBlocksTest {
         return new FileBlocks(
                 new TaskContext(context, store, folder, 1, 512 << 20),
                 new StoredFile(path, size, "1", true),
-                BlockChecksums.of(bytes),
+                BlockChecksums.of(bytes)::match,
                 false);
     }
 

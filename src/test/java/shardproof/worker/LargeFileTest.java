@@ -10,7 +10,9 @@ import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,6 +31,7 @@ import shardproof.format.TestFile;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.manifest.Span;
+import shardproof.reconcile.BlockChecksums;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
 import shardproof.scan.RowScanner;
@@ -101,9 +104,9 @@ class LargeFileTest {
     }
 
     @Test
-    void aWrongReadInEitherPassLeavesNoTrace() throws IOException {
+    void aWrongReadInAnyPassLeavesNoTrace() throws IOException {
         Result sound = scan(AMPLE_HEAP);
-        for (int wrong : List.of(1, 2)) {
+        for (int wrong : List.of(1, 2, 3)) {
             glitch = read -> read == wrong;
 
             assertThat(scan(SMALL_HEAP)).isEqualTo(sound);
@@ -112,11 +115,29 @@ class LargeFileTest {
 
     @Test
     void bytesOtherThanThoseThatWereChecksummedAreNeverParsed() throws IOException {
-        // Each attempt checksums once, and then tries the block twice.
-        glitch = read -> read % 3 != 1;
+        // Each attempt checksums twice, and then tries the block twice.
+        glitch = read -> (read - 1) % 4 >= 2;
 
         assertThat(((Result.Refused) scan(SMALL_HEAP)).refusals().getFirst().code())
                 .isEqualTo(Code.FILE_UNSTABLE);
+    }
+
+    @Test
+    void aMisreadThatKeepsTheBlocksCrcIsNoticed() {
+        byte[] block = Arrays.copyOf(CONTENT, BlockChecksums.BLOCK_BYTES);
+        BlockChecksums crc = BlockChecksums.of(MemorySegment.ofArray(block));
+        BlockHashes hashes = new BlockHashes(block.length);
+        hashes.note(0, MemorySegment.ofArray(block));
+        assertThat(hashes.match(0, MemorySegment.ofArray(block))).isTrue();
+
+        // The generator polynomial of CRC-32C, in the order in which its bits are read.
+        byte[] polynomial = HexFormat.of().parseHex("f176ec0501");
+        for (int at = 0; at < polynomial.length; at++) {
+            block[100 + at] ^= polynomial[at];
+        }
+
+        assertThat(crc.match(0, MemorySegment.ofArray(block))).isTrue();
+        assertThat(hashes.match(0, MemorySegment.ofArray(block))).isFalse();
     }
 
     @Test
@@ -134,12 +155,12 @@ class LargeFileTest {
     }
 
     @Test
-    void aFuseMountIsReadOnlyOnce() throws IOException {
+    void aFuseMountIsNotReadAgainForTheParse() throws IOException {
         Result sound = scan(AMPLE_HEAP);
         fuseMount = Optional.of(root.toString());
 
         assertThat(scan(SMALL_HEAP)).isEqualTo(sound);
-        assertThat(watchedReads).hasValue(1);
+        assertThat(watchedReads).hasValue(2);
     }
 
     private static byte[] content(Integer... rowGroups) {

@@ -20,6 +20,7 @@ import shardproof.control.session.Futures;
 import shardproof.control.session.Session;
 import shardproof.control.session.TaskFailedException;
 import shardproof.control.session.TaskFailures;
+import shardproof.control.session.ViewCheck;
 import shardproof.job.FileRole;
 import shardproof.ledger.Command;
 import shardproof.ledger.JobState;
@@ -35,6 +36,7 @@ public final class ChangeDetector {
     private static final int MAX_LISTINGS = 8;
 
     private final Session session;
+    private final ViewCheck views;
     private final Set<Integer> keep = new TreeSet<>();
     private final Set<String> callers = new TreeSet<>();
     private Scope wanted = new Scope(false, false);
@@ -56,6 +58,11 @@ public final class ChangeDetector {
 
     public ChangeDetector(Session session) {
         this.session = session;
+        views = new ViewCheck(session);
+    }
+
+    public void tick() {
+        views.tick();
     }
 
     /** Completes once the ledger has recorded a fresh listing, in which the chunks of {@code owners} can be scanned. */
@@ -130,7 +137,8 @@ public final class ChangeDetector {
     private CompletableFuture<ListingSnapshot> list(List<Integer> owners, Scope scope, String by, int attempt) {
         ListingPass started = new ListingPass(session, owners, scope.sources());
         pass = started;
-        return started.run().thenCompose(listed -> record(started, scope, by)).exceptionallyCompose(failure -> {
+        CompletableFuture<Void> listed = views.beforeListing().thenCompose(compared -> started.run());
+        return listed.thenCompose(done -> record(started, scope, by)).exceptionallyCompose(failure -> {
             Result.Trouble trouble = TaskFailedException.of(failure);
             if (attempt < MAX_LISTINGS && trouble instanceof Result.Lost lost) {
                 return session.forgetObjects(Set.copyOf(lost.names()))
@@ -149,14 +157,14 @@ public final class ChangeDetector {
 
     private CompletableFuture<ListingSnapshot> record(ListingPass listed, Scope scope, String by) {
         ListingSnapshot listing = new ListingSnapshot(
-                listed.chunks, listed.digests, listed.refusals(), scope.sources(), session.state(), Map.of());
+                listed.chunks, listed.digests, listed.refusals(), scope.sources(), session.state(), Map.of(), null);
         List<Integer> shards = scope.sources() ? session.job.shards() : List.of();
         Map<Integer, String> causes = new TreeMap<>();
         CompletableFuture<Optional<Command.LiveArchive>> archive = session.job.live()
                 ? readLive(listing, scope, causes)
                 : explainArchive(listing, causes).thenApply(explained -> Optional.empty());
         Command.Stamp stamp = session.environment.stamp(by);
-        return Futures.each(shards, shard -> sourceFiles(listing, shard, causes))
+        CompletableFuture<Command.Observe> observed = Futures.each(shards, shard -> sourceFiles(listing, shard, causes))
                 .thenCombine(
                         archive,
                         (sources, live) -> new Command.Observe(
@@ -177,14 +185,15 @@ public final class ChangeDetector {
                                         .collect(Collectors.toCollection(TreeSet::new)),
                                 live.orElse(null),
                                 listed.strays(),
-                                stamp))
-                .thenCompose(session::commit)
+                                stamp));
+        return observed.thenCompose(session::commit)
                 .thenCompose(recorded -> voidRefused(listing, stamp))
                 .thenCompose(
                         voided -> archive.join().map(Command.LiveArchive::files).isPresent()
                                 ? Findings.resolve(session, listing.state())
                                 : Futures.done())
-                .thenApply(committed -> listing.recorded(session.state(), LiveArchive.finishedScans(session, listing)));
+                .thenApply(committed -> listing.recorded(
+                        session.state(), LiveArchive.finishedScans(session, listing), observed.join()));
     }
 
     /** The next listing may begin at once, and must cut these files into the same chunks, or they would be read twice. */

@@ -5,6 +5,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Refusal;
 import shardproof.job.FileRole;
+import shardproof.ledger.Command;
 import shardproof.ledger.JobState;
 import shardproof.reconcile.Digest;
 import shardproof.task.Chunk;
@@ -20,6 +21,7 @@ import shardproof.task.Task;
  * @param sourcesListed false if only the archive was listed, as for an audit whose sources cannot be
  * @param state the job just after the listing was recorded, with the generations that these files have
  * @param scans of a live archive's chunks, as they were by then. A later listing's scans may take their place in the ledger.
+ * @param observed what this listing has told the ledger; null until it is recorded
  */
 public record ListingSnapshot(
         ListMultimap<Integer, Task.Files> chunks,
@@ -27,7 +29,8 @@ public record ListingSnapshot(
         Map<Integer, Refusal> refusals,
         boolean sourcesListed,
         JobState state,
-        Map<Chunk, Result.Scanned> scans) {
+        Map<Chunk, Result.Scanned> scans,
+        Command.@Nullable Observe observed) {
 
     public long bytes() {
         return chunks.values().stream()
@@ -44,7 +47,7 @@ public record ListingSnapshot(
         return refusals.getOrDefault(FileRole.ARCHIVE, refusals.get(shard));
     }
 
-    ListingSnapshot recorded(JobState after, Map<Chunk, Result.Scanned> finished) {
-        return new ListingSnapshot(chunks, digests, refusals, sourcesListed, after, finished);
+    ListingSnapshot recorded(JobState after, Map<Chunk, Result.Scanned> finished, Command.Observe sent) {
+        return new ListingSnapshot(chunks, digests, refusals, sourcesListed, after, finished, sent);
     }
 }

@@ -17,6 +17,7 @@ final class Dispatcher {
     private final LongSupplier ticks;
     private final FairQueue queue = new FairQueue();
     private final SequencedSet<OpenTask> toRunAlone = new LinkedHashSet<>();
+    private final Set<OpenTask> unsent = new LinkedHashSet<>();
     private final Set<KnownWorker> waiting = new LinkedHashSet<>();
     private final StragglerDetector stragglers = new StragglerDetector();
     private final WorkerFaults faults;
@@ -33,7 +34,9 @@ final class Dispatcher {
     }
 
     void enqueue(OpenTask task) {
-        if (task.runsAlone()) {
+        if (task.addressee != null) {
+            unsent.add(task);
+        } else if (task.runsAlone()) {
             toRunAlone.add(task);
         } else {
             queue.add(task);
@@ -41,14 +44,19 @@ final class Dispatcher {
         dispatchSoon();
     }
 
-    /** Takes back a task that waits in the ordinary queue, and returns whether it did wait there. */
+    /** Takes back a task that waits, unless it is to run alone, and returns whether it did. */
     boolean withdraw(OpenTask task) {
-        return queue.remove(task);
+        return queue.remove(task) || unsent.remove(task);
+    }
+
+    boolean hasOpen(String job) {
+        return queue.hasOpen(job);
     }
 
     void close(OpenTask task) {
         queue.closed(task);
         toRunAlone.remove(task);
+        unsent.remove(task);
     }
 
     /** Learns how long a finished task's kind takes. */
@@ -71,6 +79,15 @@ final class Dispatcher {
         }
     }
 
+    /** Gives a worker its questions, whether it has room or not. */
+    void ask(KnownWorker worker) {
+        for (OpenTask question : worker.questions.values()) {
+            if (unsent.remove(question)) {
+                worker.grant(question, ticks.getAsLong());
+            }
+        }
+    }
+
     void answer(KnownWorker worker) {
         waiting.remove(worker);
         worker.answer();
@@ -84,7 +101,7 @@ final class Dispatcher {
         List<KnownWorker> idle = new ArrayList<>(waiting);
         Predicate<OpenTask> slow = stragglers.slow(open, ticks.getAsLong());
         for (OpenTask task : open) {
-            if (task.holders.size() == 1 && !task.runsAlone() && slow.test(task)) {
+            if (task.holders.size() == 1 && task.addressee == null && !task.runsAlone() && slow.test(task)) {
                 idle.removeIf(worker -> !worker.hasRoom() || worker.leases.size() >= worker.poll.slots());
                 idle.stream()
                         .filter(worker -> !task.holders.contains(worker) && faults.mayRun(worker, task))
@@ -105,9 +122,10 @@ final class Dispatcher {
     /** Assigns tasks to the waiting workers in turn. */
     private void dispatch() {
         dispatchDue = false;
-        if (queue.isEmpty() && toRunAlone.isEmpty()) {
+        if (queue.isEmpty() && toRunAlone.isEmpty() && unsent.isEmpty()) {
             return;
         }
+        waiting.forEach(this::ask);
         for (Iterator<KnownWorker> idle = waiting.iterator(); idle.hasNext() && !toRunAlone.isEmpty(); ) {
             KnownWorker worker = idle.next();
             if (worker.leases.isEmpty() && faults.mayRun(worker, toRunAlone.getFirst())) {

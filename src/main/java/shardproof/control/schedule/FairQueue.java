@@ -47,6 +47,10 @@ final class FairQueue {
         return waited;
     }
 
+    boolean hasOpen(String job) {
+        return open.contains(job);
+    }
+
     boolean isEmpty() {
         return waitingByJob.isEmpty();
     }

@@ -1,8 +1,11 @@
 package shardproof.control.schedule;
 
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import shardproof.api.Reply;
@@ -14,6 +17,13 @@ import shardproof.task.Assignment;
 final class KnownWorker {
     final Set<OpenTask> leases = new LinkedHashSet<>();
     final Set<String> revoked = new LinkedHashSet<>();
+
+    /** By job, the question that it has yet to answer. */
+    final Map<String, OpenTask> questions = new LinkedHashMap<>();
+
+    /** The jobs whose input it is known to see as the other nodes do. */
+    final Set<String> admitted = new HashSet<>();
+
     Request.Poll poll;
     CompletableFuture<Reply.Assigned> reply = new CompletableFuture<>();
     long heardAt;

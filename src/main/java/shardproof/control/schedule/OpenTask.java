@@ -31,9 +31,14 @@ final class OpenTask {
     String file;
 
     final TaskTraits traits;
+
+    /** The one worker that may run it, if it is a question to that worker. */
+    final @Nullable KnownWorker addressee;
+
     private final long number;
 
-    OpenTask(Assignment assignment, long number) {
+    OpenTask(Assignment assignment, long number, @Nullable KnownWorker addressee) {
+        this.addressee = addressee;
         this.assignment = assignment;
         this.number = number;
         traits = TaskTraits.of(assignment.task());
@@ -52,6 +57,6 @@ final class OpenTask {
     }
 
     boolean runsAlone() {
-        return losses >= LOSSES_TO_RUN_ALONE;
+        return addressee == null && losses >= LOSSES_TO_RUN_ALONE;
     }
 }

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,7 +63,7 @@ public final class Scheduler {
     public CompletableFuture<Result> submit(Assignment assignment) {
         OpenTask task = tasks.get(assignment.id());
         if (task == null) {
-            task = new OpenTask(assignment, submitted++);
+            task = new OpenTask(assignment, submitted++, null);
             tasks.put(assignment.id(), task);
             dispatcher.open(task);
             KnownWorker holder = unasked.remove(assignment.id());
@@ -75,10 +76,71 @@ public final class Scheduler {
         return task.future;
     }
 
+    /** From now on, a worker takes a job's tasks only once {@link #admit} has named it. */
+    public void requireAdmission() {
+        faults.requireAdmission();
+    }
+
+    /**
+     * Gives a task to each worker that has answered the job's last one. The futures are by worker, and fail with {@link
+     * TaskFailedException} if it is lost.
+     */
+    public Map<String, CompletableFuture<Result>> askEach(String job, Supplier<Assignment> question) {
+        Map<String, CompletableFuture<Result>> answers = new LinkedHashMap<>();
+        present().filter(worker -> !worker.questions.containsKey(job)).forEach(worker -> {
+            OpenTask task = new OpenTask(question.get(), submitted++, worker);
+            tasks.put(task.id(), task);
+            worker.questions.put(job, task);
+            dispatcher.open(task);
+            dispatcher.enqueue(task);
+            answers.put(worker.poll.worker(), task.future);
+        });
+        return answers;
+    }
+
+    /**
+     * Admits the workers that have {@code answered}, but for the {@code blind}, and sets those and the silent aside. If
+     * only blind ones are left, the job's tasks are refused.
+     */
+    public void admit(String job, Set<String> answered, Map<String, String> blind) {
+        present().forEach(worker -> {
+            String id = worker.poll.worker();
+            if (blind.containsKey(id)) {
+                faults.exclude(worker, job, blind.get(id), ticks);
+            } else if (answered.contains(id)) {
+                faults.admit(worker, job);
+            } else if (worker.questions.containsKey(job)) {
+                faults.exclude(worker, job, "it takes too long to look at the job's input", ticks);
+            }
+        });
+        dispatcher.dispatchSoon();
+        if (!blind.isEmpty()
+                && knowsAllWorkers()
+                && present().allMatch(worker -> blind.containsKey(worker.poll.worker()))) {
+            Result.Refused refused = Result.Refused.of(new Refusal(
+                    Code.STORE_UNAVAILABLE, blind.values().iterator().next()));
+            List<OpenTask> ended = tasksOf(job).toList();
+            ended.forEach(this::remove);
+            ended.forEach(task -> task.future.completeExceptionally(new TaskFailedException(refused)));
+        }
+    }
+
+    /** Whether some worker could be admitted to the job, and is either due to be asked or the only hope. */
+    public boolean hasStrangers(String job) {
+        boolean anyAdmitted = present().anyMatch(worker -> faults.isAdmitted(worker, job));
+        return present()
+                .anyMatch(worker -> !faults.isAdmitted(worker, job)
+                        && !worker.questions.containsKey(job)
+                        && !(anyAdmitted && faults.isSetAside(worker, job)));
+    }
+
+    public boolean hasTasks(String job) {
+        return dispatcher.hasOpen(job);
+    }
+
     public void cancel(String job) {
-        List<OpenTask> ended = tasks.values().stream()
-                .filter(task -> task.assignment.job().equals(job))
-                .toList();
+        workers.values().forEach(worker -> worker.admitted.remove(job));
+        List<OpenTask> ended = tasksOf(job).toList();
         ended.forEach(this::remove);
         ended.forEach(task -> task.future.completeExceptionally(new CancellationException()));
     }
@@ -121,11 +183,13 @@ public final class Scheduler {
         if (worker.hasLeft()) {
             LOG.info("Worker {} has left, and handed back its tasks", poll.name());
             faults.forget(worker);
+            dropQuestions(worker);
             dispatcher.answer(worker);
             dispatcher.dispatchSoon();
         } else if (poll.wanted() > 0) {
             dispatcher.hold(worker);
         } else {
+            dispatcher.ask(worker);
             dispatcher.squeezeInListing(worker);
             dispatcher.answer(worker);
         }
@@ -174,6 +238,7 @@ public final class Scheduler {
                 if (!worker.hasLeft()) {
                     LOG.info("Worker {} is lost, with {} tasks", worker.poll.name(), worker.leases.size());
                 }
+                dropQuestions(worker);
                 List.copyOf(worker.leases).forEach(task -> lose(task, worker, "it has stopped several workers"));
             } else if (ticks - worker.heardAt > POLL_TICKS) {
                 dispatcher.answer(worker);
@@ -233,6 +298,19 @@ public final class Scheduler {
         return workers.values().stream().filter(worker -> !worker.hasLeft());
     }
 
+    private Stream<OpenTask> tasksOf(String job) {
+        return tasks.values().stream().filter(task -> task.job().equals(job));
+    }
+
+    /** A new leader has yet to hear of some workers. */
+    private boolean knowsAllWorkers() {
+        return ticks > 2 * POLL_TICKS + STALL_TICKS;
+    }
+
+    private void dropQuestions(KnownWorker worker) {
+        List.copyOf(worker.questions.values()).forEach(task -> fail(task, new Result.Lost(List.of())));
+    }
+
     private void forgetUnasked(KnownWorker worker) {
         if (!unasked.isEmpty()) {
             worker.poll.running().forEach(id -> unasked.remove(id, worker));
@@ -254,10 +332,8 @@ public final class Scheduler {
         Code workerFault = stall.workerFault();
         if (workerFault != null) {
             faults.setAside(worker, task.job(), stall.cause(), ticks);
-            // A full disk is waited out, like a full work store. A new leader has yet to hear of the other workers.
-            if (workerFault != Code.WORK_STORE
-                    && faults.affectsAll(task.job())
-                    && ticks > 2 * POLL_TICKS + STALL_TICKS) {
+            // A full disk is waited out, like a full work store.
+            if (workerFault != Code.WORK_STORE && faults.affectsAll(task.job()) && knowsAllWorkers()) {
                 fail(task, Result.Refused.of(new Refusal(workerFault, stall.cause())));
                 return;
             }
@@ -296,6 +372,9 @@ public final class Scheduler {
         stalls.moved();
         dispatcher.close(task);
         stalled.remove(task);
+        if (task.addressee != null) {
+            task.addressee.questions.remove(task.job(), task);
+        }
         for (KnownWorker worker : List.copyOf(task.holders)) {
             worker.release(task);
             worker.revoked.add(task.id());

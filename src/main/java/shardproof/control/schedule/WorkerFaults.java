@@ -10,30 +10,68 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The workers that are set aside, because their own clock, credentials, network or disk failed them. A worker is set
- * aside for one job, since each job has its own stores, and for a while only, since the fault may pass.
+ * aside for one job, since each job has its own stores, and for a while only, since the fault may pass. It
+ * must then be admitted anew.
  */
 final class WorkerFaults {
     private static final int SET_ASIDE_TICKS = 30 * TICKS_PER_SECOND;
 
     private final Table<String, KnownWorker, Fault> byJobAndWorker = HashBasedTable.create();
     private final IntSupplier workerCount;
+    private boolean admissionRequired;
 
-    private record Fault(String cause, long until) {}
+    private record Fault(String cause, long until, boolean ofView) {}
 
     WorkerFaults(IntSupplier workerCount) {
         this.workerCount = workerCount;
     }
 
     void setAside(KnownWorker worker, String job, String cause, long now) {
-        if (byJobAndWorker.put(job, worker, new Fault(cause, now + SET_ASIDE_TICKS)) == null) {
+        setAside(worker, job, new Fault(cause, now + SET_ASIDE_TICKS, false));
+    }
+
+    private void setAside(KnownWorker worker, String job, Fault fault) {
+        if (byJobAndWorker.put(job, worker, fault) == null) {
             LoggerFactory.getLogger(WorkerFaults.class)
-                    .info("Worker {} is set aside for the job {}: {}", worker.poll.name(), job, cause);
+                    .info("Worker {} is set aside for the job {}: {}", worker.poll.name(), job, fault.cause());
         }
     }
 
     /** Returns whether any worker may take more tasks than before. */
     boolean expire(long now) {
+        byJobAndWorker
+                .rowMap()
+                .forEach((job, faults) -> faults.forEach((worker, fault) -> {
+                    if (fault.until() <= now) {
+                        worker.admitted.remove(job);
+                    }
+                }));
         return byJobAndWorker.values().removeIf(fault -> fault.until() <= now);
+    }
+
+    void requireAdmission() {
+        admissionRequired = true;
+    }
+
+    boolean isAdmitted(KnownWorker worker, String job) {
+        return !admissionRequired || worker.admitted.contains(job);
+    }
+
+    /** A worker that was set aside for its view alone returns at once. */
+    void admit(KnownWorker worker, String job) {
+        Fault fault = byJobAndWorker.get(job, worker);
+        if (worker.admitted.add(job) && fault != null && fault.ofView()) {
+            byJobAndWorker.remove(job, worker);
+        }
+    }
+
+    void exclude(KnownWorker worker, String job, String cause, long now) {
+        worker.admitted.remove(job);
+        setAside(worker, job, new Fault(cause, now + SET_ASIDE_TICKS, true));
+    }
+
+    boolean isSetAside(KnownWorker worker, String job) {
+        return byJobAndWorker.contains(job, worker);
     }
 
     void forget(KnownWorker worker) {
@@ -46,7 +84,7 @@ final class WorkerFaults {
     }
 
     boolean mayRun(KnownWorker worker, OpenTask task) {
-        return !byJobAndWorker.contains(task.job(), worker) || affectsAll(task.job());
+        return isAdmitted(worker, task.job()) && (!isSetAside(worker, task.job()) || affectsAll(task.job()));
     }
 
     @Nullable

@@ -16,6 +16,7 @@ import shardproof.store.Store;
  * @param readers runs what may block or must not wait for the loop
  * @param random makes keys
  * @param relistTicks the ticks between listings that nobody asked for, or 0
+ * @param oneProcess whether the only worker runs in this process, and so sees the stores as the leader does
  */
 public record Environment(
         Executor loop,
@@ -24,12 +25,25 @@ public record Environment(
         RandomGenerator random,
         Store store,
         String workFolder,
-        long relistTicks) {
+        long relistTicks,
+        boolean oneProcess) {
 
     /** Time is counted in ticks, so a leader that was paused blames no worker for the silence. */
     public static final int TICKS_PER_SECOND = 10;
 
     private static final int ID_BYTES = 16;
+
+    /** For the leader of a cluster. */
+    public Environment(
+            Executor loop,
+            Executor readers,
+            InstantSource clock,
+            RandomGenerator random,
+            Store store,
+            String workFolder,
+            long relistTicks) {
+        this(loop, readers, clock, random, store, workFolder, relistTicks, false);
+    }
 
     /**
      * A future that ends as {@code future} does, but on the loop, even if it fails. The caller must be on the loop, or

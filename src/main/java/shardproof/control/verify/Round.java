@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.control.listing.ChangeDetector;
@@ -25,6 +24,7 @@ import shardproof.control.session.TaskFailedException;
 import shardproof.control.session.TaskFailures;
 import shardproof.ledger.Command;
 import shardproof.reconcile.Digest;
+import shardproof.reconcile.Verdict;
 import shardproof.rules.Decision;
 import shardproof.rules.Judge;
 import shardproof.rules.ShardState;
@@ -53,7 +53,6 @@ final class Round {
     private final String caller;
     private final String earlierRows;
     private final Set<Integer> sent = new TreeSet<>();
-    private CompletableFuture<Void> reread = Futures.done();
 
     Round(
             Session session,
@@ -124,16 +123,12 @@ final class Round {
     }
 
     private CompletableFuture<Void> decide(Map<Integer, CompletableFuture<ShardComparison>> opened, long listingTicks) {
-        List<ShardComparison> all = opened.values().stream()
+        List<ShardComparison> damaged = opened.values().stream()
                 .filter(compared -> !compared.isCompletedExceptionally())
                 .map(CompletableFuture::join)
+                .filter(found -> isJudged(found.shard()) && found.facts().needsJoin())
                 .toList();
-        List<ShardComparison> judged =
-                all.stream().filter(found -> isJudged(found.shard())).toList();
-        List<ShardComparison> damaged =
-                judged.stream().filter(found -> found.facts().needsJoin()).toList();
-        reread = rereadLosses(judged);
-        Map<Integer, CompletableFuture<DrillDown.Outcome>> drilled = drill(damaged, all);
+        Map<Integer, CompletableFuture<DrillDown.Outcome>> drilled = drill(damaged);
 
         List<CompletableFuture<List<Decision>>> quick = new ArrayList<>();
         List<CompletableFuture<List<Decision>>> slow = new ArrayList<>();
@@ -150,37 +145,23 @@ final class Round {
                         : CompletableFuture.allOf(commit(quick), commit(slow)));
     }
 
-    /** One bad read must not be reported as a loss of released rows. It may have given those rows to another shard. */
-    private CompletableFuture<Void> rereadLosses(List<ShardComparison> judged) {
-        List<ShardComparison> differing =
-                judged.stream().filter(found -> found.facts().differs()).toList();
-        return differing.stream().allMatch(found -> found.facts().released() == null)
-                ? Futures.done()
-                : sides.reread(
-                        stage.archive().join(),
-                        differing.stream().map(ShardComparison::shard).collect(Collectors.toSet()));
-    }
-
     /** A verdict of today's reader that stands is not made again. */
     private boolean isJudged(int shard) {
         ShardState state = listing.state().shard(shard);
         return state.standing() == null || state.isProvisional();
     }
 
-    private Map<Integer, CompletableFuture<DrillDown.Outcome>> drill(
-            List<ShardComparison> damaged, List<ShardComparison> all) {
+    private Map<Integer, CompletableFuture<DrillDown.Outcome>> drill(List<ShardComparison> damaged) {
         if (damaged.isEmpty()) {
             return Map.of();
         }
         phase("drilling down", damaged.size());
         ScanStage.Scans archive = stage.archive().join().scans();
-        Map<Integer, CompletableFuture<DrillDown.Outcome>> drilled = new DrillDown(
-                        session, failures, archive, listing.bytes())
+        return new DrillDown(session, failures, archive, listing.bytes())
                 .start(damaged.stream()
                         .map(found -> new DrillDown.Subject(
                                 found.shard(), found.source(), found.facts().comparison()))
                         .toList());
-        return new HiddenRows(sides, archive, all, review.voided()).confirmed(drilled, reread);
     }
 
     /** Completes with the shard's new decision, if it is to have one. */
@@ -214,20 +195,17 @@ final class Round {
         }
         return compared.thenCompose(found -> {
             Judge.Ruling ruling = Judge.decide(found.facts(), Judge.Drilled.NOTHING, Decision.Offences.UNKNOWN);
-            CompletableFuture<Judge.Ruling> confirmed = switch (ruling.verdict()) {
-                case MISMATCH -> explainLoss(found, ruling);
-                // A source may be refused for holding too few rows.
-                case REFUSED -> HiddenRows.confirmSource(sides, found).thenApply(done -> ruling);
-                default -> CompletableFuture.completedFuture(ruling);
-            };
-            return confirmed.thenApply(explained -> decisions.of(found, explained, Decision.Offences.UNKNOWN));
+            CompletableFuture<Judge.Ruling> explained = ruling.verdict() == Verdict.MISMATCH
+                    ? explainLoss(found, ruling)
+                    : CompletableFuture.completedFuture(ruling);
+            return explained.thenApply(ruled -> decisions.of(found, ruled, Decision.Offences.UNKNOWN));
         });
     }
 
     private CompletableFuture<Judge.Ruling> explainLoss(ShardComparison found, Judge.Ruling ruling) {
         ReleasedShard released = Objects.requireNonNull(ReleasedShard.of(session, listing, found.shard()));
-        return reread.thenCompose(same -> released.changedArchiveFiles(
-                        found.basis().source(), found.basis().archiveNode()))
+        return released.changedArchiveFiles(
+                        found.basis().source(), found.basis().archiveNode())
                 .thenApply(names -> new Judge.Ruling(
                         ruling.verdict(),
                         ruling.code(),
@@ -244,8 +222,9 @@ final class Round {
                         byShard.stream().flatMap(List::stream).toList(), session.environment.stamp(caller)))
                 .thenCompose(all -> detector.listAndRecord(
                                 List.of(), new ChangeDetector.Scope(listing.sourcesListed(), true), caller)
-                        .thenApply(again ->
-                                all.stream().filter(this::citesCurrentFiles).toList()))
+                        .thenApply(again -> all.stream()
+                                .filter(decision -> citesCurrentFiles(decision) && !isNewlyRefused(decision, again))
+                                .toList()))
                 .thenCompose(all -> {
                     all.forEach(decision -> sent.add(decision.shard()));
                     return Futures.inTurn(
@@ -253,6 +232,11 @@ final class Round {
                             entry -> session.commit(new Command.Decide(
                                     session.job.name(), entry, session.environment.stamp(caller), earlierRows)));
                 });
+    }
+
+    /** A marker of an unfinished export or of a table format may lie outside every digest, and then ends no generation. */
+    private boolean isNewlyRefused(Decision decision, ListingSnapshot again) {
+        return again.refusalOf(decision.shard()) != null && listing.refusalOf(decision.shard()) == null;
     }
 
     /** The ledger holds a decision only against its own shard's files of a live archive, but an offender may cite any. */

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
@@ -290,20 +289,6 @@ public record ScanStage(
                     }
                     return paged.pages();
                 }));
-    }
-
-    /**
-     * Reads again the archive files that hold rows of {@code shards}. It fails with a loss if a scan of one was wrong, so
-     * that the next round scans it again, and with a refusal if that happens twice.
-     */
-    CompletableFuture<Void> reread(Archive archive, Set<Integer> shards) {
-        return failures.all(archive.scans().batches(listing.bytes()).stream()
-                        .map(batch -> session.scans.watchSecondRead(
-                                FileRole.ARCHIVE,
-                                session.run(new Task.Reread(
-                                        batch.stored(), shards.stream().sorted().toList()))))
-                        .toList())
-                .thenRun(() -> {});
     }
 
     /** Stores a manifest node and, if its pages must be {@code whole}, checks them. */

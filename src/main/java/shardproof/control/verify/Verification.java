@@ -77,7 +77,7 @@ public final class Verification {
         runs = waiting.values();
         scope = shardsOf(run -> true);
 
-        caller = runs.stream().map(run -> run.stamp().by()).distinct().collect(Collectors.joining(", "));
+        caller = callersOf(runs);
         afresh = runs.stream().anyMatch(Run::afresh);
     }
 
@@ -218,8 +218,10 @@ public final class Verification {
         if (note == null && state.doubt() != null && !state.standing().isEmpty()) {
             note = "a verdict's files cannot be read again: " + state.doubt();
         }
-        List<Request.Claim> claims = state.runs().headMap(lastRun + 1).values().stream()
+        List<Run> releasing = state.runs().headMap(lastRun + 1).values().stream()
                 .filter(run -> note == null && run.release())
+                .toList();
+        List<Request.Claim> claims = releasing.stream()
                 .flatMap(run -> run.shards().stream())
                 .filter(shard -> scope.contains(shard) && state.shard(shard).verdict() == Verdict.VERIFIED)
                 .distinct()
@@ -229,7 +231,7 @@ public final class Verification {
             return Futures.done();
         }
         meter.phase("releasing");
-        return ReleaseCheck.run(session, detector, new Request.Check(null, claims, true), caller)
+        return ReleaseCheck.run(session, detector, new Request.Check(null, claims, true), callersOf(releasing))
                 .thenAccept(checked -> checked.outcomes().stream()
                         .filter(outcome -> outcome.refusal() != null)
                         .findFirst()
@@ -266,6 +268,10 @@ public final class Verification {
                 .toList();
         return session.commit(
                 refusals, part -> new Command.Decide(session.job.name(), part, session.environment.stamp(caller)));
+    }
+
+    private static String callersOf(Collection<Run> runs) {
+        return runs.stream().map(run -> run.stamp().by()).distinct().collect(Collectors.joining(", "));
     }
 
     private List<Integer> shardsOf(Predicate<Run> which) {

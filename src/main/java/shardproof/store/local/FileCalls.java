@@ -29,6 +29,9 @@ interface FileCalls {
      */
     boolean readIfListed(StoredFile file, long offset, MemorySegment into) throws IOException;
 
+    /** Drops the file's clean pages from the system's cache, if this platform can. */
+    default void uncache(String path) throws IOException {}
+
     /** Writes to the disk all that lies below the folder, on the folder's own file system at least. */
     void sync(String folder) throws IOException;
 

@@ -36,6 +36,7 @@ final class Linux {
     private static final int O_CLOEXEC = 0x80000;
     private static final int AT_SYMLINK_NOFOLLOW = 0x100;
     private static final int AT_EMPTY_PATH = 0x1000;
+    private static final int POSIX_FADV_DONTNEED = 4;
     private static final int DT_DIR = 4;
     private static final int ENOENT = 2;
     private static final int EINTR = 4;
@@ -57,6 +58,7 @@ final class Linux {
     private static final int SYS_CLOSE = 3;
     private static final int SYS_PREAD = 17;
     private static final int SYS_GETDENTS64 = 217;
+    private static final int SYS_FADVISE = 221;
     private static final int SYS_OPENAT = 257;
     private static final int SYS_FSTATAT = 262;
     private static final int SYS_SYNCFS = 306;
@@ -112,6 +114,10 @@ final class Linux {
     /** The descriptor is gone whatever the call answers, so it is never repeated. */
     void close(int descriptor) {
         callOnce(SYS_CLOSE, descriptor, 0, 0, 0);
+    }
+
+    void uncache(int file) throws IOException {
+        call(SYS_FADVISE, file, 0, 0, POSIX_FADV_DONTNEED);
     }
 
     void syncFileSystem(int descriptor) throws IOException {

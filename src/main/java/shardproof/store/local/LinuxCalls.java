@@ -44,6 +44,17 @@ final class LinuxCalls implements FileCalls {
     }
 
     @Override
+    public void uncache(String path) throws IOException {
+        Linux linux = Linux.ofThread();
+        int descriptor = linux.openFile(LocalPaths.bytes(path), false);
+        try {
+            linux.uncache(descriptor);
+        } finally {
+            linux.close(descriptor);
+        }
+    }
+
+    @Override
     public void sync(String folder) throws IOException {
         Linux linux = Linux.ofThread();
         int descriptor = linux.openFolder(Linux.NO_FOLDER, LocalPaths.bytes(folder), true);

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import shardproof.common.AtomicFiles;
@@ -68,6 +69,24 @@ public final class LocalStore implements Store {
             return search.apply(Mounts.read(), LocalPaths.resolve(folder));
         } catch (IOException e) {
             throw LocalPaths.explain(folder, e);
+        }
+    }
+
+    @Override
+    public Map<String, String> mounts(String folder) throws IOException {
+        try {
+            return Mounts.read().contents(LocalPaths.resolve(folder), folder);
+        } catch (IOException e) {
+            throw LocalPaths.explain(folder, e);
+        }
+    }
+
+    @Override
+    public void uncache(StoredFile file) {
+        try {
+            calls.uncache(file.path());
+        } catch (IOException e) {
+            // The read that follows meets the same failure, and knows what it means.
         }
     }
 

@@ -9,8 +9,10 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -32,6 +34,11 @@ record Mounts(List<Mount> mounts) {
 
         boolean isInMemory() {
             return Set.of("tmpfs", "ramfs", "devtmpfs", "hugetlbfs").contains(type);
+        }
+
+        /** The device number is left out, since it changes whenever an idle share is mounted anew. */
+        String content() {
+            return type + " " + source + " " + root;
         }
 
         /** The path within the file system of a folder at or below the mount point. */
@@ -85,12 +92,23 @@ record Mounts(List<Mount> mounts) {
 
     /** The point of the first mount of a kind that holds the folder or lies below it. */
     private Optional<String> find(String folder, Predicate<Mount> kind) {
-        Optional<Mount> holder =
-                above(folder).reduce((first, later) -> later.point.length() >= first.point.length() ? later : first);
-        return Stream.concat(holder.stream(), below(folder))
+        return Stream.concat(holder(folder).stream(), below(folder))
                 .filter(kind)
                 .map(Mount::point)
                 .findFirst();
+    }
+
+    /** Names what is mounted at the folder and below it, by paths that begin with the folder's other {@code spelling}. */
+    Map<String, String> contents(String folder, String spelling) {
+        Map<String, String> contents = new TreeMap<>();
+        holder(folder).ifPresent(mount -> contents.put(spelling, mount.content()));
+        below(folder)
+                .forEach(mount -> contents.put(spelling + mount.point.substring(folder.length()), mount.content()));
+        return contents;
+    }
+
+    private Optional<Mount> holder(String folder) {
+        return above(folder).reduce((first, later) -> later.point.length() >= first.point.length() ? later : first);
     }
 
     /** The folder, and each mount point below it. */

@@ -1,0 +1,133 @@
+package shardproof.worker;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
+import shardproof.store.NoSuchBucketException;
+import shardproof.store.PathRange;
+import shardproof.store.Store;
+import shardproof.store.WorkerFaultException;
+import shardproof.task.Result;
+import shardproof.task.Task;
+import shardproof.workstore.ReadAhead;
+
+/**
+ * What one node sees of a job's input. The leader compares the nodes' views before a listing. A mount can also fail
+ * afterwards, so a worker reports no absence once it has lost one that it had then.
+ */
+public final class Sight {
+    private final Store store;
+    private final List<String> roots;
+
+    /** By folder, its {@link Store#mounts} at the last look. */
+    private final Map<String, Map<String, String>> mounts = new ConcurrentHashMap<>();
+
+    interface Work {
+        Result run() throws IOException;
+    }
+
+    public Sight(Store store, List<String> roots) {
+        this.store = store;
+        this.roots = roots;
+    }
+
+    public Result.Seen look(Task.Look task) throws IOException {
+        Set<String> found = new TreeSet<>();
+        Set<String> points = new TreeSet<>();
+        Map<String, String> failed = new TreeMap<>();
+        ReadAhead.forPath(task.signs().getLast()).forEach(task.signs(), _ -> 0, this::look, (_, seen) -> {
+            found.addAll(seen.found());
+            points.addAll(seen.mounts());
+            failed.putAll(seen.failed());
+        });
+        return new Result.Seen(found, points, failed);
+    }
+
+    /** Does a task's work, and blames this worker for a fault or an identity that a lost mount could explain. */
+    Result whileMounted(Work work) throws IOException {
+        Result result;
+        try {
+            result = work.run();
+        } catch (RefusalException e) {
+            requireMounted(roots);
+            throw e;
+        }
+        if (result instanceof Result.Partial || result instanceof Result.Identified) {
+            requireMounted(roots);
+        }
+        return result;
+    }
+
+    void requireMounted(List<String> folders) throws IOException {
+        for (String folder : folders) {
+            String lost = lostMount(folder);
+            if (lost != null) {
+                throw new WorkerFaultException(Code.STORE_UNAVAILABLE, lost + ": is no longer mounted on this worker");
+            }
+        }
+    }
+
+    private @Nullable String lostMount(String folder) throws IOException {
+        for (Map.Entry<String, String> mount :
+                mounts.getOrDefault(folder, Map.of()).entrySet()) {
+            if (!isMounted(folder, mount)) {
+                // An idle share is unmounted, and comes back when it is entered.
+                var _ = firstFile(mount.getKey());
+                if (!isMounted(folder, mount)) {
+                    return mount.getKey();
+                }
+            }
+        }
+        return null;
+    }
+
+    private boolean isMounted(String folder, Map.Entry<String, String> mount) throws IOException {
+        return mount.getValue().equals(store.mounts(folder).get(mount.getKey()));
+    }
+
+    private Result.Seen look(String sign) {
+        try {
+            if (!sign.endsWith("/")) {
+                return new Result.Seen(exists(sign) ? Set.of(sign) : Set.of(), Set.of(), Map.of());
+            }
+            String first = firstFile(sign);
+            Map<String, String> now = store.mounts(sign);
+            mounts.put(sign, now);
+            return new Result.Seen(
+                    first == null ? Set.of() : new TreeSet<>(List.of(sign, first)), now.keySet(), Map.of());
+        } catch (NoSuchBucketException e) {
+            return new Result.Seen(Set.of(), Set.of(), Map.of());
+        } catch (IOException e) {
+            mounts.remove(sign);
+            return new Result.Seen(Set.of(), Set.of(), Map.of(sign, String.valueOf(e.getMessage())));
+        }
+    }
+
+    private @Nullable String firstFile(String folder) throws IOException {
+        return find(folder, PathRange.ALL, _ -> true);
+    }
+
+    /** A listing needs no right that the job does not need anyway. */
+    private boolean exists(String file) throws IOException {
+        return find(file.substring(0, file.lastIndexOf('/') + 1), new PathRange(null, file), file::equals) != null;
+    }
+
+    private @Nullable String find(String folder, PathRange range, Predicate<String> wanted) throws IOException {
+        AtomicReference<String> found = new AtomicReference<>();
+        store.listing().visit(folder, range, file -> {
+            if (wanted.test(file.path())) {
+                found.set(file.path());
+            }
+            return found.get() == null;
+        });
+        return found.get();
+    }
+}
