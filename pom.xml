@@ -77,12 +77,11 @@
       <artifactId>apache5-client</artifactId>
       <version>2.59.7</version>
     </dependency>
-    <!-- The SDK loads these by name for assumed roles, web identities and single sign-on. -->
+    <!-- For assumed roles and web identities. The SDK loads the three after it by name, for single sign-on. -->
     <dependency>
       <groupId>software.amazon.awssdk</groupId>
       <artifactId>sts</artifactId>
       <version>2.59.7</version>
-      <scope>runtime</scope>
       <exclusions>
         <exclusion>
           <groupId>software.amazon.awssdk</groupId>

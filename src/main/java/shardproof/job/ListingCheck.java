@@ -140,11 +140,8 @@ public final class ListingCheck {
                 for (StoredFile report : around.rdsReports()) {
                     read(report, around.store());
                 }
-                for (String parent : around.partitionedParents()) {
-                    if (around.holdsFiles(parent + TEMPORARY) || isLocalFolder(parent + TEMPORARY)) {
-                        unfinished.add(parent);
-                    }
-                }
+                unfinished.addAll(around.unfinishedParents(
+                        !layout.sourceFolders().holding(topFolder).isEmpty()));
             }
         }
         tables.values().forEach(path -> refuseTable(path, archive));
@@ -182,7 +179,7 @@ public final class ListingCheck {
         }
     }
 
-    private static boolean isLocalFolder(String folder) {
+    static boolean isLocalFolder(String folder) {
         try {
             return folder.startsWith("/") && Files.isDirectory(Path.of(folder), LinkOption.NOFOLLOW_LINKS);
         } catch (InvalidPathException e) {

@@ -31,6 +31,7 @@ public final class Surroundings {
     private static final int RDS_LEVELS = 3;
 
     private static final int MAX_REPORTS = 10_000;
+    private static final int MAX_TEMPORARY_FILES = 50_000;
 
     private final Store store;
     private final Listing listing;
@@ -93,9 +94,7 @@ public final class Surroundings {
         if (source) {
             // RDS exports to S3. A local folder that may be entered but not read, such as a home, is ordinary.
             var _ = Stores.isRemote(topFolder) ? rdsReports() : null;
-            for (String parent : partitionedParents()) {
-                var _ = holdsFiles(parent + ListingCheck.TEMPORARY);
-            }
+            var _ = unfinishedParents(true);
         }
         return closed.stream().findFirst();
     }
@@ -111,22 +110,37 @@ public final class Surroundings {
                                 .filter(file -> Layout.folderOf(file.path()).equals(ancestor)));
     }
 
-    /** The folders of which the top folder is a partition {@code name=value}: one job writes all of those. */
-    List<String> partitionedParents() {
-        List<String> parents = new ArrayList<>();
+    /**
+     * The folders above whose {@code _temporary/} belongs to the export of the top folder. Any other may be an unrelated
+     * job's, which must not refuse every job on the machine.
+     *
+     * @param ofOneShard whether the top folder is a shard's own, so that one job writes it and those beside it
+     */
+    List<String> unfinishedParents(boolean ofOneShard) throws IOException {
+        List<String> ofOneJob = new ArrayList<>();
         String folder = topFolder;
         for (String ancestor : ancestors) {
-            if (folder.indexOf('=', ancestor.length()) < 0) {
+            boolean isPartition = folder.indexOf('=', ancestor.length()) >= 0;
+            if (!isPartition && !(ofOneShard && ofOneJob.isEmpty())) {
                 break;
             }
-            parents.add(ancestor);
+            ofOneJob.add(ancestor);
             folder = ancestor;
         }
-        return parents;
+        return atOnce(ancestors, List.of(ListingCheck.TEMPORARY), (ancestor, name) -> {
+            String temporary = ancestor + name;
+            boolean unfinished = ofOneJob.contains(ancestor)
+                    ? !list(temporary, PathRange.ALL, 1).isEmpty() || ListingCheck.isLocalFolder(temporary)
+                    : holdsFolder(temporary, topFolder.substring(ancestor.length() - 1));
+            return unfinished ? Stream.of(ancestor) : Stream.empty();
+        });
     }
 
-    boolean holdsFiles(String folder) throws IOException {
-        return !list(folder, PathRange.ALL, 1).isEmpty();
+    /** Each task of Spark or Hadoop repeats the output's folders below its own. A cut list rules nothing out. */
+    private boolean holdsFolder(String temporary, String relative) throws IOException {
+        List<StoredFile> files = list(temporary, PathRange.ALL, MAX_TEMPORARY_FILES);
+        return files.size() == MAX_TEMPORARY_FILES
+                || files.stream().anyMatch(file -> file.path().indexOf(relative, temporary.length() - 1) >= 0);
     }
 
     /** Looks for each name in each folder. Every listing of the job waits for this, so remote looks overlap. */

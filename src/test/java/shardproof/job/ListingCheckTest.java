@@ -54,6 +54,10 @@ class ListingCheckTest {
             s/{shard}/t | s/0/t/a s/0/u/_temporary/a s/1/_temporary/a | 1 export-unfinished
             s/day=1/{shard} | s/day=1/0/a s/_temporary/0/a | 0-3 export-unfinished
             s/{shard} | s/0/a _temporary/0/a archive/_temporary/a | ''
+            s/shard-0 | s/shard-0/a s/_temporary/0/task/shard-1/a | 0 export-unfinished
+            s/shard-0/t | s/shard-0/t/a s/_temporary/0/task/shard-0/t/a | 0 export-unfinished
+            s/shard-0/t | s/shard-0/t/a s/_temporary/0/task/other/t/a _temporary/0/a | ''
+            s/{shard} | s/0/a _temporary/0/task/s/0/a | 0-3 export-unfinished
             s/{*}-{shard}-{*} | s/db-1-2027/a s/db-2-03-x/a | 2-3 path-unmatched
             s/{shard} | s/0/a s/1/_delta_log/0.json | 1 table-format
             s/{shard} | s/0/a s/0/_temporary/a s/.hoodie/hoodie.properties | 0-3 table-format

@@ -1,6 +1,13 @@
 package shardproof.store.s3;
 
+import com.google.common.base.Throwables;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
@@ -84,9 +91,9 @@ final class Credentials implements AutoCloseable {
         }
     }
 
-    private @Nullable AwsCredentials replaceProvider() {
-        AwsCredentialsProvider fresh = source.provider.get();
-        AwsCredentials keys = tryResolve(fresh);
+    private @Nullable AwsCredentials replaceProvider() throws InterruptedIOException {
+        AwsCredentialsProvider fresh = tryCreate();
+        AwsCredentials keys = fresh == null ? null : tryResolve(fresh);
         if (keys == null) {
             long now = System.nanoTime();
             boolean continues = failures != null
@@ -115,12 +122,32 @@ final class Credentials implements AutoCloseable {
                         < policy.attemptLimit().toNanos();
     }
 
-    /** A provider's own message can quote a helper's output, and so a secret. */
-    private static @Nullable AwsCredentials tryResolve(AwsCredentialsProvider provider) {
+    /** Null if the files that it reads are malformed just now. */
+    private @Nullable AwsCredentialsProvider tryCreate() {
         try {
-            return provider.resolveCredentials();
+            return source.provider.get();
         } catch (RuntimeException e) {
             return null;
+        }
+    }
+
+    /** A provider's own message can quote a helper's output, and so a secret. The SDK lets a helper run for ever. */
+    private @Nullable AwsCredentials tryResolve(AwsCredentialsProvider provider) throws InterruptedIOException {
+        FutureTask<AwsCredentials> keys = new FutureTask<>(provider::resolveCredentials);
+        if (source.isHelper) {
+            Thread.startVirtualThread(keys);
+        } else {
+            keys.run();
+        }
+        try {
+            return keys.get(policy.helperLimit().toNanos(), TimeUnit.NANOSECONDS);
+        } catch (ExecutionException | TimeoutException e) {
+            Throwables.throwIfInstanceOf(Objects.requireNonNullElse(e.getCause(), e), Error.class);
+            return null;
+        } catch (InterruptedException e) {
+            throw Retries.interrupted();
+        } finally {
+            keys.cancel(true);
         }
     }
 

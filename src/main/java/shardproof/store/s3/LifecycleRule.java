@@ -28,8 +28,7 @@ record LifecycleRule(
         @Nullable Instant date) {
 
     /** Reads an answer to GetBucketLifecycleConfiguration. */
-    static List<LifecycleRule> parseAll(byte[] xml) throws RetryableException {
-        XmlElement root = XmlElement.parse(xml);
+    static List<LifecycleRule> parseAll(XmlElement root) throws RetryableException {
         // SeaweedFS calls the root Lifecycle. A store that does not know the request answers with a listing.
         if (!root.name().startsWith("Lifecycle")) {
             throw new RetryableException("S3 sent " + root.name() + " in place of lifecycle rules");

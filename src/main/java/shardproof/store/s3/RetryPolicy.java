@@ -17,6 +17,11 @@ public record RetryPolicy(int attempts, Duration firstPause, Duration stall) {
         return stall.multipliedBy(8);
     }
 
+    /** For one run of a program or service that gives keys. Two fit into {@link #attemptLimit}. */
+    Duration helperLimit() {
+        return stall.multipliedBy(4);
+    }
+
     /** Between two tries of something that is waited for, such as a throttled request or a credential helper. */
     Duration longestPause() {
         return firstPause.multipliedBy(20);

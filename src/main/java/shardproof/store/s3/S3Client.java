@@ -127,7 +127,8 @@ final class S3Client implements AutoCloseable {
             }
             S3Error error = S3Error.of(response);
             Optional<String> otherRegion = error.region().filter(region -> !region.equals(location.region));
-            if (isThrottled(request, error)) {
+            // Rejected keys may have been rotated or corrected since they were read.
+            if (isThrottled(request, error) || (error.rejectsKeys() && ++renewals == 1 && credentials.renew(keys))) {
                 continue;
             }
             if (response.status() == 307 && ++redirects <= MOST_REDIRECTS) {

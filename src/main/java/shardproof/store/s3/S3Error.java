@@ -22,6 +22,8 @@ record S3Error(int status, String code, String message, Optional<String> region)
             Set.of("RequestTimeout", "IncompleteBody", "BadDigest", "XAmzContentChecksumMismatch", "OperationAborted");
     private static final Set<String> THROTTLING_CODES =
             Set.of("SlowDown", "RequestLimitExceeded", "TooManyRequests", "TooManyRequestsException");
+    private static final Set<String> WRONG_KEYS_CODES =
+            Set.of("InvalidAccessKeyId", "SignatureDoesNotMatch", "InvalidToken", "InvalidTokenId");
 
     /** A lasting answer that has no exception of its own. */
     static final class Rejected extends IOException {
@@ -79,15 +81,20 @@ record S3Error(int status, String code, String message, Optional<String> region)
         return code.equals("ExpiredToken") || code.equals("TokenRefreshRequired");
     }
 
+    boolean rejectsKeys() {
+        return WRONG_KEYS_CODES.contains(code);
+    }
+
     IOException toException(S3Path path) {
+        if (rejectsKeys()) {
+            return new WorkerFaultException(Code.CREDENTIALS, path.root() + ": the keys are not accepted: " + cause());
+        }
         return switch (code) {
             case "NoSuchKey" -> new NoSuchFileException(path.toString(), null, "no such file");
             case "NoSuchBucket" -> new NoSuchBucketException(path.toString());
             case "RequestTimeTooSkewed" ->
                 new WorkerFaultException(
                         Code.STORE_UNAVAILABLE, path.root() + ": this machine's clock is wrong: " + cause());
-            case "InvalidAccessKeyId", "SignatureDoesNotMatch", "InvalidToken", "InvalidTokenId" ->
-                new WorkerFaultException(Code.CREDENTIALS, path.root() + ": the keys are not accepted: " + cause());
             case "InvalidObjectState" -> new Rejected(path, this, " (restore the object from its archive tier first)");
             default -> isPassing() ? new RetryableException(cause()) : new Rejected(path, this, "");
         };

@@ -38,13 +38,26 @@ final class S3Retention implements Retention {
         S3Path bucket = new S3Path(folder.bucket(), "");
         S3Request request = new S3Request("GET", bucket, Map.of("lifecycle", ""), Map.of(), null);
         try {
-            rules = client.retries(bucket)
-                    .run(() -> LifecycleRule.parseAll(client.send(request, null).body()));
+            rules = client.retries(bucket).run(() -> {
+                XmlElement configuration =
+                        XmlElement.parse(client.send(request, null).body());
+                requireNoRemovedRule(bucket, configuration);
+                return LifecycleRule.parseAll(configuration);
+            });
         } catch (NoSuchFileException e) {
             rules = List.of();
         } catch (S3Error.Rejected e) {
             rules = e.code().equals("NoSuchLifecycleConfiguration") ? List.of() : null;
             whyNoRules = String.valueOf(e.getMessage());
+        }
+    }
+
+    /** SeaweedFS stamps a rule's lifetime on each file. After the rule's removal, only an empty answer betrays that. */
+    private void requireNoRemovedRule(S3Path bucket, XmlElement configuration) throws IOException {
+        if (client.vendor(bucket) == Vendor.SEAWEEDFS
+                && configuration.all("Rule").findAny().isEmpty()) {
+            throw new IOException(bucket + ": had a lifecycle rule, and SeaweedFS still deletes the files that were"
+                    + " written under it, without saying which. Copy the archive to a bucket that never had one");
         }
     }
 

@@ -1,7 +1,6 @@
 package shardproof.store.s3;
 
 import com.google.common.base.Ascii;
-import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.net.URI;
@@ -35,9 +34,9 @@ import software.amazon.awssdk.services.s3.endpoints.S3EndpointProvider;
  * Amazon's own tools, but a profile that a location names outranks the variables.
  */
 public final class S3Settings {
-    /** What other servers than Amazon's expect in a signature unless they are told otherwise. */
     private static final int HIGHEST_PORT = 65_535;
 
+    /** What other servers than Amazon's expect in a signature unless they are told otherwise. */
     private static final String USUAL_REGION = "us-east-1";
 
     private final Map<String, String> variables;
@@ -106,11 +105,7 @@ public final class S3Settings {
         if (namedProfile != null && files.profile(namedProfile).isEmpty()) {
             throw fault("there is no AWS profile " + namedProfile + " on this machine; add it to ~/.aws/config");
         }
-        Optional<String> ownEndpoint = property(files, "services")
-                .flatMap(name -> files.getSection("services", name))
-                .flatMap(section -> section.property("s3.endpoint_url"))
-                .or(() -> property(files, "endpoint_url"));
-        Optional<String> endpoint = choose(ownEndpoint, "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL")
+        Optional<String> endpoint = choose(ownEndpoint(files, "s3"), "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL")
                 .filter(_ -> !flag(files, "ignore_configured_endpoint_urls"));
         if (endpoint.isPresent() && !isServerUrl(endpoint.get())) {
             throw fault("the S3 endpoint '" + endpoint.get() + "' is not of the form https://host[:port], with a port"
@@ -125,7 +120,7 @@ public final class S3Settings {
                 region,
                 flag(files, "use_fips_endpoint"),
                 flag(files, "use_dualstack_endpoint"),
-                credentials(files));
+                credentials(files, region));
     }
 
     /** Whether requests can be signed for this address and sent to it. */
@@ -138,7 +133,7 @@ public final class S3Settings {
         }
     }
 
-    private Credentials.Source credentials(ProfileFile files) {
+    private Credentials.Source credentials(ProfileFile files, String region) {
         String advice = "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE";
         Optional<AwsCredentials> keys = variable("AWS_ACCESS_KEY_ID")
                 .flatMap(id -> variable("AWS_SECRET_ACCESS_KEY").map(secret -> keys(id, secret)));
@@ -157,7 +152,7 @@ public final class S3Settings {
                 namedProfile == null && variable("AWS_WEB_IDENTITY_TOKEN_FILE").isPresent();
         // The SDK's chain would pass from a failing helper to the machine's role, which is another identity.
         if (!ofMachine || namedProfile != null || (profileHasHelper && !hasWebIdentity)) {
-            return new Credentials.Source(this::profileProvider, profileHasHelper, advice);
+            return new Credentials.Source(() -> profileProvider(region), profileHasHelper, advice);
         }
         boolean inContainer = variable("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI", "AWS_CONTAINER_CREDENTIALS_FULL_URI")
                 .isPresent();
@@ -165,11 +160,26 @@ public final class S3Settings {
                 () -> DefaultCredentialsProvider.builder().build(), hasWebIdentity || inContainer, advice);
     }
 
-    private AwsCredentialsProvider profileProvider() {
-        return ProfileCredentialsProvider.builder()
-                .profileFile(Suppliers.memoize(this::files))
-                .profileName(profileName())
+    private Optional<String> ownEndpoint(ProfileFile files, String service) {
+        return property(files, "services")
+                .flatMap(name -> files.getSection("services", name))
+                .flatMap(section -> section.property(service + ".endpoint_url"))
+                .or(() -> property(files, "endpoint_url"));
+    }
+
+    /** The SDK would ask for a role at the process's endpoint, whatever the profile's own is. */
+    private AwsCredentialsProvider profileProvider(String region) {
+        ProfileFile files = files();
+        Optional<String> endpoint = ownEndpoint(files, "sts")
+                .filter(_ -> namedProfile != null && !flag(files, "ignore_configured_endpoint_urls"));
+        Optional<String> source = property(files, "role_arn").flatMap(_ -> property(files, "source_profile"));
+        AwsCredentialsProvider keys = ProfileCredentialsProvider.builder()
+                .profileFile(files)
+                .profileName(endpoint.flatMap(_ -> source).orElse(profileName()))
                 .build();
+        return endpoint.isPresent() && source.isPresent()
+                ? new AssumedRole(files.profile(profileName()).orElseThrow(), URI.create(endpoint.get()), region, keys)
+                : keys;
     }
 
     private AwsCredentials keys(String id, String secret) {

@@ -3,6 +3,7 @@ package shardproof.store.s3;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -418,6 +419,65 @@ class AmazonTest {
         assertThat(requests)
                 .extracting(request -> request.scope().substring(0, 5))
                 .containsExactly("key13", "key14");
+    }
+
+    @Test
+    void aHelperThatNeverAnswersIsGivenUp() throws IOException {
+        Path config = Files.writeString(folder.resolve("config"), "[default]\ncredential_process = sleep 20");
+        Map<String, String> variables = new HashMap<>(server.environment("http://s3.test"));
+        variables.remove("AWS_ACCESS_KEY_ID");
+        variables.put("AWS_CONFIG_FILE", config.toString());
+        Store helped = open(variables, IMPATIENT);
+
+        assertTimeoutPreemptively(
+                Duration.ofSeconds(19),
+                () -> assertThatThrownBy(() -> helped.read(file.path())).isInstanceOf(WorkerFaultException.class));
+    }
+
+    @Test
+    void correctedKeysAreReadWithoutARestart() throws IOException {
+        String profile = "[profile cold]\naws_secret_access_key = s\naws_access_key_id = ";
+        serve(request ->
+                request.scope().startsWith("new/") ? bucket.answer(request) : Answer.error(403, "InvalidAccessKeyId"));
+        Store cold = withConfig(profile + "old").withProfiles(Map.of("s3://data/", "cold"));
+        assertThatThrownBy(() -> cold.read(file.path())).isInstanceOf(WorkerFaultException.class);
+        assertThat(requests).hasSize(1);
+
+        Files.writeString(folder.resolve("config"), profile + "new");
+
+        assertThat(cold.read(file.path())).isEqualTo(CONTENT);
+    }
+
+    @Test
+    void aProfilesRoleIsAskedOfItsOwnEndpoint() throws IOException {
+        serve(request -> request.method().equals("POST") ? Answer.text(200, """
+                <AssumeRoleResponse><AssumeRoleResult><Credentials><AccessKeyId>role</AccessKeyId>
+                <SecretAccessKey>s</SecretAccessKey><SessionToken>t</SessionToken>
+                <Expiration>2099-01-01T00:00:00Z</Expiration></Credentials></AssumeRoleResult></AssumeRoleResponse>
+                """) : bucket.answer(request));
+        Store cold = withConfig("""
+                [profile base]
+                aws_access_key_id = base
+                aws_secret_access_key = s
+                [profile cold]
+                role_arn = arn:aws:iam::123456789012:role/reader
+                source_profile = base
+                region = us-east-1
+                endpoint_url = http://127.0.0.2:%d
+                """.formatted(server.port())).withProfiles(Map.of("s3://data/", "cold"));
+
+        // The process's own endpoint, which is this server too, so that no mistake sends a request elsewhere.
+        System.setProperty("aws.endpointUrlSts", "http://127.0.0.1:" + server.port());
+        try {
+            assertThat(cold.read(file.path())).isEqualTo(CONTENT);
+        } finally {
+            System.clearProperty("aws.endpointUrlSts");
+        }
+
+        assertThat(requests)
+                .extracting(request -> request.address().getHostAddress() + " "
+                        + request.scope().substring(0, 4))
+                .containsExactly("127.0.0.2 base", "127.0.0.2 role");
     }
 
     @Test

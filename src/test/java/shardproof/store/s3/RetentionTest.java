@@ -167,6 +167,15 @@ class RetentionTest {
     }
 
     @Test
+    void aRemovedRuleStillCountsOnSeaweedFs() throws IOException {
+        enable();
+        assertThat(expiry()).isNull();
+
+        vendor = "SeaweedFS 30GB 4.18";
+        assertThatThrownBy(this::expiry).hasMessageContainingAll("s3://data/", "had a lifecycle rule");
+    }
+
+    @Test
     void aFileThatIsListedButGoneIsToldFromAFailingRequest() {
         head = Answer.error(412, "PreconditionFailed");
         assertThatThrownBy(this::expiry).isInstanceOf(ListedButAbsentException.class);
