@@ -12,7 +12,10 @@
  *
  * Sizes: N nodes, TERMS and ENTRIES up to 3, RESTARTS. To make five nodes tractable, only the first CANDIDATES
  * stand for election, and they poll from the last node to the first.
- * MARKS adds the high-water marks in the work store, with which a majority can stand in for all nodes.
+ * MARKS adds the high-water marks in the work store, with which a majority can stand in for all nodes. On top of it:
+ *   LATE           a write of a mark times out, and lands at any later time
+ *   STRAY          the last node has a work store of its own
+ *   ALL_BACK       every disk loses its last entry at once. From then on, only the marks must be honoured.
  *
  * Each of these must fail:
  *   NO_FENCE       a node trusts its disk
@@ -29,6 +32,9 @@
  *   NO_MARGIN      the floor leaves out the terms in which a node may vote without a new mark
  *   OPEN_EARLY     a node that the marks admitted counts as sound before it has followed a later leader
  *   NEVER_BY_MARKS claims that no stale node that the marks admitted ever leads and reports
+ *   OVERWRITE      with LATE: a node's marks share one file, so the last write to land decides
+ *   TRUSTS_STORE   with STRAY: a node relies on its mark without having seen that a majority shares its store
+ *   UNREAD_ABSENT  with ALL_BACK: marks that cannot be read count as absent
  */
 
 #define MAJORITY (N / 2 + 1)
@@ -71,6 +77,12 @@ byte poller = NOBODY, polled, unsteady, polledTerm, polledLast;
 /* The work store: the highest term and position in any node's mark. */
 byte markTerm, markLast;
 
+/* One more than the position in a write that has timed out, or 0. */
+byte inFlight;
+
+/* Whether the poller failed to read the marks. */
+bool unread;
+
 /* What a leader has marked, and who has acknowledged a barrier since. */
 byte marked[N], witnesses[N];
 
@@ -82,6 +94,23 @@ byte byMarks;
 
 /* History, which no node can read. */
 byte stale, everStale, restarts, termsLed, committed[TERMS + 1], reported[TERMS + 1];
+
+/* One more than the marked position when every disk went back, or 0. */
+byte owed;
+
+#define CHECK(claim) assert(owed || (claim))
+
+#ifdef STRAY
+#define SHARES(n) ((n) != N - 1)
+#else
+#define SHARES(n) true
+#endif
+
+#ifdef TRUSTS_STORE
+#define RELIES(n) true
+#else
+#define RELIES(n) SHARES(n)
+#endif
 
 hidden byte k, entries;
 
@@ -98,7 +127,7 @@ hidden byte k, entries;
 #endif
 
 #if defined(MARKS) && !defined(UNMARKED_VOTE)
-#define IS_COVERED(t) ((t) <= MAX(markTerm, commonTerm) + MARGIN)
+#define IS_COVERED(t) ((t) <= MAX((RELIES(me) -> markTerm : 0), commonTerm) + MARGIN)
 #else
 #define IS_COVERED(t) true
 #endif
@@ -127,7 +156,7 @@ inline checkCaughtUp(n) {
 }
 
 inline endPoll() {
-  poller = NOBODY; polled = 0; unsteady = 0; polledTerm = 0; polledLast = 0
+  poller = NOBODY; polled = 0; unsteady = 0; polledTerm = 0; polledLast = 0; unread = false
 }
 
 inline admit(n, newTerm, newLast, fromMarks) {
@@ -218,7 +247,7 @@ inline forget(n) {
 /* A read changes nothing, so only those are modelled that must not be answered. */
 #define CONFIRM(p) d_step { \
   PEER(p) && leads[me] && termsLed >> (term[me] + 1) && WOULD_FOLLOW(p) -> \
-  confirmers[me] = confirmers[me] | BIT(p); assert(COUNT(confirmers[me] | BIT(me)) < MAJORITY) }
+  confirmers[me] = confirmers[me] | BIT(p); CHECK(COUNT(confirmers[me] | BIT(me)) < MAJORITY) }
 
 #define IS_HELD(i, nodes) (leads[me] && LENGTH(log[me]) >= i && LAST_TERM(PREFIX(log[me], i)) == term[me] \
   && COUNT(holders[me * 4 + i] | BIT(me)) >= (nodes))
@@ -239,8 +268,8 @@ inline commit(i) {
   committed[term[me]] = MAX(committed[term[me]], entries);
   if
   :: MAY_REPORT(i) ->
-     for (k : 1 .. TERMS) { assert(STARTS_WITH(entries, reported[k]) || STARTS_WITH(reported[k], entries)) }
-     for (k : 0 .. N - 1) { assert(!leads[k] || term[k] <= term[me] || STARTS_WITH(log[k], entries)) }
+     for (k : 1 .. TERMS) { CHECK(STARTS_WITH(entries, reported[k]) || STARTS_WITH(reported[k], entries)) }
+     for (k : 0 .. N - 1) { CHECK(!leads[k] || term[k] <= term[me] || STARTS_WITH(log[k], entries)) }
 #ifdef NEVER_BY_MARKS
      assert(!(everStale & byMarks & BIT(me)));
 #else
@@ -252,8 +281,17 @@ inline commit(i) {
 }
 
 #define MARK(i) d_step { \
-  IS_HELD(i, MAJORITY) && marked[me] < i -> \
-  marked[me] = i; witnesses[me] = 0; markLast = MAX(markLast, term[me] * 4 + i) }
+  IS_HELD(i, MAJORITY) && marked[me] < i && RELIES(me) -> \
+  marked[me] = i; witnesses[me] = 0; markLast = MAX(markLast, (SHARES(me) -> term[me] * 4 + i : 0)) }
+
+/* Its writer may repeat it, write later marks, or die. */
+#define TIME_OUT(i) d_step { IS_HELD(i, MAJORITY) && !inFlight -> inFlight = term[me] * 4 + i + 1 }
+
+#ifdef OVERWRITE
+#define LANDED (inFlight - 1)
+#else
+#define LANDED MAX(markLast, inFlight - 1)
+#endif
 
 #define EACH(ACTION) :: ACTION(0) :: ACTION(1) :: ACTION(2) :: ACTION(3) :: ACTION(4)
 
@@ -264,8 +302,9 @@ end:
        term[me]++; voted[me] = true; votes[me] = BIT(me); checkCaughtUp(me) }
   EACH(VOTE_FOR)
   :: d_step { COUNT(votes[me]) >= MAJORITY ->
-       assert(!(termsLed & BIT(term[me])));
-       for (k : 1 .. term[me] - 1) { assert(STARTS_WITH(log[me], reported[k])) }
+       CHECK(!(termsLed & BIT(term[me])));
+       for (k : 1 .. term[me] - 1) { CHECK(STARTS_WITH(log[me], reported[k])) }
+       assert(POSITION(log[me]) + 1 >= owed);
        termsLed = termsLed | BIT(term[me]); votes[me] = 0; leads[me] = true }
   :: d_step { leads[me] && LENGTH(log[me]) < ENTRIES -> log[me] = log[me] | term[me] << 2 * LENGTH(log[me]) }
   EACH(FOLLOW)
@@ -283,7 +322,8 @@ end:
   :: d_step { barrier[me] && LENGTH(committed[barrier[me] / 4]) >= barrier[me] % 4 ->
        admit(me, barrier[me] / 4, barrier[me], false); barrier[me] = 0 }
 
-  :: d_step { SEEKS(me) && poller == NOBODY -> poller = me; polled = BIT(me); polledTerm = markTerm; polledLast = markLast }
+  :: d_step { SEEKS(me) && poller == NOBODY -> poller = me; polled = BIT(me);
+       polledTerm = (SHARES(me) -> markTerm : 0); polledLast = (SHARES(me) -> markLast : 0) }
   EACH(POLL)
   :: d_step { poller == me && POLL_DONE ->
        polledTerm = MAX(polledTerm, term[me]); polledLast = MAX(polledLast, POSITION(log[me]));
@@ -293,15 +333,34 @@ end:
   :: MARK(1)
   :: MARK(2)
   :: MARK(3)
-  :: d_step { term[me] > markTerm && term[me] + MARGIN <= TERMS -> markTerm = term[me] }
+  :: d_step { SHARES(me) && term[me] > markTerm && term[me] + MARGIN <= TERMS -> markTerm = term[me] }
   :: d_step { commonTerm + MARGIN < TERMS && term[0] > commonTerm && term[1] > commonTerm && term[2] > commonTerm &&
        (N < 5 || term[N - 2] > commonTerm && term[N - 1] > commonTerm) -> commonTerm++ }
-  :: d_step { poller == me && COUNT(polled) >= MAJORITY && !POLL_DONE ->
+  :: d_step { poller == me && COUNT(polled) >= MAJORITY && !POLL_DONE && SHARES(me) && !unread ->
        polledTerm = MAX(polledTerm, term[me]); polledLast = MAX(polledLast, POSITION(log[me]));
 #ifndef NO_MARGIN
        polledTerm = polledTerm + MARGIN;
 #endif
        admit(me, polledTerm, polledLast, true); endPoll() }
+#endif
+
+#ifdef LATE
+  :: TIME_OUT(1)
+  :: TIME_OUT(2)
+  :: d_step { me == 0 && !inFlight -> inFlight = markLast + 1 }
+  :: d_step { me == 0 && inFlight -> markLast = LANDED; inFlight = 0 }
+#endif
+
+#ifdef ALL_BACK
+  :: d_step { me == 0 && !owed && markLast ->
+       owed = markLast + 1;
+       for (entries : 0 .. N - 1) {
+         log[entries] = (log[entries] -> PREFIX(log[entries], LENGTH(log[entries]) - 1) : 0); restart(entries)
+       }
+       endPoll() }
+#endif
+#ifdef UNREAD_ABSENT
+  :: d_step { SEEKS(me) && poller == NOBODY -> poller = me; polled = BIT(me); unread = true }
 #endif
   od
 }
