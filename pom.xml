@@ -282,6 +282,7 @@
           <argLine>${jvm.flags} -Djava.io.tmpdir=/var/tmp</argLine>
           <environmentVariables>
             <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
+            <XDG_STATE_HOME>${project.build.directory}/state-home</XDG_STATE_HOME>
           </environmentVariables>
         </configuration>
       </plugin>

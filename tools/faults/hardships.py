@@ -294,7 +294,7 @@ class Hardships:
         for node in lost:
             node.wipe()
             for mark in self._cluster.marks(node):
-                mark.unlink()
+                mark.unlink(missing_ok=True)
         time.sleep(self._dice.uniform(0, 3))
         restarted = self._dice.choice(survivors)
         restarted.restart()
@@ -306,13 +306,15 @@ class Hardships:
     def _recover_from_newest(self, survivors: list[Node], reason: str) -> None:
         """Begins anywhere, and goes where the node points. A node that has pointed away keeps running."""
         chosen = self._dice.choice(survivors)
-        chosen.restart(f"--recover={reason}")
+        lost = ",".join(node.name for node in self._cluster.controls if node not in survivors)
+        options = [f"--recover={reason}", f"--lost={lost}"]
+        chosen.restart(*options)
 
         def recovered() -> bool:
             nonlocal chosen
             if newer := next((n for n in survivors if self._says(chosen, f"{n.name} has a newer log")), None):
                 chosen = newer
-                chosen.restart(f"--recover={reason}")
+                chosen.restart(*options)
             return all(self._cluster.serves(node) for node in survivors)
 
         wait_for("the recovery", recovered)

@@ -211,7 +211,7 @@ class Cluster:
             node.start()
 
     def marks(self, control: Node) -> list[Path]:
-        return list(self.work.glob(f"evidence/witness/log-*/{control.name}.json"))
+        return list(self.work.glob(f"evidence/witness/log-*/{control.name}~*.json"))
 
     def await_listening(self, controls: list[Node]) -> None:
         for node in controls:

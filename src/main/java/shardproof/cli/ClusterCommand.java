@@ -3,7 +3,9 @@ package shardproof.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -11,6 +13,7 @@ import shardproof.api.Role;
 import shardproof.cluster.ClusterFile;
 import shardproof.cluster.LocalCluster;
 import shardproof.common.BadInputException;
+import shardproof.log.raft.Recovery;
 
 /** {@code cluster up} and {@code cluster down}. */
 @Command(
@@ -60,6 +63,9 @@ final class ClusterCommand {
         @Nullable
         String recover;
 
+        @Option(names = "--lost", paramLabel = "NODE", split = ",", description = NodeCommand.LOST_HELP)
+        Set<String> lost = new HashSet<>();
+
         @Option(
                 names = "--from",
                 paramLabel = "NODE",
@@ -72,11 +78,11 @@ final class ClusterCommand {
             if ((recover == null) != (from == null)) {
                 throw new BadInputException("--recover REASON and --from NODE go together");
             }
-            var recovery = recover == null || from == null ? null : new LocalCluster.Recovery(from, recover);
+            Recovery recovery = NodeCommand.recovery(recover, lost);
             ClusterFile cluster = LocalCluster.up(
                     folder,
                     new LocalCluster.Options(controls, workers, work, relistEvery),
-                    recovery,
+                    recovery == null || from == null ? null : new LocalCluster.Restart(from, recovery),
                     obstacle -> remark("Waiting: " + obstacle));
             say("The cluster is ready.");
             for (ClusterFile.Node node : cluster.nodes()) {

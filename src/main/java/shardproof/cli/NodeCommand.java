@@ -7,6 +7,8 @@ import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -24,6 +26,7 @@ import shardproof.cluster.access.Credential;
 import shardproof.common.BadInputException;
 import shardproof.common.Json;
 import shardproof.job.Locations;
+import shardproof.log.raft.Recovery;
 
 /** {@code node control} and {@code node worker}. */
 @Command(
@@ -32,8 +35,17 @@ import shardproof.job.Locations;
 final class NodeCommand {
     static final String RECOVER_HELP = "After the loss of a majority, go on from one control node's log."
             + " This voids every verdict until its job is verified again.";
+    static final String LOST_HELP =
+            "With --recover: control nodes whose disks are gone for good. The recovery names those that it needs.";
     static final String RELIST_HELP =
             "How often to list the stores and void by itself: 90s, 2h, or 0 for never (default: 15m).";
+
+    static @Nullable Recovery recovery(@Nullable String reason, Set<String> lost) {
+        if (reason == null && !lost.isEmpty()) {
+            throw new BadInputException("--lost goes with --recover REASON");
+        }
+        return reason == null ? null : new Recovery(reason, lost);
+    }
 
     /** What both kinds of node take and do. */
     @SuppressWarnings("NullAway.Init") // picocli fills the fields.
@@ -110,10 +122,13 @@ final class NodeCommand {
         @Nullable
         String recover;
 
+        @Option(names = "--lost", paramLabel = "NODE", split = ",", description = LOST_HELP)
+        Set<String> lost = new HashSet<>();
+
         @Override
         Closeable start(Credential credential) throws IOException {
             return ControlNode.start(new ControlNode.Config(
-                    folder, credential, Member.parseAll(controls), listen, work, relistEvery, recover));
+                    folder, credential, Member.parseAll(controls), listen, work, relistEvery, recovery(recover, lost)));
         }
     }
 

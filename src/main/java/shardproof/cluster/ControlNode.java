@@ -8,6 +8,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,14 +25,20 @@ import shardproof.cluster.access.Credential;
 import shardproof.cluster.http.ApiServer;
 import shardproof.common.BadInputException;
 import shardproof.control.ControlService;
+import shardproof.log.raft.Recovery;
 import shardproof.log.raft.ReplicaConfig;
 import shardproof.log.raft.replica.ReplicatedLog;
 import shardproof.store.Store;
 import shardproof.store.Stores;
+import shardproof.task.JobContext;
 import shardproof.workstore.EvidenceStore;
 
 /** A replica of the ledger, an HTTPS port, and a {@link ControlService} for each spell in which this node leads. */
 public final class ControlNode implements Closeable {
+    /** Control nodes run together only if this is the same. */
+    static final String RELEASE =
+            ControlNode.class.getPackage().getImplementationVersion() + "+" + JobContext.SOFTWARE.substring(0, 8);
+
     private static final Logger LOG = LoggerFactory.getLogger(ControlNode.class);
 
     private static final int RENEW_WITHIN_DAYS = 90;
@@ -45,7 +52,7 @@ public final class ControlNode implements Closeable {
      * @param listen {@code HOST[:PORT]} to bind, if that is not the node's address in {@code controls}
      * @param work an absolute path or a URL, ending in a slash
      * @param relistEvery zero for never
-     * @param recover why the operator accepts that committed entries may be lost; normally null
+     * @param recover normally null
      */
     public record Config(
             Path folder,
@@ -54,7 +61,7 @@ public final class ControlNode implements Closeable {
             @Nullable String listen,
             String work,
             Duration relistEvery,
-            @Nullable String recover) {}
+            @Nullable Recovery recover) {}
 
     private ControlNode() {}
 
@@ -83,6 +90,9 @@ public final class ControlNode implements Closeable {
                 .findFirst()
                 .orElseThrow(() -> new BadInputException(
                         credential.folder() + " is the credential of " + name + ", which --controls does not list"));
+        if (config.recover() != null) {
+            requireMembers("--lost", config.recover().lost(), config.controls());
+        }
         Member bound = config.listen() == null
                 ? self
                 : new Member(
@@ -106,6 +116,8 @@ public final class ControlNode implements Closeable {
                         peers,
                         config.folder().resolve("log"),
                         credential.clusterId(),
+                        RELEASE,
+                        credential.validFrom(),
                         credential.keyManager(),
                         authenticator.peerTrust(),
                         authenticator.revoked()::contains,
@@ -123,6 +135,14 @@ public final class ControlNode implements Closeable {
                 Thread.ofPlatform().name("certificate-expiry").daemon().factory());
         parts.register(daily::shutdownNow);
         var _ = daily.scheduleAtFixedRate(() -> logExpiry(expiry), 0, 1, TimeUnit.DAYS);
+    }
+
+    static void requireMembers(String option, Collection<String> names, List<Member> controls) {
+        for (String name : names) {
+            if (controls.stream().noneMatch(member -> member.name().equals(name))) {
+                throw new BadInputException(option + ": the cluster has no control node named '" + name + "'");
+            }
+        }
     }
 
     private static void logExpiry(Instant expiry) {

@@ -20,8 +20,11 @@ import org.jspecify.annotations.Nullable;
 import shardproof.api.Role;
 import shardproof.api.UnavailableException;
 import shardproof.cluster.ClusterFile.Node;
+import shardproof.cluster.access.RevocationList;
+import shardproof.cluster.access.Token;
 import shardproof.common.BadInputException;
 import shardproof.common.PrivateFiles;
+import shardproof.log.raft.Recovery;
 
 /** A whole cluster in one folder of this machine, on loopback, each node its own process. */
 public final class LocalCluster {
@@ -45,7 +48,7 @@ public final class LocalCluster {
             @Nullable Duration relistEvery) {}
 
     /** Restarts one control node so that the cluster goes on from its log, whatever the others have lost. */
-    public record Recovery(String node, String reason) {}
+    public record Restart(String node, Recovery recovery) {}
 
     private LocalCluster(Path folder) throws IOException {
         this.folder = folder.toRealPath();
@@ -69,7 +72,7 @@ public final class LocalCluster {
      *
      * @param waiting told what holds the cluster up, if that takes long
      */
-    public static ClusterFile up(Path folder, Options options, @Nullable Recovery recovery, Consumer<String> waiting)
+    public static ClusterFile up(Path folder, Options options, @Nullable Restart restart, Consumer<String> waiting)
             throws IOException, InterruptedException {
         if (options.controls() != null) {
             Member.requireCount(options.controls());
@@ -84,7 +87,7 @@ public final class LocalCluster {
         }
         var cluster = new LocalCluster(folder);
         try (FileChannel _ = cluster.lock()) {
-            return cluster.start(options, recovery, waiting);
+            return cluster.start(options, restart, waiting);
         }
     }
 
@@ -118,22 +121,28 @@ public final class LocalCluster {
         }
     }
 
-    private ClusterFile start(Options options, @Nullable Recovery recovery, Consumer<String> waiting)
+    private ClusterFile start(Options options, @Nullable Restart restart, Consumer<String> waiting)
             throws IOException, InterruptedException {
         Map<String, ProcessHandle> running = NodeProcesses.running(folder);
         ClusterFile plan =
                 new LocalLayout(folder, credentials).plan(ClusterFile.read(folder), options, !running.isEmpty());
-        if (recovery != null) {
-            if (LocalLayout.members(plan.servers()).stream()
-                    .noneMatch(member -> member.name().equals(recovery.node()))) {
-                throw new BadInputException("--from: the cluster has no control node named '" + recovery.node() + "'");
-            }
+        refuseOtherReleases(running);
+        if (restart != null) {
+            List<Member> members = LocalLayout.members(plan.servers());
+            ControlNode.requireMembers("--from", List.of(restart.node()), members);
+            ControlNode.requireMembers("--lost", restart.recovery().lost(), members);
+            // A refusal must not leave a recovery under way.
+            refusePaused(running);
             // A node named by mistake a moment ago could recover from its own log while the right one restarts.
             NodeProcesses.stop(
                     Maps.filterValues(running, LocalCluster::wasToldToRecover).values());
-            NodeProcesses.stop(Maps.filterKeys(running, recovery.node()::equals).values());
+            NodeProcesses.stop(Maps.filterKeys(running, restart.node()::equals).values());
         }
         credentials.complete(LocalLayout.members(plan.servers()));
+        refuseRevoked(Role.READER, plan);
+        if (!plan.nodes().stream().allMatch(Node::isControl)) {
+            refuseRevoked(Role.WORKER, plan);
+        }
         PrivateFiles.createFolder(folder.resolve("logs"));
         if (plan.work() == null) {
             PrivateFiles.createFolder(folder.resolve("work"));
@@ -147,7 +156,7 @@ public final class LocalCluster {
         long start = System.nanoTime();
         Set<String> told = new HashSet<>();
         while (true) {
-            if (startMissing(cluster, running, recovery)) {
+            if (startMissing(cluster, running, restart)) {
                 cluster = record(plan, running);
             }
             refusePaused(Maps.filterKeys(running, wanted::contains));
@@ -167,6 +176,29 @@ public final class LocalCluster {
         }
     }
 
+    /** The cluster would never be seen to be ready. */
+    private void refuseRevoked(Role role, ClusterFile plan) {
+        String name = credentials.of(role).token(role).name();
+        var revoked = new RevocationList(
+                credentials.of(LocalLayout.members(plan.servers()).getFirst()));
+        if (revoked.contains(name)) {
+            throw new BadInputException(
+                    "the credential " + name + " is revoked. Make another with 'credentials add --role "
+                            + Token.label(role) + "', and put its folder in the place of "
+                            + credentials.of(role).folder());
+        }
+    }
+
+    private void refuseOtherReleases(Map<String, ProcessHandle> running) throws IOException {
+        for (var node : running.entrySet()) {
+            if (NodeFolder.runsAnotherRelease(
+                    folder.resolve(node.getKey()), node.getValue().pid())) {
+                throw new UnavailableException(node.getKey() + " runs another release of shardproof, and nodes of two"
+                        + " releases must not run together. Run 'cluster down' first.");
+            }
+        }
+    }
+
     private static boolean wasToldToRecover(ProcessHandle node) {
         return NodeProcesses.arguments(node).stream().anyMatch(argument -> argument.startsWith(RECOVER));
     }
@@ -182,14 +214,14 @@ public final class LocalCluster {
     }
 
     /** Returns whether it started any. */
-    private boolean startMissing(ClusterFile cluster, Map<String, ProcessHandle> running, @Nullable Recovery recovery)
+    private boolean startMissing(ClusterFile cluster, Map<String, ProcessHandle> running, @Nullable Restart restart)
             throws IOException, InterruptedException {
         boolean any = false;
         for (Node node : cluster.nodes()) {
             Process own = started.get(node.name());
             ProcessHandle found = running.get(node.name());
             if (own == null && (found == null || !NodeProcesses.isRunning(found))) {
-                Process process = launch(cluster, node, recovery);
+                Process process = launch(cluster, node, restart);
                 started.put(node.name(), process);
                 running.put(node.name(), process.toHandle());
                 any = true;
@@ -206,7 +238,7 @@ public final class LocalCluster {
         return any;
     }
 
-    private Process launch(ClusterFile cluster, Node node, @Nullable Recovery recovery) throws IOException {
+    private Process launch(ClusterFile cluster, Node node, @Nullable Restart restart) throws IOException {
         List<Member> members = LocalLayout.members(cluster.servers());
         int position = cluster.nodes().indexOf(node);
         Shares shares = Shares.ofThisMachine(cluster.nodes().size() - members.size());
@@ -216,8 +248,9 @@ public final class LocalCluster {
                     "--controls=" + Member.format(members),
                     "--work=" + Objects.requireNonNullElse(cluster.work(), folder.resolve("work")),
                     "--relist-every=" + cluster.relistEverySeconds() + "s");
-            if (recovery != null && recovery.node().equals(node.name())) {
-                arguments.add(RECOVER + recovery.reason());
+            if (restart != null && restart.node().equals(node.name())) {
+                arguments.add(RECOVER + restart.recovery().reason());
+                restart.recovery().lost().forEach(lost -> arguments.add("--lost=" + lost));
             }
             return NodeProcesses.start(node, shares.controlOptions(), arguments);
         }

@@ -150,8 +150,6 @@ final class NodeBackend implements LeadershipListener, Backend, Closeable {
         }
         Set<String> unrecorded = new TreeSet<>(revoked.names());
         unrecorded.removeAll(ledger.revoked());
-        // The log itself shuts out a control node, which has neither runs nor results.
-        config.controls().forEach(control -> unrecorded.remove(control.name()));
         if (!unrecorded.isEmpty()) {
             closeService();
             var stamp = new Command.Stamp(

@@ -13,6 +13,7 @@ import shardproof.common.PrivateFiles;
 /** A node's hold on its folder, which no second node gets while the first one lives. */
 final class NodeFolder implements Closeable {
     private static final String PID_FILE = "node.pid";
+    private static final String RELEASE_FILE = "node.release";
 
     private final Path folder;
     private final FileChannel pidFile;
@@ -37,16 +38,19 @@ final class NodeFolder implements Closeable {
 
     /** Only for other processes than the node: closing the file would drop the node's own lock. */
     static boolean hasStarted(Path folder, long pid) throws IOException {
-        try {
-            return Files.readString(folder.resolve(PID_FILE)).equals(pid + "\n");
-        } catch (NoSuchFileException e) {
-            return false;
-        }
+        return holds(folder.resolve(PID_FILE), pid + "\n");
+    }
+
+    /** Releases up to 0.5.0 leave no such file, or that of another process. */
+    static boolean runsAnotherRelease(Path folder, long pid) throws IOException {
+        return hasStarted(folder, pid) && !holds(folder.resolve(RELEASE_FILE), release(pid));
     }
 
     void markStarted() throws IOException {
-        try {
-            pidFile.write(StandardCharsets.UTF_8.encode(ProcessHandle.current().pid() + "\n"), 0);
+        long pid = ProcessHandle.current().pid();
+        try (FileChannel release = PrivateFiles.open(folder.resolve(RELEASE_FILE))) {
+            release.truncate(1).write(StandardCharsets.UTF_8.encode(release(pid)), 0);
+            pidFile.write(StandardCharsets.UTF_8.encode(pid + "\n"), 0);
         } catch (IOException e) {
             throw new IOException("cannot write to " + folder + ": " + e.getMessage(), e);
         }
@@ -55,5 +59,17 @@ final class NodeFolder implements Closeable {
     @Override
     public void close() throws IOException {
         pidFile.close();
+    }
+
+    private static String release(long pid) {
+        return pid + " " + ControlNode.RELEASE + "\n";
+    }
+
+    private static boolean holds(Path file, String text) throws IOException {
+        try {
+            return Files.readString(file).equals(text);
+        } catch (NoSuchFileException e) {
+            return false;
+        }
     }
 }

@@ -6,16 +6,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import shardproof.api.Api;
 import shardproof.api.Request;
 import shardproof.api.UnavailableException;
 import shardproof.common.PrivateFiles;
 import shardproof.control.session.Futures;
+import shardproof.ledger.Deployment;
 import shardproof.ledger.Ledger;
 import shardproof.log.NotLeaderException;
 import shardproof.log.local.FolderMark;
 import shardproof.log.local.LocalLog;
+import shardproof.log.local.RollbackWitness;
 import shardproof.store.Store;
 import shardproof.store.Stores;
 import shardproof.worker.Worker;
@@ -24,27 +27,36 @@ import shardproof.workstore.EvidenceStore;
 /** The whole service in this process, with its ledger and its work store in one folder. */
 public final class LocalService implements Api, AutoCloseable {
     private static final String LEDGER = "ledger";
-    private static final String COPIED = "the state folder is a copy, and may be an older backup";
+    private static final String COPIED =
+            "the state folder is a copy or has been rolled back, and may be an older backup";
 
     private final String caller = "local:" + System.getProperty("user.name");
     private final Path ledgerFolder;
+    private final Ledger ledger = new Ledger();
     private final LocalLog log;
+    private final RollbackWitness witness;
     private final Store store;
     private final ControlService control;
     private final Worker worker;
 
     private LocalService(Path folder, Store store, int slots) throws IOException {
-        Ledger ledger = new Ledger();
         PrivateFiles.createFolder(folder.resolve("work"));
         this.store = store;
         ledgerFolder = folder.resolve(LEDGER);
         log = LocalLog.open(ledgerFolder, ledger);
+        witness = new RollbackWitness(ledgerFolder);
         try {
-            if (FolderMark.showsCopy(ledgerFolder)) {
+            if (FolderMark.showsCopy(ledgerFolder) || witness.showsRollback(owner(ledger))) {
                 LoggerFactory.getLogger(LocalService.class).warn("Voiding every verdict, since {}", COPIED);
                 log.append(ledger.recoveryEntry(COPIED)).join();
             }
+            // Evidence is written only after a deployment, whose releases this ledger does not know.
+            if (ledger.deployment() == null && Files.isDirectory(folder.resolve("work/evidence"))) {
+                log.append(ledger.doubtEntry("the state folder holds evidence, but had lost its ledger"))
+                        .join();
+            }
             FolderMark.renew(ledgerFolder);
+            witness.renew(owner(ledger));
         } catch (IOException | RuntimeException e) {
             log.close();
             throw e;
@@ -68,8 +80,9 @@ public final class LocalService implements Api, AutoCloseable {
     public static Api read(Path folder) throws IOException {
         Ledger ledger = new Ledger();
         boolean copied = isState(folder) && FolderMark.showsCopy(folder.resolve(LEDGER));
+        var witness = new RollbackWitness(folder.resolve(LEDGER));
         LocalLog.read(folder.resolve(LEDGER), ledger);
-        if (copied) {
+        if (copied || witness.showsRollback(owner(ledger))) {
             ledger.apply(ledger.recoveryEntry(COPIED));
         }
         Views views = new Views(ledger, new EvidenceStore(Stores.open(), workFolder(folder)), Views.Live.NOTHING);
@@ -115,7 +128,13 @@ public final class LocalService implements Api, AutoCloseable {
             // What the command has done is committed, and the mark from its start still stands.
             LoggerFactory.getLogger(LocalService.class).debug("The state folder's mark was not renewed", e);
         }
+        witness.renew(owner(ledger));
         log.close();
         store.close();
+    }
+
+    private static @Nullable String owner(Ledger ledger) {
+        Deployment deployment = ledger.deployment();
+        return deployment == null ? null : deployment.id();
     }
 }

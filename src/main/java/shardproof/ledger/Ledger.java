@@ -197,6 +197,7 @@ public final class Ledger implements Machine {
     }
 
     /** The entry for a log that may have lost entries, though nothing shows that it has. */
+    @Override
     public byte[] doubtEntry(String cause) {
         return encode(new Command.DoubtHistory(
                 cause, new Command.Stamp("recovery", Instant.now().toString())));

@@ -31,4 +31,9 @@ public interface Machine {
 
     /** The entry that a log appends, before any other, after a recovery that may have lost committed entries. */
     byte[] recoveryEntry(String cause);
+
+    /** The entry that a log appends when nothing shows a loss, but nothing could have shown one either. */
+    default byte[] doubtEntry(String cause) {
+        return recoveryEntry(cause);
+    }
 }

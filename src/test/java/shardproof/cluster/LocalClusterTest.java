@@ -81,10 +81,18 @@ class LocalClusterTest {
                     .containsExactly(leader.name(), worker.name());
             assertThat(cluster.up("--controls", 5).expect(2).err()).contains("3 control nodes");
 
+            Path release = folder.resolve("control-0/node.release");
+            Path aside = Files.move(release, folder.resolve("aside"));
+            assertThat(cluster.up().expect(3).err()).contains("control-0 runs another release");
+            Files.move(aside, release);
+
             Node paused = cluster.leader();
             cluster.signal("STOP", paused);
             assertThat(cluster.api(Role.READER).call(OVERVIEW).publicKey()).isEqualTo(deployment.publicKey());
             assertThat(cluster.up().expect(3).err()).contains(paused.name() + " is paused", "-CONT " + paused.pid());
+            String awake = paused.name().equals("control-0") ? "control-1" : "control-0";
+            cluster.up("--recover", "too soon", "--from", awake).expect(3);
+            assertThat(second.nodes()).allMatch(LocalClusterTest::runs);
             cluster.down().expect(0);
             assertThat(second.nodes()).noneMatch(LocalClusterTest::runs);
             assertThat(cluster.file().nodes()).allMatch(node -> node.pid() == null);
@@ -106,7 +114,8 @@ class LocalClusterTest {
                             .expect(3)
                             .err())
                     .contains("cannot open by itself", "control-1 has a newer log");
-            cluster.up("--recover", "two disks lost", "--from", "control-1").expect(0);
+            cluster.up("--recover", "two disks lost", "--from", "control-1", "--lost", "control-0,control-2")
+                    .expect(0);
             assertThat(cluster.file().nodes()).hasSize(4);
             assertThat(cluster.api(Role.READER).call(OVERVIEW).publicKey()).isEqualTo(deployment.publicKey());
         } finally {

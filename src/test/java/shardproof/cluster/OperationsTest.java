@@ -2,6 +2,7 @@ package shardproof.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.net.URI;
@@ -55,8 +56,14 @@ class OperationsTest {
                     ProcessHandle.of(restarted.pid()).orElseThrow()));
             TestCluster.awaitLog(followers.getLast(), "Bring the missing nodes back");
             MoreFiles.deleteRecursively(Path.of(restarted.data()));
-            NodeProcesses.start(
-                    restarted, List.of(), arguments.subList(arguments.indexOf("--dir") + 2, arguments.size()));
+            // Through the launcher, as the others were: the classes alone do not know their release.
+            List<String> again =
+                    Lists.newArrayList(Path.of("shardproof").toAbsolutePath().toString());
+            again.addAll(arguments.subList(arguments.indexOf("node"), arguments.size()));
+            new ProcessBuilder(again)
+                    .redirectErrorStream(true)
+                    .redirectOutput(temporary.resolve("restarted.log").toFile())
+                    .start();
 
             assertThat(awaitOverview(cluster).id()).isEqualTo(id);
         }

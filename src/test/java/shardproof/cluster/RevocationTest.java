@@ -91,6 +91,32 @@ class RevocationTest {
             }
             cluster.run("verify", job).expect(0);
             assertThat(cluster.runAs(ana, "status", job).expect(2).err()).contains("revoked");
+
+            // The lists come back from a backup that is older than the control node's revocation.
+            cluster.down().expect(0);
+            assertThat(cluster.up().expect(2).err()).contains("the credential worker is revoked");
+            for (Node node : cluster.file().nodes()) {
+                if (node.isControl()) {
+                    Files.writeString(credentials.resolve(node.name()).resolve("revoked"), "");
+                    Files.delete(Path.of(node.log()));
+                }
+            }
+            List<Member> members = LocalLayout.members(cluster.file().servers());
+            for (Member member : members) {
+                NodeProcesses.start(
+                        cluster.node(member.name()),
+                        List.of(),
+                        List.of(
+                                "--credential=" + credentials.resolve(member.name()),
+                                "--controls=" + Member.format(members),
+                                "--work=" + temporary.resolve("cluster/work").toRealPath()));
+            }
+            for (Member member : members) {
+                if (!member.name().equals(leader.name())) {
+                    TestCluster.awaitLog(
+                            cluster.node(member.name()), "The credential " + leader.name() + " is revoked");
+                }
+            }
         }
     }
 

@@ -6,6 +6,7 @@ import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.lang.foreign.MemorySegment;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,7 +33,10 @@ import shardproof.cluster.http.NodeHealth;
 import shardproof.common.Json;
 import shardproof.ledger.JobState;
 import shardproof.log.NotLeaderException;
+import shardproof.log.raft.Checksummed;
+import shardproof.log.raft.Position;
 import shardproof.log.raft.ReplicaConfig;
+import shardproof.log.raft.admission.Mark;
 import shardproof.log.raft.replica.ReplicatedLog;
 import shardproof.reconcile.Verdict;
 import shardproof.store.Store;
@@ -61,6 +65,10 @@ class StoredClusterTest {
     void theNodesOfAReleaseGoOnFromTheirSnapshotsAndPassOneOn() throws Exception {
         copy("control-0");
         copy("control-2");
+        store.write(
+                "/work/evidence/witness/log-" + CLUSTER + "/control-0.json",
+                MemorySegment.ofArray(Checksummed.encode(new Mark(0, new Position(1, 1), null))),
+                Store.Durability.SYNCED);
         int firstPort = LoopbackPorts.freeBlock();
         List<Member> members = IntStream.range(0, 3)
                 .mapToObj(i -> new Member("control-" + i, HostAndPort.fromParts(LoopbackPorts.HOST, firstPort + 2 * i)))
@@ -107,6 +115,8 @@ class StoredClusterTest {
                                 Member::name, member -> member.log().toString())),
                 disk,
                 CLUSTER,
+                ControlNode.RELEASE,
+                credential.validFrom(),
                 credential.keyManager(),
                 new Authenticator(credential).peerTrust(),
                 _ -> false,

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import shardproof.api.Role;
@@ -40,7 +41,16 @@ class RecoveryTest extends OnSite {
                     FileTrees.deleteIfExists(Path.of(node.data()));
                 }
             }
-            cluster.up("--recover", "fire", "--from", survivor.name()).expect(0);
+            assertThat(cluster.up("--recover", "fire", "--from", survivor.name())
+                            .expect(3)
+                            .err())
+                    .contains("add --lost");
+            String lost = cluster.file().nodes().stream()
+                    .filter(node -> node.isControl() && !node.name().equals(survivor.name()))
+                    .map(ClusterFile.Node::name)
+                    .collect(Collectors.joining(","));
+            cluster.up("--recover", "fire", "--from", survivor.name(), "--lost", lost)
+                    .expect(0);
 
             assertThat(verdicts(site.status())).containsOnly(VOID);
             assertThat(gate(cluster, "release", remembered).expect(1).err()).contains("is void", "recovered: fire");

@@ -8,12 +8,17 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Remembers each entry without its padding of spaces, and replies with its place in the list. */
 public final class ListMachine implements Machine {
+    private static final byte[] DOUBT = {0};
+
     private final List<String> entries = new ArrayList<>();
     private int restores;
+    private int doubts;
+    public volatile Runnable beforeApply = () -> {};
 
     public static byte[] entry(String text) {
         return text.getBytes(UTF_8);
@@ -27,14 +32,25 @@ public final class ListMachine implements Machine {
         return List.copyOf(entries);
     }
 
+    public synchronized int doubts() {
+        return doubts;
+    }
+
     public synchronized int restores() {
         return restores;
     }
 
     @Override
-    public synchronized byte[] apply(byte[] entry) {
-        entries.add(new String(entry, UTF_8).strip());
-        return entry(Integer.toString(entries.size() - 1));
+    public byte[] apply(byte[] entry) {
+        beforeApply.run();
+        synchronized (this) {
+            if (Arrays.equals(entry, DOUBT)) {
+                doubts++;
+                return entry;
+            }
+            entries.add(new String(entry, UTF_8).strip());
+            return entry(Integer.toString(entries.size() - 1));
+        }
     }
 
     @Override
@@ -54,6 +70,11 @@ public final class ListMachine implements Machine {
             entries.add(data.readUTF());
         }
         restores++;
+    }
+
+    @Override
+    public byte[] doubtEntry(String cause) {
+        return DOUBT.clone();
     }
 
     @Override

@@ -116,6 +116,11 @@ public record Credential(Path folder) {
                 authority().getNotAfter().toInstant());
     }
 
+    /** Orders the certificates of one control node, since a replacement is issued later than what it replaces. */
+    public Instant validFrom() {
+        return nodeCertificate().getNotBefore().toInstant();
+    }
+
     /** Throws if the list is missing or cannot be read. */
     Set<String> revoked() {
         return ImmutableSet.copyOf(

@@ -210,8 +210,6 @@ final class ApiHandler implements HttpHandler {
             return;
         }
         exchange.sendResponseHeaders(status, content.bytes().length);
-        exchange.getResponseBody().write(content.bytes());
-        // Closing would first wait for the rest of a refused body.
-        exchange.getResponseBody().flush();
+        ReplyWriter.write(exchange.getResponseBody(), content.bytes());
     }
 }

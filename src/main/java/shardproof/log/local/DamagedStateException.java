@@ -7,6 +7,8 @@ import java.nio.file.Path;
 final class DamagedStateException extends IOException {
     DamagedStateException(Path file, String fault) {
         super(file + " " + fault + ", so the recorded verdicts cannot be trusted: a void may be lost."
-                + " Move the state folder aside and run verify again. Do not restore an older copy of it.");
+                + " Move the state folder aside, run 'restore' with each job's latest bundle, and only then run verify again."
+                + " A state without those bundles knows no release, and lists released rows as extra: keep every such row."
+                + " Do not put an older copy of the folder back.");
     }
 }

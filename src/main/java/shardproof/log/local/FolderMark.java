@@ -22,6 +22,10 @@ public final class FolderMark {
 
     private FolderMark() {}
 
+    static boolean exists(Path folder) {
+        return Files.exists(folder.resolve(NAME));
+    }
+
     /** False for a folder without a mark, which is new or comes from an earlier version. */
     public static boolean showsCopy(Path folder) throws IOException {
         Path mark = folder.resolve(NAME);

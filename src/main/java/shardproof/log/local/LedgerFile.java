@@ -151,12 +151,14 @@ final class LedgerFile implements Closeable {
         head = next;
     }
 
-    private static Head readHead(Path folder) throws IOException {
+    static Head readHead(Path folder) throws IOException {
         Path file = folder.resolve(HEAD);
         try (InputStream in = Files.newInputStream(file)) {
             return Head.decode(file, in.readNBytes(BUFFER_BYTES));
         } catch (NoSuchFileException e) {
-            if (Files.exists(folder) && !entryFiles(folder).isEmpty()) {
+            // A mark is written only after a head.
+            if (FolderMark.exists(folder)
+                    || (Files.exists(folder) && !entryFiles(folder).isEmpty())) {
                 throw new DamagedStateException(file, "is missing");
             }
             return Head.EMPTY;

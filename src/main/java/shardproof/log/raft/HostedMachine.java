@@ -16,6 +16,8 @@ import shardproof.log.Machine;
 /** The caller's machine, one call at a time, and the last epoch in which it applied anything. Outlives restarts of Ratis. */
 public final class HostedMachine {
     private static final int SNAPSHOT_VERSION = 1;
+    private static final String UNWITNESSED =
+            "every control node restarted, and the work store had no mark to show that their disks are current";
 
     /** The machine refused undamaged data, as after a downgrade. Setting the disk aside would cure nothing. */
     public static final class RefusedException extends IllegalStateException {
@@ -51,6 +53,8 @@ public final class HostedMachine {
     private final ByteArrayOutputStream empty = new ByteArrayOutputStream();
     private long epoch;
     private boolean touched;
+    private volatile long doubtedTerm;
+    private volatile long lastBatchTerm;
     private @Nullable Deferral deferral;
     private final AtomicLong batches = new AtomicLong();
 
@@ -91,6 +95,7 @@ public final class HostedMachine {
     private List<byte[]> applyNow(Batch batch) {
         batches.incrementAndGet();
         epoch = batch.epoch();
+        lastBatchTerm = batch.term();
         try {
             return batch.items().stream().map(machine::apply).toList();
         } catch (RuntimeException e) {
@@ -106,7 +111,23 @@ public final class HostedMachine {
     /** What a new leader must commit before it serves. Any leader does, since the one that recovered may have died. */
     public synchronized List<byte[]> openingEntries(Epoch current) {
         applyDeferred();
-        return epoch == current.number() ? List.of() : List.of(machine.recoveryEntry(current.cause()));
+        if (epoch != current.number()) {
+            return List.of(machine.recoveryEntry(current.cause()));
+        }
+        return doubtedTerm() == 0 ? List.of() : List.of(machine.doubtEntry(UNWITNESSED));
+    }
+
+    /** Has the next leader record that entries up to that term may have been lost unnoticed. Only one thread may call. */
+    public void doubt(long term) {
+        if (term > doubtedTerm) {
+            doubtedTerm = term;
+        }
+    }
+
+    /** 0 unless a doubt has yet to be recorded. A later term's first batch is its record. */
+    public long doubtedTerm() {
+        long term = doubtedTerm;
+        return term >= lastBatchTerm ? term : 0;
     }
 
     public synchronized Machine.Frozen freeze() throws IOException {

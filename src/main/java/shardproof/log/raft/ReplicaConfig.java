@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableSortedMap;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -21,10 +22,12 @@ import shardproof.store.Store;
  * @param peers {@code host:port} by name, this node included. The names are fixed for the cluster's life; an address
  *     may differ from one start to the next.
  * @param group tells this cluster from all others
+ * @param release nodes that differ in it do not hear each other
+ * @param issued orders the credentials of this node's name
  * @param trustManager must trust control nodes only
  * @param revoked whether a control node's credential is revoked by now; {@code trustManager} must refuse such a node too
  * @param markFolder a folder of {@code workStore} that all control nodes share, ending in a slash
- * @param recover the operator's reason for going on without a majority's disks, or null
+ * @param recover normally null
  */
 public record ReplicaConfig(
         String name,
@@ -32,22 +35,37 @@ public record ReplicaConfig(
         Map<String, String> peers,
         Path folder,
         UUID group,
+        String release,
+        Instant issued,
         KeyManager keyManager,
         TrustManager trustManager,
         Predicate<String> revoked,
         Store workStore,
         String markFolder,
-        @Nullable String recover) {
+        @Nullable Recovery recover) {
     public ReplicaConfig {
         peers = ImmutableSortedMap.copyOf(peers);
         checkArgument(peers.containsKey(name), "%s is not one of the control nodes %s", name, peers.keySet());
-        checkArgument(recover == null || !recover.isBlank(), "a recovery needs a reason");
+        // Ratis sends a snapshot's files under their paths, which it shortens only if they are absolute.
+        folder = folder.toAbsolutePath();
         checkArgument(markFolder.endsWith("/"), "%s does not end in a slash", markFolder);
     }
 
     public ReplicaConfig withPeers(Map<String, String> moved) {
         return new ReplicaConfig(
-                name, bind, moved, folder, group, keyManager, trustManager, revoked, workStore, markFolder, recover);
+                name,
+                bind,
+                moved,
+                folder,
+                group,
+                release,
+                issued,
+                keyManager,
+                trustManager,
+                revoked,
+                workStore,
+                markFolder,
+                recover);
     }
 
     public String address() {

@@ -43,6 +43,19 @@ class LocalLogTest {
     }
 
     @Test
+    void aFolderThatHasKeptOnlyItsMarkIsNoNewOne() throws IOException {
+        write("release");
+        FolderMark.renew(folder);
+        Files.delete(folder.resolve("head"));
+        Files.delete(folder.resolve("entries-0"));
+
+        assertThatThrownBy(this::read)
+                .isInstanceOf(DamagedStateException.class)
+                .hasMessageContainingAll("bundle", "keep every");
+        assertThatThrownBy(() -> write("anew")).isInstanceOf(DamagedStateException.class);
+    }
+
+    @Test
     void readingCreatesNothing() throws IOException {
         LocalLog.read(folder.resolve("absent"), new ListMachine());
         assertThat(folder).isEmptyDirectory();

@@ -9,6 +9,8 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import shardproof.log.raft.Epoch;
+import shardproof.log.raft.Position;
+import shardproof.log.raft.Recovery;
 
 /**
  * What a closed node may conclude from its peers' states and the work store's marks. These are pure functions. They are
@@ -33,6 +35,28 @@ public final class Admission {
     public record Yield(String newer) implements Outcome {}
 
     private Admission() {}
+
+    /** Why a node must take no floor at all, if its work store shows such a reason. */
+    public static Optional<Wait> barred(PeerState own, List<PeerState> others, Marks marks) {
+        if (marks.showsSuccessorOf(own.presence())) {
+            return Optional.of(new Wait(
+                    own.name() + " has run under a newer credential, so this node counts as replaced. Stop it. If it is"
+                            + " the right machine after all, give it the newest credential.",
+                    false));
+        }
+        List<PeerState> sharing = others.stream().filter(PeerState::sharesStore).toList();
+        boolean apart = marks.unread() == null
+                && !sharing.isEmpty()
+                && sharing.stream().map(PeerState::presence).noneMatch(marks.presences()::contains);
+        return apart ? Optional.of(unshared()) : Optional.empty();
+    }
+
+    public static Wait unshared() {
+        return new Wait(
+                "This node's work store does not show what the other control nodes write to theirs. Check that it takes"
+                        + " writes, and that all nodes reach the same one: the same mount, or the same S3 endpoint.",
+                false);
+    }
 
     /**
      * A leader committed a barrier, an empty entry, after this node started, and so without this node's help. That entry
@@ -62,9 +86,8 @@ public final class Admission {
      */
     public static Outcome byPeers(
             List<String> names, PeerState own, List<PeerState> first, List<PeerState> second, Marks marks) {
-        Set<UUID> steady = with(own, first).map(PeerState::run).collect(toSet());
-        List<PeerState> heard = with(own, second)
-                .filter(node -> node.epoch().equals(own.epoch()) && steady.contains(node.run()))
+        List<PeerState> heard = with(own, steady(first, second))
+                .filter(node -> node.epoch().equals(own.epoch()))
                 .toList();
         List<String> absent = names.stream()
                 .filter(name -> heard.stream().noneMatch(node -> node.name().equals(name)))
@@ -87,6 +110,9 @@ public final class Admission {
                     "A majority of the disks are empty (" + String.join(", ", blank)
                             + "), so a void may have been lost.");
         }
+        if (marks.unread() != null) {
+            return unread(marks.unread());
+        }
         if (marks.areBeyond(own.epoch(), floor.last())) {
             return waitFor(
                     absent,
@@ -105,6 +131,28 @@ public final class Admission {
         }
         long term = Math.max(floor.term(), marks.highestTerm(own.epoch())) + HighWaterMarkStore.TERM_MARGIN;
         return new AdmitByMarks(new Floor(term, floor.last()));
+    }
+
+    /**
+     * Whether every disk could be old, with nothing to show it: there are entries, no mark records any, and no node
+     * remembers a floor.
+     */
+    public static boolean isUnwitnessed(Floor floor, List<PeerState> others, Marks marks) {
+        return !floor.last().equals(Position.EMPTY)
+                && marks.byNode().values().stream()
+                        .allMatch(mark -> mark.position().equals(Position.EMPTY))
+                && others.stream().allMatch(peer -> peer.floor() == null);
+    }
+
+    /** The peers' second answers, unless they have restarted since the first. */
+    public static List<PeerState> steady(List<PeerState> first, List<PeerState> second) {
+        Set<UUID> runs = first.stream().map(PeerState::run).collect(toSet());
+        return second.stream().filter(peer -> runs.contains(peer.run())).toList();
+    }
+
+    /** Every disk may have gone back, which only the marks can show. */
+    private static Wait unread(String cause) {
+        return new Wait("This node waits to read the high-water marks in the work store: " + cause, false);
     }
 
     /** Tells the operator why nothing can be answered while these nodes are away. */
@@ -126,9 +174,17 @@ public final class Admission {
                 false);
     }
 
-    /** The operator has given up on the missing disks. */
-    public static Outcome byOperator(String cause, int majority, PeerState own, List<PeerState> others, Marks marks) {
-        if (own.epoch().cause().equals(cause) && !own.last().equals(own.epoch().base())) {
+    /**
+     * The operator has given up on the missing disks. A silent node may hold any entry, and a mark shows what its node's
+     * disk held, so the recovery drops neither unless the operator has named that node.
+     */
+    public static Outcome byOperator(
+            Recovery recovery, List<String> names, PeerState own, List<PeerState> others, Marks marks) {
+        String cause = recovery.reason();
+        int majority = names.size() / 2 + 1;
+        if (marks.unread() == null
+                && own.epoch().cause().equals(cause)
+                && !own.last().equals(own.epoch().base())) {
             return new Wait(
                     "The recovery with this reason has been done. Start without --recover, or give a new reason.",
                     true);
@@ -143,6 +199,28 @@ public final class Admission {
         if (others.size() + 1 < majority) {
             return new Wait(
                     "A recovery needs " + majority + " control nodes running. They may have empty disks.", false);
+        }
+        if (marks.unread() != null) {
+            return unread(marks.unread());
+        }
+        List<String> silent = names.stream()
+                .filter(name -> with(own, others).noneMatch(node -> node.name().equals(name)))
+                .toList();
+        List<String> ahead = names.stream()
+                .filter(name -> !silent.contains(name) && marks.of(name).isBeyond(own.epoch(), own.last()))
+                .toList();
+        List<String> doubtful =
+                Stream.concat(silent.stream(), ahead.stream()).sorted().toList();
+        if (!recovery.lost().containsAll(doubtful)) {
+            return new Wait(
+                    "The recovery waits, since it could drop entries for good."
+                            + (silent.isEmpty() ? "" : " No answer comes from " + String.join(", ", silent) + ".")
+                            + (ahead.isEmpty()
+                                    ? ""
+                                    : " The marks show later entries on the disk of " + String.join(", ", ahead) + ".")
+                            + " Bring those nodes back with their disks. Only if they are gone for good, add --lost "
+                            + String.join(",", doubtful) + " to --recover.",
+                    silent.isEmpty());
         }
         long latest = with(own, others).mapToLong(node -> node.epoch().number()).reduce(marks.latestEpoch(), Math::max);
         return new BeginEpoch(new Epoch(latest + 1, UUID.randomUUID(), cause, own.last()));

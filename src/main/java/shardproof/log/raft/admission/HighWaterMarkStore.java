@@ -1,14 +1,16 @@
 package shardproof.log.raft.admission;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -25,7 +27,7 @@ import shardproof.log.raft.ReplicaConfig;
  * is known either to all nodes or to the marks, so that a majority and the marks together can stand in for all nodes.
  * While all nodes keep up, nothing waits for the store, and the mark follows the log a moment later.
  *
- * <p>A mark never goes down: each write is merged with what this node's file held before.
+ * <p>A mark never goes down: see {@link MarkFiles}. It counts only in a store that is {@linkplain #isShared shared}.
  */
 public final class HighWaterMarkStore implements AutoCloseable {
     /**
@@ -37,33 +39,43 @@ public final class HighWaterMarkStore implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HighWaterMarkStore.class);
     private static final Duration WRITE_GAP = Duration.ofMillis(100);
     private static final Duration READ_GAP = Duration.ofSeconds(5);
+    private static final Duration TICK = Duration.ofMillis(500);
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
 
     private final String name;
     private final MarkFiles files;
     private final ScheduledExecutorService writer = thread("log-mark-writer");
     private final ScheduledExecutorService reader = thread("log-mark-reader");
+    private final ScheduledExecutorService pruner = thread("log-mark-pruner");
+    private final SharedStoreCheck sharing;
+    private final Stopwatch sinceReading = Stopwatch.createStarted();
     private final AtomicBoolean hurried = new AtomicBoolean();
-    private volatile Marks lastRead = Marks.NONE;
+    private volatile MarkFiles.@Nullable Found lastRead;
     private volatile @Nullable String failure;
+    private volatile @Nullable Stopwatch writing;
 
-    /** What the file should hold. Null until this node has something to say. */
+    /** What the store should hold. Null until this node has something to say. */
     private @Nullable Mark wanted;
 
-    /** What the file is known to hold. Null until it has been read. */
+    /** What the store is known to hold. Null until it has been read. */
     private @Nullable Mark stored;
 
     /** The highest term seen in the wanted mark's epoch. An incomplete mark has no place for it. */
     private long seenTerm;
 
-    /** The highest term of that epoch that a write has covered, or that every node has been seen in. */
-    private long coveredTerm;
+    /** The highest term of that epoch that a write has covered. */
+    private long writtenTerm;
+
+    /** The highest term of that epoch that every node has been seen in. */
+    private long commonTerm;
 
     public HighWaterMarkStore(ReplicaConfig config) {
         name = config.name();
         files = new MarkFiles(config);
+        sharing = new SharedStoreCheck(config, files);
         var _ = writer.scheduleWithFixedDelay(this::write, 0, WRITE_GAP.toMillis(), TimeUnit.MILLISECONDS);
-        var _ = reader.scheduleWithFixedDelay(this::refresh, 0, READ_GAP.toMillis(), TimeUnit.MILLISECONDS);
+        var _ = reader.scheduleWithFixedDelay(this::refresh, 0, TICK.toMillis(), TimeUnit.MILLISECONDS);
+        var _ = pruner.scheduleWithFixedDelay(this::prune, 0, TICK.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     /** Raises the mark to a committed entry that follows all that this node promised before it last started. */
@@ -86,6 +98,20 @@ public final class HighWaterMarkStore implements AutoCloseable {
                 && stored.position().reaches(position);
     }
 
+    /** Whether a majority is known to read the store that this node writes. */
+    public boolean isShared() {
+        return sharing.isShared();
+    }
+
+    public Presence presence() {
+        return sharing.own();
+    }
+
+    /** Notes what to look for in the store, to see that it is shared. */
+    public void meet(List<PeerState> peers) {
+        sharing.meet(peers);
+    }
+
     public synchronized boolean isComplete(Epoch epoch) {
         return wanted != null && wanted.epoch() == epoch.number() && wanted.term() != null;
     }
@@ -100,42 +126,63 @@ public final class HighWaterMarkStore implements AutoCloseable {
     /** Notes that every node has reported at least this term. */
     public synchronized void seeTermEverywhere(Epoch epoch, long term) {
         if (want(new Mark(epoch.number(), Position.EMPTY, null))) {
-            coveredTerm = Math.max(coveredTerm, term);
+            commonTerm = Math.max(commonTerm, term);
         }
     }
 
     /** Whether a node that forgets a vote in this term would be given a floor that covers it. */
     synchronized boolean coversVote(Epoch epoch, long term) {
-        return wanted != null && wanted.epoch() == epoch.number() && term <= coveredTerm + TERM_MARGIN;
+        long covered = Math.max(commonTerm, isShared() ? writtenTerm : 0);
+        return wanted != null && wanted.epoch() == epoch.number() && term <= covered + TERM_MARGIN;
     }
 
-    /** Why the last write failed, unless one has succeeded since. */
+    /** Why the last write failed, unless one has succeeded since. A store may retry for minutes before it fails one. */
     public Optional<String> failure() {
-        return Optional.ofNullable(failure);
+        Optional<String> overdue = Optional.ofNullable(writing)
+                .filter(time -> time.elapsed().compareTo(READ_TIMEOUT) > 0)
+                .map(_ -> "it has taken no write for some seconds");
+        return Optional.ofNullable(failure).or(() -> overdue);
     }
 
-    /** The marks as they were some seconds ago. */
+    /** The marks as the last reading that succeeded found them, which may be long ago. */
     public Marks recent() {
-        return lastRead;
+        MarkFiles.Found found = lastRead;
+        return found == null ? Marks.NOT_YET : found.marks();
     }
 
-    /** The marks as they are now. If the store is too slow, these are older ones, of which none counts as complete. */
-    public Marks read() throws InterruptedException {
-        var reading = reader.submit(this::refresh);
+    /** Begins a reading, which takes as long as the store does. */
+    public Future<Marks> beginReading() {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        return files.read().marks();
+                    } catch (IOException | RuntimeException e) {
+                        return Marks.unread(cause(e));
+                    }
+                },
+                Thread::startVirtualThread);
+    }
+
+    /** Waits a few seconds for a reading. Empty if it is still under way. */
+    public static Optional<Marks> await(Future<Marks> reading) throws InterruptedException {
         try {
-            return reading.get(READ_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-        } catch (ExecutionException | TimeoutException e) {
-            reading.cancel(false);
-            Map<String, Mark> older = new HashMap<>(lastRead.byNode());
-            older.replaceAll((_, mark) -> new Mark(mark.epoch(), mark.position(), null));
-            return new Marks(older);
+            return Optional.of(reading.get(READ_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+        } catch (ExecutionException e) {
+            throw new IllegalStateException(e);
+        } catch (TimeoutException e) {
+            return Optional.empty();
         }
+    }
+
+    /** The marks as they are now, unless the store is slow. */
+    public Marks read() throws InterruptedException {
+        return await(beginReading()).orElse(Marks.NOT_YET);
     }
 
     /** Whether this node can read marks now. If so, a failure to write one is most likely the store's fault, and would hit any leader. */
     public boolean reachesStore() {
         try {
-            return read().byNode().values().stream().anyMatch(mark -> mark.term() != null);
+            return isShared() && read().byNode().values().stream().anyMatch(mark -> mark.term() != null);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             return false;
@@ -145,6 +192,7 @@ public final class HighWaterMarkStore implements AutoCloseable {
     @Override
     public void close() {
         reader.shutdownNow();
+        pruner.shutdownNow();
         writer.execute(this::write);
         writer.shutdown();
         var _ = Uninterruptibles.awaitTerminationUninterruptibly(writer, READ_TIMEOUT);
@@ -155,7 +203,8 @@ public final class HighWaterMarkStore implements AutoCloseable {
     private boolean want(Mark mark) {
         if (wanted != null && wanted.epoch() < mark.epoch()) {
             seenTerm = 0;
-            coveredTerm = 0;
+            writtenTerm = 0;
+            commonTerm = 0;
         }
         wanted = wanted == null ? mark : wanted.merge(mark);
         return wanted.epoch() == mark.epoch();
@@ -163,31 +212,37 @@ public final class HighWaterMarkStore implements AutoCloseable {
 
     private void write() {
         hurried.set(false);
+        writing = Stopwatch.createStarted();
         try {
+            sharing.announce();
             if (mustReadOwn()) {
-                load(files.readOwn());
+                load(files.read().marks().of(name));
             }
             Mark mark;
             long term;
             synchronized (this) {
                 if (wanted == null || stored == null) {
+                    failure = null;
                     return;
                 }
                 term = seenTerm;
                 mark = wanted.term() == null ? wanted : wanted.merge(new Mark(wanted.epoch(), Position.EMPTY, term));
                 wanted = mark;
-                if (mark.equals(stored) && term <= coveredTerm) {
+                if (mark.equals(stored) && term <= writtenTerm) {
+                    failure = null;
                     return;
                 }
             }
-            files.writeOwn(mark);
+            files.write(mark);
             written(mark, term);
         } catch (IOException | RuntimeException e) {
-            String cause = Objects.toString(e.getMessage(), e.toString());
+            String cause = cause(e);
             if (failure == null) {
                 LOG.warn("The work store takes no high-water mark, so the log needs every control node: {}", cause);
             }
             failure = cause;
+        } finally {
+            writing = null;
         }
     }
 
@@ -205,19 +260,50 @@ public final class HighWaterMarkStore implements AutoCloseable {
         stored = mark;
         failure = null;
         if (wanted != null && wanted.epoch() == mark.epoch()) {
-            coveredTerm = Math.max(coveredTerm, term);
+            writtenTerm = Math.max(writtenTerm, term);
         }
     }
 
-    private Marks refresh() {
-        Mark expected = storedMark();
-        Marks found = files.readAll();
-        Mark own = found.byNode().getOrDefault(name, Mark.NONE);
-        if (expected != null && !own.merge(expected).equals(own)) {
-            rewrite();
+    private void refresh() {
+        if (isShared() && sinceReading.elapsed().compareTo(READ_GAP) < 0) {
+            return;
         }
-        lastRead = found;
-        return found;
+        sinceReading.reset().start();
+        Mark expected = storedMark();
+        boolean announced = sharing.isAnnounced();
+        try {
+            MarkFiles.Found found = files.read();
+            if (expected != null && !found.marks().of(name).covers(expected)) {
+                rewrite();
+            }
+            sharing.see(found.presences(), announced);
+            lastRead = found;
+        } catch (IOException | RuntimeException e) {
+            LOG.debug("The marks cannot be read: {}", cause(e));
+        }
+    }
+
+    /** A mark outlives its successor's write by some seconds, so that a slow reader still finds what it has listed. */
+    private void prune() {
+        MarkFiles.Found earlier = lastRead;
+        if (earlier == null) {
+            return;
+        }
+        try {
+            sharing.tidy(earlier.presences());
+            if (earlier.of(name).size() > 1) {
+                Thread.sleep(READ_GAP);
+                files.prune(earlier, files.read());
+            }
+        } catch (IOException | RuntimeException e) {
+            LOG.debug("Outdated marks stay for now: {}", cause(e));
+        } catch (InterruptedException closed) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private static String cause(Exception failure) {
+        return Objects.toString(failure.getMessage(), failure.toString());
     }
 
     private synchronized @Nullable Mark storedMark() {

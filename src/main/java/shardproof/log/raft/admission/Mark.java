@@ -3,6 +3,7 @@ package shardproof.log.raft.admission;
 import com.google.common.collect.Comparators;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
+import shardproof.log.raft.Epoch;
 import shardproof.log.raft.Position;
 
 /**
@@ -15,7 +16,20 @@ import shardproof.log.raft.Position;
 public record Mark(long epoch, Position position, @Nullable Long term) {
     public static final Mark NONE = new Mark(0, Position.EMPTY, null);
 
-    static final Comparator<Mark> ORDER = Comparator.comparingLong(Mark::epoch).thenComparing(Mark::position);
+    static final Comparator<Mark> ORDER = Comparator.comparingLong(Mark::epoch)
+            .thenComparing(Mark::position)
+            .thenComparingLong(mark -> mark.term == null ? -1 : mark.term);
+
+    boolean covers(Mark other) {
+        return merge(other).equals(this);
+    }
+
+    /** Whether this records a committed entry that a log which ends at {@code last} cannot hold. */
+    boolean isBeyond(Epoch current, Position last) {
+        return epoch == current.number()
+                ? !last.reaches(position) || last.index() < position.index()
+                : epoch > current.number();
+    }
 
     /** A mark that says all that this one and the other do. Only the later epoch counts. */
     Mark merge(Mark other) {

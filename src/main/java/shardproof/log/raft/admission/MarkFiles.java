@@ -1,109 +1,189 @@
 package shardproof.log.raft.admission;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
+
+import com.google.common.primitives.Longs;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.NoSuchFileException;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.NavigableSet;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
-import java.util.TreeSet;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import shardproof.common.Failures;
 import shardproof.log.raft.Checksummed;
+import shardproof.log.raft.Position;
 import shardproof.log.raft.ReplicaConfig;
 import shardproof.store.PathRange;
 import shardproof.store.Store;
 
 /**
- * The marks' files in the work store. A store cannot keep a late write from lowering a mark, so no file has two writers:
- * each node has its own in each epoch. A member that missed a recovery thus cannot harm its recovered namesake's mark.
+ * The log's files in the work store. A request that timed out may still land at any later time, so no file is ever given
+ * a second content: a mark's name spells the mark out, and a node's mark is the merger of all its files. A late write then
+ * only adds what was true, and a late delete only removes what another file covers.
  */
 final class MarkFiles {
-    private static final Logger LOG = LoggerFactory.getLogger(MarkFiles.class);
     private static final String EPOCH = "-epoch-";
+    private static final String INCOMPLETE = "none";
+    private static final int READ_ATTEMPTS = 3;
+
+    record File(String node, String path, Mark mark) {}
+
+    record Found(List<File> files, Set<Presence> presences) {
+        Marks marks() {
+            return new Marks(files.stream().collect(toMap(File::node, File::mark, Mark::merge)), presences, null);
+        }
+
+        /** In ascending order. */
+        List<File> of(String node) {
+            return files.stream()
+                    .filter(file -> file.node().equals(node))
+                    .sorted((a, b) -> Mark.ORDER.compare(a.mark(), b.mark()))
+                    .toList();
+        }
+    }
 
     private final ReplicaConfig config;
     private final String prefix;
-    private final Pattern laterEpoch;
-
-    /** The last epoch in which this process has written. */
-    private long writtenEpoch;
+    private final Pattern markName;
+    private final Pattern presenceName;
 
     MarkFiles(ReplicaConfig config) {
         this.config = config;
         prefix = config.markFolder() + "log-" + config.group();
-        laterEpoch = Pattern.compile(Pattern.quote(prefix + EPOCH) + "([0-9]{1,18})/.*");
+        markName = Pattern.compile(Pattern.quote(prefix) + "(?:" + EPOCH + "(?<epoch>\\d{1,18}))?/(?<node>[^/~]+)"
+                + "(?:~(?<entryTerm>\\d{1,18})~(?<index>-1|\\d{1,18})~(?<term>\\d{1,18}|" + INCOMPLETE + "))?\\.json");
+        presenceName = Pattern.compile(
+                Pattern.quote(prefix) + "/([^/~]+)~(\\d{1,18})~(\\p{XDigit}{8}(?:-\\p{XDigit}{4,12}){4})\\.running");
     }
 
-    /** A mark that cannot be read counts as missing. */
-    Marks readAll() {
-        Map<String, Mark> found = new HashMap<>();
-        try {
-            NavigableSet<Long> epochs = epochs();
-            for (String name : config.names()) {
-                try {
-                    read(name, epochs).ifPresent(mark -> found.put(name, mark));
-                } catch (IOException | RuntimeException e) {
-                    LOG.debug("The mark of {} counts as missing: {}", name, e.getMessage());
+    /** Finds every mark that was written before this call, or one that covers it, or else throws. */
+    Found read() throws IOException {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return readOnce();
+            } catch (NoSuchFileException pruned) {
+                if (attempt == READ_ATTEMPTS) {
+                    throw pruned;
                 }
             }
-        } catch (IOException | RuntimeException e) {
-            LOG.debug("All marks count as missing: {}", e.getMessage());
-        }
-        return new Marks(found);
-    }
-
-    Mark readOwn() throws IOException {
-        return read(config.name(), epochs()).orElse(Mark.NONE);
-    }
-
-    /** Only one thread may write. */
-    void writeOwn(Mark mark) throws IOException {
-        config.workStore()
-                .write(
-                        path(config.name(), mark.epoch()),
-                        MemorySegment.ofArray(Checksummed.encode(mark)),
-                        Store.Durability.SYNCED);
-        if (mark.epoch() > writtenEpoch) {
-            // If the new file were lost, an older one would say that this node has promised nothing since.
-            for (long older : epochs().headSet(mark.epoch())) {
-                config.workStore().delete(path(config.name(), older));
-            }
-            writtenEpoch = mark.epoch();
         }
     }
 
-    /** The node's latest file decides, even if it is damaged. */
-    private Optional<Mark> read(String name, NavigableSet<Long> epochs) throws IOException {
-        for (long epoch : epochs.descendingSet()) {
-            String path = path(name, epoch);
-            try {
-                return Checksummed.decode(path, config.workStore().read(path), Mark.class);
-            } catch (NoSuchFileException e) {
-                LOG.trace("{} has no mark in epoch {}", name, epoch);
+    void write(Mark mark) throws IOException {
+        Position entry = mark.position();
+        String name = config.name() + "~" + entry.term() + "~" + entry.index() + "~"
+                + (mark.term() == null ? INCOMPLETE : mark.term());
+        write(prefix + (mark.epoch() == 0 ? "" : EPOCH + mark.epoch()) + "/" + name + ".json", mark);
+    }
+
+    void write(Presence presence) throws IOException {
+        write(path(presence), presence);
+    }
+
+    void delete(Presence presence) throws IOException {
+        config.workStore().delete(path(presence));
+    }
+
+    /**
+     * Deletes this node's files that the highest one of an earlier reading covers. They go in ascending order, so that a
+     * reader which missed a file cannot still find a lower one.
+     */
+    void prune(Found earlier, Found now) throws IOException {
+        List<File> before = earlier.of(config.name());
+        List<File> own = now.of(config.name());
+        if (before.isEmpty() || !own.contains(before.getLast())) {
+            return;
+        }
+        Mark kept = before.getLast().mark();
+        for (File file : own) {
+            if (kept.covers(file.mark()) && !kept.equals(file.mark())) {
+                config.workStore().delete(file.path());
             }
         }
-        return Optional.empty();
     }
 
-    private NavigableSet<Long> epochs() throws IOException {
-        NavigableSet<Long> epochs = new TreeSet<>();
-        epochs.add(0L);
+    private Found readOnce() throws IOException {
+        List<File> named = new ArrayList<>();
+        List<Callable<Optional<File>>> reads = new ArrayList<>();
+        Set<Presence> presences = new HashSet<>();
         config.workStore().listing().visit(config.markFolder(), PathRange.ALL, file -> {
-            Matcher later = laterEpoch.matcher(file.path());
-            if (later.matches()) {
-                epochs.add(Long.valueOf(later.group(1)));
+            Matcher presence = presenceName.matcher(file.path());
+            Matcher mark = markName.matcher(file.path());
+            if (presence.matches()) {
+                presences.add(new Presence(
+                        presence.group(1), Long.parseLong(presence.group(2)), UUID.fromString(presence.group(3))));
+            } else if (mark.matches() && config.names().contains(mark.group("node"))) {
+                if (mark.group("index") == null) {
+                    reads.add(() -> Optional.of(readUnnamed(mark)));
+                } else {
+                    named.add(parse(mark));
+                }
             }
             return true;
         });
-        return epochs;
+        // A listing is not of one moment. It has missed no higher mark if the highest that it shows is still there.
+        var listed = new Found(named, presences);
+        for (String node : config.names()) {
+            listed.of(node).reversed().stream()
+                    .findFirst()
+                    .ifPresent(highest -> reads.add(() -> {
+                        config.workStore().read(highest.path());
+                        return Optional.empty();
+                    }));
+        }
+        named.addAll(inParallel(reads));
+        return new Found(List.copyOf(named), Set.copyOf(presences));
     }
 
-    /** Releases up to 0.4.0 kept the marks of every epoch in the first one's files. */
-    private String path(String name, long epoch) {
-        return prefix + (epoch == 0 ? "" : EPOCH + epoch) + "/" + name + ".json";
+    private static File parse(Matcher name) {
+        var entry = new Position(Long.parseLong(name.group("entryTerm")), Long.parseLong(name.group("index")));
+        Long term = Longs.tryParse(requireNonNull(name.group("term")));
+        return new File(name.group("node"), name.group(), new Mark(epoch(name), entry, term));
+    }
+
+    /** Releases up to 0.5.0 wrote over one file for each node. A damaged one counts as incomplete. */
+    private File readUnnamed(Matcher name) throws IOException {
+        Mark mark = Checksummed.decode(name.group(), config.workStore().read(name.group()), Mark.class)
+                .orElse(new Mark(epoch(name), Position.EMPTY, null));
+        return new File(name.group("node"), name.group(), mark);
+    }
+
+    private static long epoch(Matcher name) {
+        String number = name.group("epoch");
+        return number == null ? 0 : Long.parseLong(number);
+    }
+
+    private static List<File> inParallel(List<Callable<Optional<File>>> reads) throws IOException {
+        List<File> files = new ArrayList<>();
+        try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Future<Optional<File>> read : threads.invokeAll(reads)) {
+                read.get().ifPresent(files::add);
+            }
+            return files;
+        } catch (ExecutionException e) {
+            throw Failures.unwrap(e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("this node is stopping");
+        }
+    }
+
+    private void write(String path, Object content) throws IOException {
+        config.workStore().write(path, MemorySegment.ofArray(Checksummed.encode(content)), Store.Durability.SYNCED);
+    }
+
+    private String path(Presence presence) {
+        return prefix + "/" + presence.name() + "~" + presence.issued() + "~" + presence.process() + ".running";
     }
 }

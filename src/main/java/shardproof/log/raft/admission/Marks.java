@@ -2,31 +2,53 @@ package shardproof.log.raft.admission;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import shardproof.log.raft.Epoch;
 import shardproof.log.raft.Position;
 
-/** The marks that one reading of the work store found, by the name of their node. */
-public record Marks(Map<String, Mark> byNode) {
+/**
+ * What one reading of the work store found.
+ *
+ * @param byNode the marks, by the name of their node
+ * @param unread why the reading gave nothing. Unless it is null, no mark is known to be absent.
+ */
+public record Marks(
+        Map<String, Mark> byNode,
+        Set<Presence> presences,
+        @Nullable String unread) {
     public static final Marks NONE = new Marks(Map.of());
+    public static final Marks NOT_YET = unread("it has not answered yet");
+
+    public Marks(Map<String, Mark> byNode) {
+        this(byNode, Set.of(), null);
+    }
+
+    static Marks unread(String cause) {
+        return new Marks(Map.of(), Set.of(), cause);
+    }
 
     public long latestEpoch() {
         return highest().epoch();
     }
 
-    /** Whether a mark records a committed entry that a log which ends at {@code last} cannot hold. */
+    /** Whether the node's name has run under a later credential than this. */
+    public boolean showsSuccessorOf(Presence node) {
+        return presences.stream().anyMatch(found -> found.name().equals(node.name()) && found.issued() > node.issued());
+    }
+
+    /** Whether the highest mark records a committed entry that a log which ends at {@code last} cannot hold. */
     boolean areBeyond(Epoch epoch, Position last) {
-        Mark mark = highest();
-        return mark.epoch() == epoch.number()
-                ? !last.reaches(mark.position())
-                        || last.index() < mark.position().index()
-                : mark.epoch() > epoch.number();
+        return highest().isBeyond(epoch, last);
     }
 
     /** Those of the nodes that have no complete mark. */
     List<String> lacking(List<String> names) {
-        return names.stream()
-                .filter(name -> byNode.getOrDefault(name, Mark.NONE).term() == null)
-                .toList();
+        return names.stream().filter(name -> of(name).term() == null).toList();
+    }
+
+    Mark of(String name) {
+        return byNode.getOrDefault(name, Mark.NONE);
     }
 
     long highestTerm(Epoch epoch) {

@@ -12,6 +12,8 @@ import shardproof.log.raft.Position;
  * @param joined whether this disk has ever been caught up in this epoch
  * @param founding whether the node has just begun the epoch, and nothing has been written in it yet
  * @param barrier an entry that the node, as leader, appended and committed after it was asked to
+ * @param sharesStore whether the node has seen that a majority uses its work store
+ * @param doubtedTerm see {@link shardproof.log.raft.HostedMachine#doubtedTerm}
  */
 public record PeerState(
         String name,
@@ -22,7 +24,10 @@ public record PeerState(
         Position last,
         @Nullable Floor floor,
         boolean founding,
-        @Nullable Position barrier) {
+        @Nullable Position barrier,
+        Presence presence,
+        boolean sharesStore,
+        long doubtedTerm) {
     public boolean hasEntries() {
         return !last.equals(Position.EMPTY);
     }

@@ -6,11 +6,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * A request for a peer's {@link PeerState}.
  *
+ * @param release null, like {@code markFolder}, from releases up to 0.5.0
  * @param catchUp set by a node that is not open, and wants a barrier
  */
 public record PeerStateRequest(
-        int version, String cluster, String from, @Nullable CatchUp catchUp) {
-    static final int VERSION = 1;
+        int version,
+        String cluster,
+        @Nullable String release,
+        @Nullable String markFolder,
+        String from,
+        @Nullable CatchUp catchUp) {
+    static final int VERSION = 2;
 
     /**
      * What a node that is not open says of itself.

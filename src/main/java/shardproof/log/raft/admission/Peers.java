@@ -1,18 +1,21 @@
 package shardproof.log.raft.admission;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.ImmutableSortedMap;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.ratis.grpc.GrpcUtil;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
@@ -25,6 +28,7 @@ import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
 import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
 import org.apache.ratis.thirdparty.io.grpc.stub.ServerCalls;
 import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
+import org.apache.ratis.thirdparty.io.netty.channel.ChannelOption;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,10 +54,13 @@ public final class Peers implements AutoCloseable {
 
     private final ReplicaConfig config;
     private final SslContext tls;
-    private final Map<String, ManagedChannel> channels = new HashMap<>();
+    private final Map<String, PeerChannel> channels = new ConcurrentHashMap<>();
 
     /** The addresses that peers gave when they last asked to catch up, and that have not been tried since. */
     private final Map<String, String> announced = new ConcurrentHashMap<>();
+
+    /** Why peers that run have refused this node's last request. */
+    private final Map<String, String> refusals = new ConcurrentSkipListMap<>();
 
     private final Map<String, String> addresses;
     private boolean closed;
@@ -71,9 +78,11 @@ public final class Peers implements AutoCloseable {
 
     public ServerServiceDefinition service(Function<PeerStateRequest, PeerState> answer) {
         ServerCalls.UnaryMethod<PeerStateRequest, PeerState> method = (request, reply) -> {
-            if (request.version() != PeerStateRequest.VERSION
-                    || !config.cluster().equals(request.cluster())) {
-                reply.onError(Status.FAILED_PRECONDITION.asException());
+            Optional<String> difference = difference(request);
+            if (difference.isPresent()) {
+                reply.onError(Status.FAILED_PRECONDITION
+                        .withDescription(difference.get())
+                        .asException());
                 return;
             }
             if (request.catchUp() != null) {
@@ -89,6 +98,27 @@ public final class Peers implements AutoCloseable {
         return ServerServiceDefinition.builder(SERVICE)
                 .addMethod(ASK, ServerCalls.asyncUnaryCall(method))
                 .build();
+    }
+
+    /** A node that is not heard gets neither a floor nor a vote. */
+    private Optional<String> difference(PeerStateRequest request) {
+        if (request.version() != PeerStateRequest.VERSION || !config.release().equals(request.release())) {
+            return Optional.of("it runs the release " + config.release() + ", and all control nodes must run the same");
+        }
+        if (!config.cluster().equals(request.cluster())) {
+            return Optional.of("its control nodes are " + config.names() + ", and all must have the same --controls");
+        }
+        if (!config.markFolder().equals(request.markFolder())) {
+            return Optional.of("it keeps its marks in " + config.markFolder() + ", and all must have the same --work");
+        }
+        return Optional.empty();
+    }
+
+    /** A sentence for each peer that runs and will not hear this node, each followed by a space. */
+    public String refusals() {
+        return refusals.entrySet().stream()
+                .map(refusal -> refusal.getKey() + " refuses this node: " + refusal.getValue() + ". ")
+                .collect(joining());
     }
 
     /** The states of those that answer in time. */
@@ -111,14 +141,32 @@ public final class Peers implements AutoCloseable {
         if (closed || !config.others().contains(name) || config.revoked().test(name)) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
-        ManagedChannel channel = channels.computeIfAbsent(name, _ -> connect(requireNonNull(addresses.get(name))));
-        return call(name, channel, catchUp).thenApply(answer -> {
-            if (answer.isEmpty()) {
-                drop(name, channel);
-                tryAnnounced(name);
-            }
-            return answer;
-        });
+        PeerChannel peer = channels.computeIfAbsent(
+                name, _ -> new PeerChannel(() -> connect(requireNonNull(addresses.get(name)))));
+        ManagedChannel channel = peer.get();
+        return call(name, channel, catchUp, status -> {
+                    note(name, status);
+                    switch (status.getCode()) {
+                        case OK, FAILED_PRECONDITION -> peer.answered();
+                        case DEADLINE_EXCEEDED -> peer.timedOut(channel);
+                        default -> peer.failed(channel);
+                    }
+                })
+                .thenApply(answer -> {
+                    if (answer.isEmpty()) {
+                        tryAnnounced(name, peer);
+                    }
+                    return answer;
+                });
+    }
+
+    private void note(String name, Status status) {
+        if (status.getCode() == Status.Code.FAILED_PRECONDITION) {
+            // Releases up to 0.5.0 give no reason.
+            refusals.put(name, Objects.requireNonNullElse(status.getDescription(), "it runs an earlier release"));
+        } else {
+            refusals.remove(name);
+        }
     }
 
     /**
@@ -126,33 +174,43 @@ public final class Peers implements AutoCloseable {
      * A node that has been a member may be the machine that was replaced, and two nodes under one name could form two
      * majorities.
      */
-    private void tryAnnounced(String name) {
+    private void tryAnnounced(String name, PeerChannel old) {
         String address = announced.remove(name);
         if (address == null || address.equals(addresses.get(name))) {
             return;
         }
         ManagedChannel channel = connect(address);
-        var _ = call(name, channel, null).thenAccept(answer -> {
+        var _ = call(name, channel, null, _ -> {}).thenAccept(answer -> {
             channel.shutdownNow();
             if (answer.filter(peer -> !peer.joined()).isPresent() && !address.equals(addresses.put(name, address))) {
+                old.drop();
                 LOG.warn("{} has been replaced at {}. Change --controls before this node's next start.", name, address);
             }
         });
     }
 
     private CompletableFuture<Optional<PeerState>> call(
-            String name, ManagedChannel channel, PeerStateRequest.@Nullable CatchUp catchUp) {
+            String name, ManagedChannel channel, PeerStateRequest.@Nullable CatchUp catchUp, Consumer<Status> outcome) {
         var answer = new CompletableFuture<Optional<PeerState>>();
         var options = CallOptions.DEFAULT.withDeadlineAfter(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-        var request = new PeerStateRequest(PeerStateRequest.VERSION, config.cluster(), config.name(), catchUp);
+        var request = new PeerStateRequest(
+                PeerStateRequest.VERSION,
+                config.cluster(),
+                config.release(),
+                config.markFolder(),
+                config.name(),
+                catchUp);
         var observer = new StreamObserver<PeerState>() {
             @Override
             public void onNext(PeerState report) {
-                answer.complete(Optional.of(report).filter(_ -> name.equals(report.name())));
+                boolean right = name.equals(report.name());
+                outcome.accept(right ? Status.OK : Status.NOT_FOUND);
+                answer.complete(Optional.of(report).filter(_ -> right));
             }
 
             @Override
             public void onError(Throwable error) {
+                outcome.accept(Status.fromThrowable(error));
                 answer.complete(Optional.empty());
             }
 
@@ -169,21 +227,16 @@ public final class Peers implements AutoCloseable {
     @Override
     public synchronized void close() {
         closed = true;
-        channels.values().forEach(ManagedChannel::shutdownNow);
+        channels.values().forEach(PeerChannel::drop);
     }
 
     private ManagedChannel connect(String address) {
         return NettyChannelBuilder.forTarget("dns:///" + address)
                 .proxyDetector(_ -> null)
+                .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) TIMEOUT.toMillis())
                 .sslContext(tls)
                 .disableRetry()
                 .build();
-    }
-
-    /** A new channel is free of gRPC's and TCP's back-off, which grow to minutes. */
-    private synchronized void drop(String name, ManagedChannel channel) {
-        channels.remove(name, channel);
-        channel.shutdownNow();
     }
 
     private static <T> MethodDescriptor.Marshaller<T> json(Class<T> type) {

@@ -76,12 +76,17 @@ final class AppendSerializer implements ServerInterceptor {
                     inTurn(() -> super.onMessage(message));
                 } else if (!failed) {
                     try {
-                        var reply = (R) (append.getEntriesCount() == 0 ? heartbeat(append) : store(append));
+                        var reply = append.getEntriesCount() == 0 ? heartbeat(append) : store(append);
+                        if (reply.getResult() == AppendResult.INCONSISTENCY
+                                && append.hasPreviousLog()
+                                && append.getPreviousLog().getIndex() <= append.getLeaderCommit()) {
+                            machine.compareWith(Position.of(TermIndex.valueOf(append.getPreviousLog())));
+                        }
                         if (!answered) {
                             answered = true;
                             call.sendHeaders(new Metadata());
                         }
-                        call.sendMessage(reply);
+                        call.sendMessage((R) reply);
                         call.request(1);
                     } catch (IOException e) {
                         refuse("cannot append");

@@ -46,6 +46,7 @@ final class RatisMachine extends BaseStateMachine {
     private final AtomicLong bytesSinceSnapshot = new AtomicLong();
     private volatile long snapshotBytes;
     private volatile boolean paused;
+    private volatile boolean overruled;
     private volatile Position lastBeforeSwap = Position.EMPTY;
     private volatile @Nullable SnapshotWriter draft;
     private volatile @Nullable Path incoming;
@@ -86,6 +87,20 @@ final class RatisMachine extends BaseStateMachine {
     Position snapshot() {
         SnapshotInfo snapshot = getLatestSnapshot();
         return snapshot == null ? Position.EMPTY : Position.of(snapshot.getTermIndex());
+    }
+
+    /** Holds the snapshot against an entry that the present leader has committed. Terms never fall along a log. */
+    void compareWith(Position committed) {
+        Position own = snapshot();
+        if (committed.index() == own.index()
+                ? committed.term() != own.term()
+                : committed.index() < own.index() && committed.term() > own.term()) {
+            overruled = true;
+        }
+    }
+
+    boolean isOverruled() {
+        return overruled;
     }
 
     /** Waiting for as many bytes as the last snapshot had keeps the cost per entry constant. */

@@ -7,6 +7,7 @@ import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -70,6 +71,7 @@ public final class RatisServer implements AutoCloseable {
     private final LeaderStallDetector stallDetector = new LeaderStallDetector(Ticker.systemTicker());
     private final ClientId client = ClientId.randomId();
     private final AtomicLong calls = new AtomicLong();
+    private volatile boolean started;
     private CompletableFuture<?> snapshotting = CompletableFuture.completedFuture(null);
 
     public RatisServer(
@@ -87,6 +89,8 @@ public final class RatisServer implements AutoCloseable {
         this.group = RaftGroupId.valueOf(epoch.id());
         this.termFile = new TermFile(root.resolve(epoch.id().toString()));
         termFile.refill();
+        // Ratis's copy of the member list has no checksum, and would win over the settings. The members never change.
+        Files.deleteIfExists(root.resolve(epoch.id().toString()).resolve("current/raft-meta.conf"));
         var parameters = new Parameters();
         GrpcConfigKeys.TLS.setConf(parameters, RatisSettings.tls(config));
         // The interceptor that is added last sees a call first.
@@ -115,6 +119,7 @@ public final class RatisServer implements AutoCloseable {
     /** Loads the disk and listens. */
     public void start() throws IOException {
         server.start();
+        started = true;
     }
 
     public DivisionInfo info() {
@@ -128,6 +133,11 @@ public final class RatisServer implements AutoCloseable {
 
     public Optional<String> failure() {
         return machine.failure().or(() -> info().isAlive() ? Optional.empty() : Optional.of("Ratis closed itself"));
+    }
+
+    /** Whether the snapshot holds an entry in whose place a leader has committed another. No reload undoes that. */
+    public boolean isOverruled() {
+        return machine.isOverruled();
     }
 
     /** Whether a failed write has emptied the {@link TermFile}. The next run refills it, once the disk has room. */
@@ -298,7 +308,11 @@ public final class RatisServer implements AutoCloseable {
     @Override
     public void close() throws IOException {
         shutdownFilter.refuse();
-        server.close();
+        if (started) {
+            RatisCloser.close(server, division);
+        } else {
+            server.close();
+        }
     }
 
     private RaftServer.Division division() {

@@ -2,9 +2,13 @@ package shardproof.log.raft.replica;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import shardproof.log.raft.Epoch;
+import shardproof.log.raft.HostedMachine;
 import shardproof.log.raft.Position;
+import shardproof.log.raft.Recovery;
 import shardproof.log.raft.ReplicaConfig;
 import shardproof.log.raft.admission.Admission;
 import shardproof.log.raft.admission.Floor;
@@ -15,16 +19,22 @@ import shardproof.log.raft.admission.Peers;
 
 /** Gathers what {@link Admission} needs from the peers and the work store. Only the supervisor's thread uses it. */
 final class AdmissionSeeker {
+    /** A first round of states, and a reading of the marks that began after it. It may outlast many steps. */
+    private record Poll(UUID run, List<PeerState> first, Future<Marks> marks) {}
+
     private final ReplicaConfig config;
     private final Peers peers;
     private final HighWaterMarkStore marks;
-    private @Nullable String recover;
+    private final HostedMachine machine;
+    private @Nullable Recovery recover;
+    private @Nullable Poll poll;
     private String yielded = "";
 
     /** What all nodes together have shown to be lost. It is no less lost once one of them has gone out of sight. */
     private Admission.@Nullable Wait knownLoss;
 
-    AdmissionSeeker(ReplicaConfig config, Peers peers, HighWaterMarkStore marks) {
+    AdmissionSeeker(ReplicaConfig config, Peers peers, HighWaterMarkStore marks, HostedMachine machine) {
+        this.machine = machine;
         this.config = config;
         this.peers = peers;
         this.marks = marks;
@@ -37,6 +47,11 @@ final class AdmissionSeeker {
      * @param early whether the node has only just started, and so takes no floor that would disturb the others
      */
     Admission.Outcome seek(Replica current, List<PeerState> first, boolean early) throws InterruptedException {
+        inheritDoubt(first);
+        Optional<Admission.Wait> barred = Admission.barred(current.state(), first, marks.recent());
+        if (barred.isPresent()) {
+            return barred.get();
+        }
         Optional<Floor> afterBarrier = Admission.byBarrier(current.state(), first);
         if (afterBarrier.isPresent()) {
             completeMark(current.epoch(), afterBarrier.get(), first);
@@ -46,12 +61,19 @@ final class AdmissionSeeker {
         if (outcome instanceof Admission.Wait(String reason, boolean needsRecovery)) {
             return early
                     ? new Admission.Wait("This node is looking for the other control nodes.", false)
-                    : new Admission.Wait(yielded + reason, needsRecovery);
+                    : new Admission.Wait(yielded + peers.refusals() + reason, needsRecovery);
         }
         return outcome;
     }
 
+    /** Whether to ask for a barrier, and to make this node's address known. The work store gets a moment to object. */
+    boolean mayAsk(boolean early) {
+        Marks found = marks.recent();
+        return found.unread() == null ? !found.showsSuccessorOf(marks.presence()) : !early;
+    }
+
     void opened() {
+        poll = null;
         recover = null;
         knownLoss = null;
         yielded = "";
@@ -82,6 +104,11 @@ final class AdmissionSeeker {
         }
     }
 
+    /** Whichever node leads first must record it. */
+    private void inheritDoubt(List<PeerState> states) {
+        states.forEach(peer -> machine.doubt(peer.doubtedTerm()));
+    }
+
     /** A barrier is committed, so the mark can be complete before the node counts as open. A founder's log is not. */
     private void completeMark(Epoch epoch, Floor floor, List<PeerState> states) {
         if (states.stream().anyMatch(peer -> floor.last().equals(peer.barrier()))) {
@@ -92,18 +119,42 @@ final class AdmissionSeeker {
     private Admission.Outcome pollAgain(Replica current, List<PeerState> first, boolean early)
             throws InterruptedException {
         int needed = early ? config.names().size() : config.majority();
-        // The marks are read first: one written later may be ahead of the states with nothing lost.
-        Marks found = first.size() + 1 >= needed ? marks.read() : Marks.NONE;
+        UUID run = current.state().run();
+        Poll begun = poll != null && poll.run().equals(run) ? poll : null;
+        if (begun == null && first.size() + 1 >= needed) {
+            // The marks are read first: one written later may be ahead of the states with nothing lost.
+            begun = new Poll(run, first, marks.beginReading());
+        }
+        Optional<Marks> read = begun == null ? Optional.empty() : HighWaterMarkStore.await(begun.marks());
+        poll = read.isPresent() ? null : begun;
+        return begun != null && read.isPresent()
+                ? judge(current, begun.first(), read.get(), early)
+                : judge(current, first, Marks.NOT_YET, early);
+    }
+
+    private Admission.Outcome judge(Replica current, List<PeerState> first, Marks found, boolean early) {
         List<PeerState> second = peers.askAgain(first);
         PeerState own = current.state();
+        Optional<Admission.Wait> barred = Admission.barred(own, second, found);
+        if (barred.isPresent()) {
+            return barred.get();
+        }
         Admission.Outcome outcome = Admission.byPeers(config.names(), own, first, second, found);
+        inheritDoubt(second);
+        if (outcome instanceof Admission.Admit(Floor floor)
+                && own.floor() == null
+                && Admission.isUnwitnessed(floor, second, found)) {
+            machine.doubt(floor.term());
+        }
         if (outcome instanceof Admission.Wait wait && wait.needsRecovery()) {
             knownLoss = wait;
         } else if (outcome instanceof Admission.AdmitByMarks && knownLoss != null) {
             outcome = new Admission.Wait(knownLoss.reason(), false);
         }
-        return outcome instanceof Admission.Wait && recover != null && !early
-                ? Admission.byOperator(recover, config.majority(), own, second, found)
-                : outcome;
+        if (outcome instanceof Admission.Wait && recover != null && !early) {
+            outcome = Admission.byOperator(recover, config.names(), own, Admission.steady(first, second), found);
+        }
+        boolean restsOnMarks = outcome instanceof Admission.AdmitByMarks || outcome instanceof Admission.BeginEpoch;
+        return restsOnMarks && !marks.isShared() ? Admission.unshared() : outcome;
     }
 }

@@ -26,7 +26,12 @@ final class FollowerLagDetector {
         step = Stopwatch.createStarted(ticker);
     }
 
-    /** {@code leaders} is the end of the leader's log, or null if no leader answers. */
+    /**
+     * Whether to reload the node.
+     *
+     * @param own the last entry that it has applied, since a log may grow while nothing is applied
+     * @param leaders the end of the leader's log, or null if no leader answers
+     */
     boolean isStuck(boolean open, Position own, @Nullable Position leaders) {
         behind = behind.plus(Comparators.min(step.elapsed(), LONGEST_STEP));
         step.reset().start();

@@ -28,6 +28,8 @@ final class Replica implements AutoCloseable {
     private final UUID run = UUID.randomUUID();
     private final ReplicaFolder folder;
     private final Epoch epoch;
+    private final HighWaterMarkStore marks;
+    private final HostedMachine machine;
     private final VoteFence fence;
     private final RatisServer ratis;
     private volatile boolean open;
@@ -45,6 +47,8 @@ final class Replica implements AutoCloseable {
         this.name = config.name();
         this.folder = folder;
         this.epoch = folder.member().epoch();
+        this.marks = marks;
+        this.machine = machine;
         this.fence = new VoteFence(peers, marks, epoch, () -> ratis().info().getCurrentTerm());
         this.ratis = new RatisServer(
                 config,
@@ -148,6 +152,9 @@ final class Replica implements AutoCloseable {
                 last,
                 fence.floor().orElse(null),
                 founding,
-                barrier);
+                barrier,
+                marks.presence(),
+                marks.isShared(),
+                machine.doubtedTerm());
     }
 }

@@ -86,7 +86,7 @@ final class ReplicaSupervisor {
         this.watchdog = watchdog;
         this.awaitListener = awaitListener;
         this.minSnapshotGapBytes = minSnapshotGapBytes;
-        seeker = new AdmissionSeeker(config, peers, marks);
+        seeker = new AdmissionSeeker(config, peers, marks, machine);
         connections = new PeerConnections(config);
     }
 
@@ -190,13 +190,19 @@ final class ReplicaSupervisor {
         if (failure.isPresent()) {
             throw new IOException(failure.get());
         }
+        if (ratis.isOverruled()) {
+            stop();
+            folder.setAsideDamaged(
+                    "its snapshot holds an entry that was never reported, and that the cluster has dropped");
+            return Duration.ZERO;
+        }
         if (ratis.hasLostItsTerm()) {
             throw new IOException("cannot store its term");
         }
         if (!revokedNodes().equals(revokedAtLoad)) {
             // Only a handshake checks a certificate, so every connection must be made anew.
-            say("This node drops its connections, since a control node has been revoked.");
             stop();
+            say("This node drops its connections, since a control node has been revoked.");
             return Duration.ZERO;
         }
         if (!peers.addresses().equals(addressesAtLoad)) {
@@ -209,7 +215,8 @@ final class ReplicaSupervisor {
         if (!current.isOpen() && current.floor().isPresent()) {
             current.admit(current.floor().get());
         }
-        List<PeerState> states = peers.askAll(current.isOpen() ? null : catchUp(current));
+        List<PeerState> states = peers.askAll(current.isOpen() || !seeker.mayAsk(isEarly()) ? null : catchUp(current));
+        marks.meet(states);
         connections.renew(ratis, states);
         PeerState own = current.state();
         Optional<Epoch> newer = Admission.superseding(config.majority(), own, states);
@@ -227,10 +234,11 @@ final class ReplicaSupervisor {
             return REST;
         }
         current.floor().ifPresent(floor -> seeker.updateMark(current, floor, own, states));
-        if (lag.isStuck(current.isOpen(), own.last(), leadersLast(ratis, own, states))) {
+        if (lag.isStuck(current.isOpen(), ratis.applied(), leadersLast(ratis, own, states))) {
             throw new IOException("catching up does not end");
         }
         if (!current.isOpen()) {
+            standing.reset().start();
             return seekAdmission(current, states);
         }
         seeker.opened();
@@ -254,9 +262,12 @@ final class ReplicaSupervisor {
         List<String> absent = new ArrayList<>(config.others());
         states.forEach(peer -> absent.remove(peer.name()));
         if (states.size() + 1 < config.majority()) {
-            return Admission.withoutMajority(absent);
+            return peers.refusals() + Admission.withoutMajority(absent);
         }
         return marks.failure()
+                .or(() -> marks.isShared()
+                        ? Optional.empty()
+                        : Optional.of(Admission.unshared().reason()))
                 .filter(_ -> !absent.isEmpty())
                 .map(cause -> "The log needs either every control node or the work store. Bring back "
                         + String.join(", ", absent) + ", or mend the store: " + cause)

@@ -150,7 +150,7 @@ final class TermLog implements Log, AutoCloseable {
         var waited = Stopwatch.createStarted();
         Duration patience = STALL;
         for (boolean hurried = false; !ratis.isOnEveryNode(term, position.index()); ) {
-            if (marks.holds(replica.epoch(), position)) {
+            if (marks.isShared() && marks.holds(replica.epoch(), position)) {
                 // A follower may have forgotten the entry, and read the marks, just before this one was written.
                 ratis.commit(term, List.of());
                 break;

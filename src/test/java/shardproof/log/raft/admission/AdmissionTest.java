@@ -68,7 +68,19 @@ class AdmissionTest {
     void anAbandonedRecoveryDisplacesNoLog() {
         var last = new Position(1, 5);
         var abandoned = new Epoch(7, UUID.randomUUID(), "by mistake", last);
-        var stray = new PeerState("b", UUID.randomUUID(), abandoned, true, 1, last, null, false, null);
+        var stray = new PeerState(
+                "b",
+                UUID.randomUUID(),
+                abandoned,
+                true,
+                1,
+                last,
+                null,
+                false,
+                null,
+                new Presence("b", 0, UUID.randomUUID()),
+                false,
+                0);
         assertThat(Admission.superseding(2, report("a", 2, new Position(2, 9)), List.of(stray)))
                 .isEmpty();
     }
@@ -81,6 +93,18 @@ class AdmissionTest {
     }
 
     private static PeerState report(String name, long term, Position last) {
-        return new PeerState(name, UUID.randomUUID(), EPOCH, true, term, last, null, false, null);
+        return new PeerState(
+                name,
+                UUID.randomUUID(),
+                EPOCH,
+                true,
+                term,
+                last,
+                null,
+                false,
+                null,
+                new Presence(name, 0, UUID.randomUUID()),
+                false,
+                0);
     }
 }

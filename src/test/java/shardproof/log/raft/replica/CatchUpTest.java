@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.common.FileTrees;
 import shardproof.log.raft.ratis.RatisServer;
 import shardproof.log.raft.replica.TestCluster.Node;
 
@@ -51,6 +52,24 @@ class CatchUpTest {
             Replica run = node.awaitLoaded();
             assertThat(cluster.agreed()).isEqualTo(entries);
             assertThat(node.replica.replica()).isSameAs(run);
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void nodesWithRelativeFoldersPassASnapshotOn() throws IOException {
+        Path relative = Path.of("target", "relative-" + UUID.randomUUID());
+        try (var cluster = new TestCluster(root, 3)) {
+            cluster.nodes.forEach(node -> node.folder = relative.resolve(node.name));
+            cluster.start().agreed();
+            Node leader = cluster.write();
+            cluster.besides(leader).getFirst().stop();
+            cluster.writeUntilSnapshot(leader);
+            cluster.writeUntilSnapshot(leader);
+            List<String> entries = cluster.agreed();
+            assertThat(cluster.start().agreed()).isEqualTo(entries);
+        } finally {
+            FileTrees.deleteIfExists(relative);
         }
     }
 

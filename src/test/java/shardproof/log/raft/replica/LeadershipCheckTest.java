@@ -15,6 +15,7 @@ import shardproof.log.raft.Epoch;
 import shardproof.log.raft.Position;
 import shardproof.log.raft.admission.Floor;
 import shardproof.log.raft.admission.PeerState;
+import shardproof.log.raft.admission.Presence;
 import shardproof.log.raft.replica.TestCluster.Node;
 
 @Tag("slow")
@@ -59,7 +60,19 @@ class LeadershipCheckTest {
     }
 
     private static boolean counts(Epoch epoch, long term, Floor floor) {
-        var report = new PeerState("peer", UUID.randomUUID(), epoch, true, term, Position.EMPTY, floor, false, null);
+        var report = new PeerState(
+                "peer",
+                UUID.randomUUID(),
+                epoch,
+                true,
+                term,
+                Position.EMPTY,
+                floor,
+                false,
+                null,
+                new Presence("peer", 0, UUID.randomUUID()),
+                true,
+                0);
         return LeadershipCheck.wouldFollow(report, EPOCH, 5);
     }
 }

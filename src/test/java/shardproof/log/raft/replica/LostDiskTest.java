@@ -1,5 +1,6 @@
 package shardproof.log.raft.replica;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
@@ -141,6 +142,53 @@ class LostDiskTest {
         }
     }
 
+    /** The damaged node alone has the last entry, so it leads next, and would commit its list of the members. */
+    @Test
+    @Execution(CONCURRENT)
+    void aDamagedMemberListDoesNotSpread() throws IOException {
+        try (var cluster = new TestCluster(root, 3).start()) {
+            cluster.agreed();
+            cluster.awaitMarks();
+            Node leader = cluster.write();
+            Node damaged = cluster.besides(leader).getFirst();
+            Node behind = cluster.besides(leader).getLast();
+            behind.stop();
+            cluster.writeUntilSnapshot(damaged);
+            cluster.writeUntilSnapshot(damaged);
+            cluster.stop();
+            Path members = damaged.files("raft-meta.conf").getFirst();
+            Files.writeString(
+                    members,
+                    Files.readString(members, ISO_8859_1).replace(leader.name, leader.name.replace('c', 'b')),
+                    ISO_8859_1);
+            damaged.start();
+            behind.start();
+            cluster.write("after");
+            List<String> entries = cluster.start().agreed();
+
+            damaged.stop();
+            assertThat(cluster.agreed()).isEqualTo(entries);
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aRecoveryWaitsForASilentNodeThatIsNotNamedAsLost() throws IOException {
+        try (var cluster = new TestCluster(root, 3).start()) {
+            Node survivor = leaveVoidOnOneStoppedNode(cluster, true);
+            Node empty = cluster.besides(survivor).getFirst();
+            cluster.besides(survivor).getLast().wipe();
+            cluster.besides(survivor).getLast().start();
+            empty.start("wrong node");
+            cluster.await(
+                    "a decision",
+                    () -> empty.isOpen() || empty.replica.health().detail().contains("--lost " + survivor.name));
+
+            survivor.start("fire");
+            assertThat(cluster.agreed()).containsExactly("verdict", "void", "recovered: fire");
+        }
+    }
+
     /** This is what Ratis leaves of the file with its term when an election meets a full disk. */
     @ParameterizedTest
     @Execution(CONCURRENT)
@@ -228,7 +276,7 @@ class LostDiskTest {
         try (var cluster = new TestCluster(root, 3).start()) {
             Node a = leaveVoidOnOneStoppedNode(cluster, true);
             cluster.besides(a).getFirst().start();
-            cluster.besides(a).getLast().start("a is gone");
+            cluster.besides(a).getLast().start("a is gone", a);
             cluster.write("after");
             assertThat(cluster.start().agreed()).containsExactly("verdict", "recovered: a is gone", "after");
             assertThat(a.folder.toFile().list()).anyMatch(name -> name.startsWith("set-aside-epoch-"));
@@ -259,7 +307,7 @@ class LostDiskTest {
             cluster.start().nodes.getFirst().awaitDetail("The work store records a later log entry");
             assertThat(cluster.nodes).noneMatch(Node::isOpen);
             cluster.nodes.getFirst().stop();
-            cluster.nodes.getFirst().start("all lost");
+            cluster.nodes.getFirst().start("all lost", cluster.nodes.toArray(Node[]::new));
             assertThat(cluster.agreed()).containsExactly("recovered: all lost");
         }
     }
@@ -268,7 +316,7 @@ class LostDiskTest {
     @Execution(CONCURRENT)
     void aWorkStoreThatTakesNoWritesHoldsNothingUp() throws IOException {
         try (var cluster = new TestCluster(root, 3)) {
-            Files.createFile(cluster.work);
+            cluster.nodes.forEach(node -> cluster.holdWrites(node, true));
             cluster.start().write("verdict");
             cluster.stop();
             assertThat(cluster.start().agreed()).containsExactly("verdict");

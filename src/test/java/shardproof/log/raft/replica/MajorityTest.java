@@ -135,6 +135,28 @@ class MajorityTest {
         }
     }
 
+    @Test
+    void aLeaderWhoseSnapshotHoldsALostEntryRejoinsWithoutIt() throws IOException {
+        try (var cluster = started(3)) {
+            Node leader = cluster.write();
+            Node forgetful = cluster.besides(leader).getFirst();
+            Node away = cluster.besides(leader).getLast();
+            away.stop();
+            forgetful.backUp();
+            cluster.holdWrites(leader, true);
+            var _ = leader.log.append(ListMachine.padded("lost", TestCluster.SNAPSHOT_GAP_BYTES));
+            cluster.await("the snapshot", leader::hasSnapshot);
+
+            leader.isolate(true);
+            restart(forgetful, Disk.OLD);
+            away.start();
+            cluster.write("after");
+            cluster.holdWrites(leader, false);
+            cluster.heal();
+            assertThat(cluster.agreed()).containsExactly("verdict", "after");
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {3, 5})
     void readsGoOnWhileANodeIsDownAndTheWorkStoreTakesNoWrites(int size) throws IOException {

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -22,10 +23,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import shardproof.common.FileTrees;
@@ -34,9 +37,12 @@ import shardproof.log.ListMachine;
 import shardproof.log.Log;
 import shardproof.log.NotLeaderException;
 import shardproof.log.raft.Checksummed;
+import shardproof.log.raft.Recovery;
 import shardproof.log.raft.ReplicaConfig;
 import shardproof.log.raft.admission.Mark;
+import shardproof.store.Listing;
 import shardproof.store.Store;
+import shardproof.store.StoredFile;
 import shardproof.store.Stores;
 
 /** Real replicas in one process, with a {@link Link} for each direction between them. */
@@ -70,14 +76,25 @@ public final class TestCluster implements AutoCloseable {
         }
     }
 
+    interface StoreHook {
+        Object handle(String method, Object[] arguments, Callable<Object> request) throws Exception;
+    }
+
     public final class Node implements LeadershipListener {
         public final int index;
         public final String name;
-        final Path folder;
+        Path folder;
         TestKeys keys = TestKeys.SHARED;
         public volatile ListMachine machine;
         public volatile ReplicatedLog replica;
         public volatile Log log;
+        String release = "test";
+        Instant issued = Instant.EPOCH;
+        String markFolder = work + "/";
+
+        /** Comes between this node and the work store. */
+        volatile StoreHook hook = (_, _, request) -> request.call();
+
         private boolean moved;
 
         Node(int index) {
@@ -86,7 +103,7 @@ public final class TestCluster implements AutoCloseable {
             this.folder = root.resolve(name);
         }
 
-        public ReplicaConfig config(String recover) throws IOException {
+        public ReplicaConfig config(Recovery recover) throws IOException {
             Map<String, String> peers = new HashMap<>();
             nodes.forEach(peer -> peers.put(peer.name, links[index][peer.index].address()));
             var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), Ports.take(1));
@@ -96,19 +113,25 @@ public final class TestCluster implements AutoCloseable {
                     peers,
                     folder,
                     group,
+                    release,
+                    issued,
                     keys.keys(),
                     keys.trust(),
                     revoked::contains,
                     storeOf(this),
-                    work + "/",
+                    markFolder,
                     recover);
         }
 
         public void start() throws IOException {
-            start(null);
+            start((Recovery) null);
         }
 
-        public void start(String recover) throws IOException {
+        public void start(String reason, Node... lost) throws IOException {
+            start(new Recovery(reason, Stream.of(lost).map(node -> node.name).collect(Collectors.toSet())));
+        }
+
+        private void start(Recovery recover) throws IOException {
             ReplicaConfig config = config(recover);
             machine = new ListMachine();
             replica = ReplicatedLog.start(config, machine, this, snapshotGapBytes);
@@ -135,6 +158,28 @@ public final class TestCluster implements AutoCloseable {
                 links[peer.index][index].close();
                 links[peer.index][index] = new Link();
             }
+        }
+
+        /** The same paths lead this node to a store of its own. */
+        void unmount() {
+            String shared = work.toString();
+            String own = elsewhere().toString();
+            hook = (method, arguments, request) -> {
+                if (method.equals("listing")) {
+                    return (Listing) (path, range, visitor) -> store.listing()
+                            .visit(
+                                    path.replace(shared, own),
+                                    range,
+                                    file -> visitor.test(new StoredFile(
+                                            file.path().replace(own, shared), file.size(), file.version(), true)));
+                }
+                arguments[0] = ((String) arguments[0]).replace(shared, own);
+                return request.call();
+            };
+        }
+
+        Path elsewhere() {
+            return root.resolve("store-of-" + name);
         }
 
         void isolate(boolean isolated) {
@@ -262,7 +307,7 @@ public final class TestCluster implements AutoCloseable {
                 throw new IOException("the test holds this write back");
             }
             try {
-                return method.invoke(store, arguments);
+                return node.hook.handle(method.getName(), arguments, () -> method.invoke(store, arguments));
             } catch (InvocationTargetException e) {
                 throw e.getCause();
             }
@@ -273,16 +318,23 @@ public final class TestCluster implements AutoCloseable {
     void awaitMarks() {
         await(
                 "the marks",
-                () -> nodes.stream().allMatch(node -> {
-                    Path file = work.resolve("log-" + group).resolve(node.name + ".json");
-                    try {
-                        return Checksummed.decode("", Files.readAllBytes(file), Mark.class)
-                                .map(Mark::term)
-                                .isPresent();
-                    } catch (IOException absent) {
-                        return false;
-                    }
-                }));
+                () -> nodes.stream().allMatch(node -> marks(node).stream().anyMatch(mark -> mark.term() != null)));
+    }
+
+    List<Mark> marks(Node node) {
+        List<Mark> marks = new ArrayList<>();
+        try (var files = Files.newDirectoryStream(markFolder(), node.name + "*.json")) {
+            for (Path file : files) {
+                Checksummed.decode("", Files.readAllBytes(file), Mark.class).ifPresent(marks::add);
+            }
+            return marks;
+        } catch (IOException absent) {
+            return List.of();
+        }
+    }
+
+    Path markFolder() {
+        return work.resolve("log-" + group);
     }
 
     /** Moved, not deleted, since a leader may be writing in it. */

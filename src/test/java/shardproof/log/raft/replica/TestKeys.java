@@ -34,7 +34,8 @@ record TestKeys(KeyManager keys, TrustManager trust) {
                 Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
         keytool.command()
                 .addAll(List.of("-genkeypair", "-keyalg", "EC", "-dname", "CN=control", "-ext", "san=ip:127.0.0.1"));
-        keytool.command().addAll(List.of("-keystore", file.toString(), "-storepass", PASSWORD));
+        keytool.command()
+                .addAll(List.of("-groupname", "secp256r1", "-keystore", file.toString(), "-storepass", PASSWORD));
         keytool.start().waitFor();
         return file;
     }
@@ -42,7 +43,8 @@ record TestKeys(KeyManager keys, TrustManager trust) {
     static TestKeys load(Path file) {
         try {
             KeyStore store = KeyStore.getInstance(file.toFile(), PASSWORD.toCharArray());
-            var keys = KeyManagerFactory.getInstance("PKIX");
+            // As in a credential. The PKIX manager would derive the key from the password anew for each handshake.
+            var keys = KeyManagerFactory.getInstance("SunX509");
             keys.init(store, PASSWORD.toCharArray());
             var trust = TrustManagerFactory.getInstance("PKIX");
             trust.init(store);

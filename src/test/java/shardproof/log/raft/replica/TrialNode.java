@@ -13,6 +13,7 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -53,6 +54,8 @@ final class TrialNode implements Machine, LeadershipListener {
                         peers,
                         root.resolve(name),
                         new UUID(1, 1),
+                        "test",
+                        Instant.EPOCH,
                         keys.keys(),
                         keys.trust(),
                         _ -> false,

@@ -1,0 +1,60 @@
+package shardproof.log.raft.admission;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
+import java.time.Duration;
+import java.util.function.Supplier;
+import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connection to one peer. A new one is free of gRPC's and TCP's back-off, which grow to minutes, but costs both
+ * nodes a TLS handshake. On a busy machine that outlasts a request, and to begin anew each time would finish none. So each
+ * connection that stays silent is given twice as long as the last.
+ */
+final class PeerChannel {
+    private static final Duration SHORTEST_PATIENCE = Duration.ofSeconds(3);
+    private static final Duration LONGEST_PATIENCE = Duration.ofSeconds(12);
+
+    private final Supplier<ManagedChannel> dial;
+    private final Stopwatch silence = Stopwatch.createUnstarted();
+    private Duration patience = SHORTEST_PATIENCE;
+    private @Nullable ManagedChannel channel;
+
+    PeerChannel(Supplier<ManagedChannel> dial) {
+        this.dial = dial;
+    }
+
+    synchronized ManagedChannel get() {
+        if (channel == null) {
+            channel = dial.get();
+            silence.reset().start();
+        }
+        return channel;
+    }
+
+    synchronized void answered() {
+        silence.reset().start();
+        patience = SHORTEST_PATIENCE;
+    }
+
+    synchronized void timedOut(ManagedChannel used) {
+        if (used.equals(channel) && silence.elapsed().compareTo(patience) > 0) {
+            patience = Comparators.min(patience.multipliedBy(2), LONGEST_PATIENCE);
+            drop();
+        }
+    }
+
+    synchronized void failed(ManagedChannel used) {
+        if (used.equals(channel)) {
+            drop();
+        }
+    }
+
+    synchronized void drop() {
+        if (channel != null) {
+            channel.shutdownNow();
+            channel = null;
+        }
+    }
+}

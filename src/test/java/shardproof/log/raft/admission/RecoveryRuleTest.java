@@ -1,0 +1,62 @@
+package shardproof.log.raft.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import shardproof.log.raft.Epoch;
+import shardproof.log.raft.Position;
+import shardproof.log.raft.Recovery;
+
+/** The node a is told to recover, and b has an empty disk. */
+class RecoveryRuleTest {
+    private static final Epoch EPOCH = Epoch.first(UUID.randomUUID());
+    private static final Position OWN = new Position(2, 10);
+    private static final Position LATER = new Position(2, 11);
+    private static final PeerState B = report("b", Position.EMPTY);
+    private static final List<PeerState> ALL = List.of(B, report("c", Position.EMPTY));
+
+    @Test
+    void aSilentNodeMustBeNamed() {
+        assertWaits(recover(List.of(B), Marks.NONE), "add --lost c ");
+        assertWaits(recover(List.of(B), Marks.NONE, "b"), "add --lost c ");
+        assertThat(recover(List.of(B), Marks.NONE, "c")).isInstanceOf(Admission.BeginEpoch.class);
+    }
+
+    @Test
+    void aNodeWhoseMarkIsAheadMustBeNamed() {
+        var marks = new Marks(Map.of("b", new Mark(0, OWN, 2L), "c", new Mark(0, LATER, 2L)));
+        assertWaits(recover(ALL, marks), "add --lost c ");
+        assertThat(recover(ALL, marks, "c")).isInstanceOf(Admission.BeginEpoch.class);
+    }
+
+    @Test
+    void aRecoveryThatDropsNothingNeedsNoName() {
+        assertThat(recover(ALL, new Marks(Map.of("c", new Mark(0, OWN, 2L))))).isInstanceOf(Admission.BeginEpoch.class);
+    }
+
+    @Test
+    void noNameStandsInForUnreadMarksOrForANewerLogInSight() {
+        assertWaits(recover(ALL, Marks.NOT_YET, "a", "b", "c"), "waits to read");
+        assertThat(recover(List.of(B, report("c", LATER)), Marks.NONE, "c")).isEqualTo(new Admission.Yield("c"));
+    }
+
+    private static void assertWaits(Admission.Outcome outcome, String reason) {
+        assertThat(outcome)
+                .isInstanceOfSatisfying(
+                        Admission.Wait.class, wait -> assertThat(wait.reason()).contains(reason));
+    }
+
+    private static Admission.Outcome recover(List<PeerState> others, Marks marks, String... lost) {
+        return Admission.byOperator(
+                new Recovery("fire", Set.of(lost)), List.of("a", "b", "c"), report("a", OWN), others, marks);
+    }
+
+    private static PeerState report(String name, Position last) {
+        var presence = new Presence(name, 0, UUID.randomUUID());
+        return new PeerState(name, UUID.randomUUID(), EPOCH, true, 2, last, null, false, null, presence, true, 0);
+    }
+}

@@ -1,0 +1,88 @@
+package shardproof.log.raft.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.UUID;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import shardproof.common.KnownBug;
+import shardproof.log.raft.Epoch;
+import shardproof.log.raft.Position;
+import shardproof.log.raft.admission.HighWaterMarkStore;
+import shardproof.log.raft.replica.TestCluster.Node;
+
+/** A sound majority that stays silent, and an old one that does not. journal/marks-that-cannot-mislead.md says why. */
+@Tag("slow")
+@Execution(CONCURRENT)
+class OpenSilencesTest {
+    @TempDir
+    Path root;
+
+    @Test
+    @KnownBug("no answers after a fail-over while the work store takes no writes")
+    void aMajorityAnswersWhileTheWorkStoreTakesNoWrites() throws IOException {
+        try (var cluster = started()) {
+            Node leader = cluster.write();
+            cluster.nodes.forEach(node -> cluster.holdWrites(node, true));
+            leader.stop();
+            assertAnswers(cluster, "mend the store");
+        }
+    }
+
+    @Test
+    @KnownBug("a restart waits for an absent node whose mark was deleted")
+    void aMajorityRestartsWithoutTheMarkOfAnAbsentNode() throws IOException {
+        try (var cluster = started()) {
+            cluster.stop();
+            cluster.wipeWork();
+            for (Node node : cluster.besides(cluster.nodes.getFirst())) {
+                node.start();
+            }
+            assertAnswers(cluster, "gives no high-water mark");
+        }
+    }
+
+    @Test
+    @KnownBug("an old majority that cannot read the work store answers reads after a recovery")
+    void anOldMajorityStopsAlthoughItCannotReadTheWorkStore() throws IOException {
+        try (var cluster = started()) {
+            Node recovered = cluster.besides(cluster.write()).getFirst();
+            recovered.stop();
+            cluster.besides(recovered).forEach(cluster::cutFromStore);
+            try (var marks = new HighWaterMarkStore(recovered.config(null))) {
+                marks.raise(new Epoch(1, UUID.randomUUID(), "elsewhere", Position.EMPTY), 1, new Position(1, 1));
+            }
+            TestCluster.sleep(12_000);
+            assertThat(cluster.nodes).noneMatch(Node::isOpen);
+        }
+    }
+
+    private TestCluster started() throws IOException {
+        var cluster = new TestCluster(root, 3).start();
+        cluster.write("verdict");
+        cluster.agreed();
+        cluster.awaitMarks();
+        return cluster;
+    }
+
+    /** The silence is expected, but one without its cause is not. */
+    private static void assertAnswers(TestCluster cluster, String cause) {
+        try {
+            cluster.await(
+                    "an answer, or the cause",
+                    () -> cluster.anyLeader().isPresent()
+                            || cluster.nodes.stream()
+                                    .anyMatch(node -> node.replica != null
+                                            && node.replica.health().detail().contains(cause)));
+        } catch (AssertionError untold) {
+            throw new IllegalStateException(untold);
+        }
+        TestCluster.sleep(10_000);
+        assertThat(cluster.anyLeader()).isPresent();
+    }
+}
