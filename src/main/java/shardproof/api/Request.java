@@ -169,7 +169,10 @@ public sealed interface Request<R> {
 
     /** Reads one node of a manifest's tree, by its SHA-256 in hex. */
     @Route("/v1/manifest-node")
-    record ManifestNode(String sha256) implements Read<Reply.Content> {}
+    record ManifestNode(String sha256) implements Read<Reply.Content> {
+        /** How the refusal begins if the node is gone, as opposed to a request that is not allowed. */
+        public static final String LOST = "the work store has lost or damaged the evidence ";
+    }
 
     /** Reads the deployment's identity, its jobs and its workers. */
     @Route("/v1/overview")

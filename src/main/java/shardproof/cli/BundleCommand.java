@@ -27,11 +27,10 @@ final class BundleCommand extends JobCommand {
         Job job = load().job();
         String words = passphrase.read();
         if (Files.exists(file)) {
-            throw new BadInputException(
-                    file + ": exists, and may be the only evidence of a deletion; choose a new name");
+            throw Bundle.nameTaken(file);
         }
         try (Connection service = where.open()) {
-            List<Integer> shards = Bundle.write(file, service, job.name(), words);
+            List<Integer> shards = Bundle.write(file, service, job.name(), words, this::remark);
             say("Wrote " + file + " for the released shards " + ShardSet.format(shards) + ".");
             if (service.isRestored(job.name())) {
                 say("This state was restored, and may lack later releases. Keep your other bundles too.");

@@ -30,9 +30,15 @@ final class RestoreCommand extends Subcommand {
         try (Bundle bundle = Bundle.open(bundleOptions.file)) {
             JobExport export = bundleOptions.read(bundle);
             try (Connection service = where.openOrCreate(export.job())) {
-                Reply.Imported imported = bundle.restore(export, service);
+                Bundle.Restored restored = bundle.restore(export, service);
+                Reply.Imported imported = restored.imported();
                 say("Restored " + imported.job().name() + ", with the released shards "
                         + ShardSet.format(imported.shards()) + ".");
+                if (restored.damagedNodes() > 0) {
+                    throw new BadInputException(bundleOptions.file + " is damaged: its releases are restored, but parts of"
+                            + " their manifests are not (" + restored.damagedNodes() + "). Restore another copy of it too");
+                }
+                Bundle.warnOfLostManifests(export, bundle.folder(), this::remark);
                 say("Restore any newer bundle too, and then run verify.");
             }
         }

@@ -120,8 +120,7 @@ public final class ClusterClient implements Api {
         }
 
         R run() throws InterruptedException {
-            byte[] body = Json.bytes(request);
-            transport.requireWithinLimit(request.getClass(), body);
+            byte[] body = transport.body(request);
             finder.keepWarm();
             resetDeadline();
             URI server = finder.presumed();

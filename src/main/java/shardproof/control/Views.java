@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import shardproof.reconcile.OffenderList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -100,11 +101,17 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
         }
         boolean sameJob = job.equals(state.job());
         int maxOffenders = maxOffenders(request, state, shards);
+        long lists = shards.stream()
+                .filter(shard -> shard < state.shards().size())
+                .map(shard -> state.shard(shard).decision())
+                .filter(decision -> decision != null && decision.offences() != null)
+                .count();
+        var limit = new ShardViews.Limit(maxOffenders, OffenderList.MAX_BYTES / Math.max(1, lists));
         return new JobStatus(
                 job.name(),
                 shards.stream()
                         .map(shard -> sameJob || Bindings.agree(job, state.job(), shard)
-                                ? ShardViews.of(shard, state.shown(shard), request.offenders() ? maxOffenders : null)
+                                ? ShardViews.of(shard, state.shown(shard), request.offenders() ? limit : null)
                                 : ShardViews.ofOtherJob(
                                         shard,
                                         shard < state.shards().size() ? state.shard(shard) : ShardState.initial(0)))
@@ -185,7 +192,7 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
         if (origin == null) {
             return Statements.sign(Statements.signingKey(ledger), release.certificate(), release.receipt());
         }
-        return origin.equals(JobExport.UNSIGNED)
+        return !release.isSigned()
                 ? new Reply.Signed(null, null)
                 : new Reply.Signed(origin.certificate(), origin.receipt(), origin.publicKey());
     }
@@ -211,7 +218,7 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
         try {
             return new Reply.Content(evidence.get(sha256));
         } catch (LostObjectException e) {
-            throw new BadInputException("the work store has lost or damaged the evidence " + sha256
+            throw new BadInputException(Request.ManifestNode.LOST + sha256
                     + "; verify rebuilds it, unless it lists deleted files");
         } catch (IOException e) {
             throw new UnavailableException(String.valueOf(e.getMessage()));

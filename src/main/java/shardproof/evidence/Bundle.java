@@ -1,5 +1,17 @@
 package shardproof.evidence;
 
+import java.util.HashMap;
+import java.util.Collections;
+import java.util.Optional;
+import java.io.EOFException;
+import java.util.stream.Collectors;
+import shardproof.manifest.Page;
+import shardproof.manifest.Node;
+import java.nio.file.FileAlreadyExistsException;
+import java.util.TreeSet;
+import shardproof.common.Sha256;
+import shardproof.job.ShardSet;
+import java.util.function.Consumer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.FileSystem;
@@ -34,28 +46,42 @@ public final class Bundle implements AutoCloseable {
     private final Path file;
     private final FileSystem zip;
 
+    /** What a service has taken, and how many parts of manifests were damaged and so left out. */
+    public record Restored(Reply.Imported imported, int damagedNodes) {}
+
     private Bundle(Path file, FileSystem zip) {
         this.file = file;
         this.zip = zip;
     }
 
-    /** Writes a job's releases as they are at one moment, and returns the released shards. */
-    public static List<Integer> write(Path file, Api api, String job, String passphrase) throws IOException {
-        JobExport export;
+    /**
+     * Writes a job's releases as they are at one moment, and returns the released shards. Their digests are what nothing
+     * can rebuild, so they are saved even if other evidence is missing.
+     *
+     * @param warnings is told what the bundle lacks
+     */
+    public static List<Integer> write(Path file, Api api, String job, String passphrase, Consumer<String> warnings) throws IOException {
+        JobExport whole;
         try {
-            export = JobExport.parse(api.call(new Request.Export(job)).bytes());
-            export.verify(null);
-            if (export.releases().values().stream()
-                    .flatMap(List::stream)
-                    .map(Release::origin)
-                    .anyMatch(JobExport.UNSIGNED::equals)) {
-                throw new BadEvidenceException("it has releases that were imported without their signatures");
-            }
+            whole = JobExport.parse(api.call(new Request.Export(job)).bytes());
+            whole.verify(null);
         } catch (BadEvidenceException e) {
             throw new BadInputException(job + " cannot be bundled: " + e.getMessage());
         }
-        if (export.releases().isEmpty()) {
+        if (whole.releases().isEmpty()) {
             throw new BadInputException(job + ": no shard is released yet");
+        }
+        JobExport export = whole.signedOnly();
+        List<Integer> unsigned = whole.releases().keySet().stream()
+                .filter(shard -> !Objects.equals(whole.releases().get(shard), export.releases().get(shard)))
+                .toList();
+        if (!unsigned.isEmpty()) {
+            String lack = "releases of the shards " + ShardSet.format(unsigned) + " were imported without their signatures."
+                    + " Keep this state, or restore a bundle that has them";
+            if (export.releases().isEmpty()) {
+                throw new BadInputException(job + " cannot be bundled: the " + lack);
+            }
+            warnings.accept("The bundle is incomplete: " + lack + ".");
         }
         try (var drafts = TemporaryFolder.in(file.toAbsolutePath().resolveSibling(""))) {
             Path draft = drafts.path().resolve("bundle.zip");
@@ -64,14 +90,24 @@ public final class Bundle implements AutoCloseable {
                 var folder = new EvidenceFolder(zip.getPath("/"));
                 copyEvidence(export, new EvidenceExport(new ServiceEvidence(api), folder));
                 new SealedExport(folder).write(export, passphrase);
+                warnOfLostManifests(export, folder, warnings);
             }
             // The cluster may be switched off on the strength of this file.
             PrivateFiles.sync(draft);
+            // Of two commands with one name, only one can create the file, and each replaces only its own.
+            Files.createFile(file);
             PrivateFiles.rename(draft, file);
+        } catch (FileAlreadyExistsException e) {
+            throw nameTaken(file);
         } catch (IOException e) {
             throw EvidenceFolder.naming(file, e);
         }
         return List.copyOf(export.releases().keySet());
+    }
+
+    /** The refusal to write over a file. */
+    public static BadInputException nameTaken(Path file) {
+        return new BadInputException(file + ": exists, and may be the only evidence of a deletion; choose a new name");
     }
 
     /** Tells a bundle from a single document, whatever its name. A pipe is not looked into, which would use it up. */
@@ -105,18 +141,50 @@ public final class Bundle implements AutoCloseable {
         }
     }
 
-    /** Hands a service the releases, and the manifests by which an audit names the files that have changed since. */
-    public Reply.Imported restore(JobExport export, Api api) throws IOException {
-        Reply.Imported imported = api.call(new Request.Import(Json.bytes(export)));
-        try (Stream<Path> nodes = Files.list(folder().nodes())) {
-            Parallel.map(
-                    nodes.toList(),
-                    PARALLEL_UPLOADS,
-                    node -> api.call(new Request.ImportNode(Files.readAllBytes(node))));
-        } catch (ZipException e) {
-            throw new BadInputException(file + ": " + e.getMessage());
+    /**
+     * Hands a service the releases, and the manifests by which an audit names the files that have changed since. A
+     * damaged part of a manifest is left out, since the releases matter more.
+     */
+    public Restored restore(JobExport export, Api api) throws IOException {
+        if (export.map() != null) {
+            api.call(new Request.ImportNode(export.map()));
         }
-        return imported;
+        Reply.Imported imported = api.call(new Request.Import(Json.bytes(export.withoutMap())));
+        try (Stream<Path> nodes = Files.list(folder().nodes())) {
+            List<Boolean> sound = Parallel.map(nodes.toList(), PARALLEL_UPLOADS, node -> {
+                Optional<byte[]> content = folder().find(node.getFileName().toString());
+                content.ifPresent(bytes -> api.call(new Request.ImportNode(bytes)));
+                return content.isPresent();
+            });
+            return new Restored(imported, Collections.frequency(sound, false));
+        }
+    }
+
+    /** Names the shards of which the folder lacks a part of a manifest. */
+    public static void warnOfLostManifests(JobExport export, EvidenceFolder folder, Consumer<String> warnings) throws IOException {
+        Map<String, Boolean> wholeArchives = new HashMap<>();
+        Set<Integer> lacking = new TreeSet<>();
+        for (Map.Entry<Integer, List<Release>> shard : export.releases().entrySet()) {
+            for (Release release : shard.getValue()) {
+                String archive = release.basis().archiveNode();
+                if (!wholeArchives.containsKey(archive)) {
+                    wholeArchives.put(archive, hasNodeAndPages(folder, archive));
+                }
+                if (!wholeArchives.get(archive) || !hasNodeAndPages(folder, release.basis().manifest())) {
+                    lacking.add(shard.getKey());
+                }
+            }
+        }
+        if (!lacking.isEmpty()) {
+            warnings.accept("The bundle lacks parts of the manifests of the shards " + ShardSet.format(List.copyOf(lacking))
+                    + ". Their digests are whole, so they can be audited. Keep any other bundle or export that has those manifests.");
+        }
+    }
+
+    private static boolean hasNodeAndPages(EvidenceFolder folder, String name) throws IOException {
+        return folder.find(name)
+                .filter(node -> Node.parse(node).pages().stream().allMatch(page -> Files.exists(folder.nodes().resolve(page.sha256()))))
+                .isPresent();
     }
 
     @Override
@@ -131,7 +199,8 @@ public final class Bundle implements AutoCloseable {
             for (int number = 1; number <= releases.size(); number++) {
                 Release release = releases.get(number - 1);
                 Release.Origin origin = Objects.requireNonNull(release.origin());
-                target.copy(
+                target.copyWhatIsLeft(release.basis());
+                target.saveDocuments(
                         shard.getKey(),
                         number == releases.size() ? null : number,
                         new Reply.Signed(origin.certificate(), origin.receipt(), origin.publicKey()));
@@ -139,7 +208,7 @@ public final class Bundle implements AutoCloseable {
                 String map =
                         release.placing() == null ? null : release.placing().mapSha256();
                 if (map != null && !map.equals(export.job().mapSha256()) && earlierMaps.add(map)) {
-                    target.copyNode(map);
+                    target.copyIfKept(map);
                 }
             }
         }

@@ -1,5 +1,12 @@
 package shardproof.evidence;
 
+import java.util.ArrayList;
+import shardproof.common.PrivateFiles;
+import shardproof.common.Sha256;
+import shardproof.rules.Decision;
+import shardproof.manifest.Page;
+import shardproof.manifest.Node;
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -51,10 +58,21 @@ public final class EvidenceExport {
             }
             export.saveKeys();
             var saved = new EvidenceFolder(folder);
+            Set<String> written = new HashSet<>();
+            for (Path receipt : draft.receipts()) {
+                written.add(EvidenceFolder.readText(receipt));
+            }
+            if (Files.isDirectory(folder)) {
+                for (Path receipt : saved.receipts()) {
+                    String name = EvidenceFolder.nameOf(receipt);
+                    if (draft.hasCertificate(name) || shards.stream().anyMatch(shard -> isOutdated(shard, name))) {
+                        saved.clear(name, written);
+                    }
+                }
+                draft.addKeysOf(saved);
+            }
             for (ShardStatus shard : shards) {
                 if (shard.releases() != null && shard.released() == null) {
-                    // What an earlier export saved under these names is void, and is now saved as a release's.
-                    Files.deleteIfExists(saved.receipt(shard.shard()));
                     Files.deleteIfExists(saved.certificate(shard.shard()));
                 }
             }
@@ -62,6 +80,11 @@ public final class EvidenceExport {
             moveFiles(draft.nodes(), saved.nodes());
             moveFiles(draft.folder(), folder);
         }
+    }
+
+    /** What an earlier export saved under such a shard's own name is void, and is now saved as a release's. */
+    private static boolean isOutdated(ShardStatus shard, String name) {
+        return shard.releases() != null && shard.released() == null && name.equals(EvidenceFolder.nameOf(shard.shard()));
     }
 
     /** A shard's own certificate is that of its last release while that covers its source, and else the one that stands. */
@@ -77,7 +100,7 @@ public final class EvidenceExport {
     }
 
     /** Saves documents with their manifest, as the shard's own or as those of an earlier release. */
-    void copy(int shard, @Nullable Integer earlierRelease, Reply.Signed documents) throws IOException {
+    private void copy(int shard, @Nullable Integer earlierRelease, Reply.Signed documents) throws IOException {
         if (documents.certificate() == null) {
             throw new BadInputException("shard " + shard + " has no certificate, and so no evidence");
         }
@@ -86,6 +109,33 @@ public final class EvidenceExport {
         if (copiedArchives.add(manifest.archive())) {
             manifest.forEachArchiveFile(_ -> {});
         }
+        saveDocuments(shard, earlierRelease, documents);
+    }
+
+    /** Copies those parts of a manifest that the service still has. */
+    void copyWhatIsLeft(Decision.Basis basis) throws IOException {
+        copyIfKept(basis.manifest());
+        List<Page> pages = new ArrayList<>(basis.source().pages());
+        if (copiedArchives.add(basis.archiveNode())) {
+            copyIfKept(basis.archiveNode()).ifPresent(node -> pages.addAll(Node.parse(node).pages()));
+        }
+        for (Page page : pages) {
+            copyIfKept(page.sha256());
+        }
+    }
+
+    Optional<byte[]> copyIfKept(String sha256) throws IOException {
+        try {
+            return Optional.of(copyNode(sha256));
+        } catch (BadInputException e) {
+            if (!String.valueOf(e.getMessage()).startsWith(Request.ManifestNode.LOST)) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+
+    void saveDocuments(int shard, @Nullable Integer earlierRelease, Reply.Signed documents) throws IOException {
         signers.add(Objects.requireNonNullElse(documents.signer(), service.publicKey()));
         if (earlierRelease == null) {
             target.save(shard, documents);
@@ -94,7 +144,7 @@ public final class EvidenceExport {
         }
     }
 
-    byte[] copyNode(String sha256) throws IOException {
+    private byte[] copyNode(String sha256) throws IOException {
         // Manifests share nodes, as do a shard's releases.
         if (Files.exists(target.nodes().resolve(sha256))) {
             return target.read(sha256);
@@ -116,5 +166,6 @@ public final class EvidenceExport {
                 Files.move(file, to.resolve(file.getFileName()), StandardCopyOption.REPLACE_EXISTING);
             }
         }
+        PrivateFiles.sync(to);
     }
 }

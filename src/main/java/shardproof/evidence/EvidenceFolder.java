@@ -1,5 +1,17 @@
 package shardproof.evidence;
 
+import java.util.stream.Collectors;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.LinkedHashSet;
+import java.nio.file.FileSystems;
+import java.nio.file.NoSuchFileException;
+import java.io.EOFException;
+import java.util.zip.ZipException;
+import shardproof.common.PrivateFiles;
+import shardproof.common.Sha256;
+import java.util.Set;
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -23,6 +35,9 @@ public record EvidenceFolder(Path folder) implements Manifest.Nodes {
     private static final String CERTIFICATE_SUFFIX = ".certificate.json";
     private static final String RECEIPT_SUFFIX = ".receipt.json";
     private static final int MAX_DOCUMENT_BYTES = 16 << 20;
+
+    private static final int KEPT_NAME_DIGITS = 12;
+    private static final Pattern PEM = Pattern.compile("-----BEGIN [^-]+-----[^-]+-----END [^-]+-----");
 
     /** To be called before anything costly or final is asked for, so that a wrong path is noticed first. */
     public static EvidenceFolder create(Path folder) throws IOException {
@@ -83,9 +98,61 @@ public record EvidenceFolder(Path folder) implements Manifest.Nodes {
         return Files.readAllBytes(nodes().resolve(sha256));
     }
 
+    /** Empty if the node is absent or damaged. */
+    Optional<byte[]> find(String sha256) throws IOException {
+        try {
+            return Optional.of(read(sha256)).filter(node -> Sha256.hex(node).equals(sha256));
+        } catch (NoSuchFileException | ZipException | EOFException e) {
+            return Optional.empty();
+        }
+    }
+
+    static String nameOf(int shard) {
+        return "shard-" + shard;
+    }
+
+    /** What a receipt's file and its certificate's begin with. */
+    static String nameOf(Path receipt) {
+        String file = receipt.getFileName().toString();
+        return file.substring(0, file.length() - RECEIPT_SUFFIX.length());
+    }
+
+    boolean hasCertificate(String name) {
+        return Files.exists(folder.resolve(name + CERTIFICATE_SUFFIX));
+    }
+
+    /**
+     * Removes the receipt of this name. The ledger may have lost its release, so unless it is among those being {@code
+     * written}, it is first kept under another name, with its certificate.
+     */
+    void clear(String name, Set<String> written) throws IOException {
+        Path receipt = folder.resolve(name + RECEIPT_SUFFIX);
+        if (!Files.exists(receipt)) {
+            return;
+        }
+        String text = readText(receipt);
+        if (!text.isEmpty() && !written.contains(text)) {
+            String certificate = hasCertificate(name) ? readText(folder.resolve(name + CERTIFICATE_SUFFIX)) : null;
+            write(name + ".kept-" + Sha256.hex(text).substring(0, KEPT_NAME_DIGITS), new Reply.Signed(certificate, text));
+        }
+        Files.delete(receipt);
+    }
+
+    /** Adds the keys that signed another folder's documents, after this one's own. */
+    void addKeysOf(EvidenceFolder other) throws IOException {
+        if (Files.exists(other.publicKey())) {
+            String keys = PEM.matcher(readText(publicKey()) + readText(other.publicKey()))
+                    .results()
+                    .map(key -> key.group() + "\n")
+                    .distinct()
+                    .collect(Collectors.joining());
+            write(publicKey(), keys.getBytes(UTF_8));
+        }
+    }
+
     /** Saves a shard's certificate, and its receipt if it has one. */
     public void save(int shard, Reply.Signed documents) throws IOException {
-        save("shard-" + shard, documents);
+        save(nameOf(shard), documents);
     }
 
     /** Saves the documents of a release that a later certificate has replaced. Releases are counted from 1. */
@@ -94,6 +161,14 @@ public record EvidenceFolder(Path folder) implements Manifest.Nodes {
     }
 
     private void save(String name, Reply.Signed documents) throws IOException {
+        Path receipt = folder.resolve(name + RECEIPT_SUFFIX);
+        if (documents.certificate() != null && Files.exists(receipt) && !readText(receipt).equals(documents.receipt())) {
+            clear(name, Set.of());
+        }
+        write(name, documents);
+    }
+
+    private void write(String name, Reply.Signed documents) throws IOException {
         if (documents.certificate() != null) {
             write(
                     folder.resolve(name + CERTIFICATE_SUFFIX),
@@ -131,10 +206,20 @@ public record EvidenceFolder(Path folder) implements Manifest.Nodes {
 
     /**
      * Replaces a file in one step: a list that was cut short in the middle of a name would name another file.
+     * A source may be deleted on the strength of it, so it is flushed. A bundle is flushed as a whole.
      */
     static void write(Path file, byte[] content) throws IOException {
+        boolean onDisk = file.getFileSystem().equals(FileSystems.getDefault());
         try {
-            AtomicFiles.replace(file, draft -> Files.write(draft, content, StandardOpenOption.CREATE_NEW));
+            AtomicFiles.replace(file, draft -> {
+                Files.write(draft, content, StandardOpenOption.CREATE_NEW);
+                if (onDisk) {
+                    PrivateFiles.sync(draft);
+                }
+            });
+            if (onDisk) {
+                PrivateFiles.sync(file.toAbsolutePath().resolveSibling(""));
+            }
         } catch (IOException e) {
             throw naming(file, e);
         }

@@ -1,5 +1,8 @@
 package shardproof.ledger;
 
+import shardproof.certificate.BadEvidenceException;
+import shardproof.certificate.Receipt;
+import shardproof.rules.Release;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
@@ -67,7 +70,19 @@ final class History {
                 cause == null ? null : Ascii.truncate(cause, MAX_CAUSE_LENGTH, "...")));
     }
 
-    void add(Event event) {
+    /** Adds a release as its receipt tells of it. */
+    void addRestored(int shard, Release release, Command.Stamp restore) {
+        String manifest = Manifest.PREFIX + release.basis().manifest();
+        String cause = "restored from a bundle by " + restore.by() + " at " + restore.at();
+        try {
+            Receipt receipt = Receipt.parse(release.receipt());
+            add(new Event(receipt.releasedAt(), shard, receipt.generation(), Ledger.RELEASED, receipt.releasedBy(), manifest, cause));
+        } catch (BadEvidenceException e) {
+            add(new Event(restore.at(), shard, 0, Ledger.RELEASED, restore.by(), manifest, cause));
+        }
+    }
+
+    private void add(Event event) {
         fresh.add(event);
         put(events.isEmpty() ? 0 : events.lastKey() + 1, event);
     }

@@ -1,5 +1,6 @@
 package shardproof.ledger;
 
+import shardproof.rules.ReleaseOrder;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSortedSet;
@@ -222,6 +223,7 @@ final class JobLedger {
                 SortedMap<Integer, Release> releases = JobState.lastReleases(shards);
                 releases.replaceAll((shard, release) -> Migration.withTerms(release, shard, job));
                 Ledger.refuseIf(EditRule.refusal(before, job, releases, moves));
+                Ledger.refuseIf(version >= Entry.FENCED ? EditRule.readingRefusal(before, job, releases) : null);
             }
             for (int shard = 0; shard < before.shardCount(); shard++) {
                 if (InvalidationRule.byEdit(shards.get(shard), shard, before, job, moves)) {
@@ -233,7 +235,8 @@ final class JobLedger {
                 lostVerdicts = verifiedShards() > 0 ? EarlierRows.RULE_CHANGED : lostVerdicts;
             }
             edits += version >= Entry.FENCED ? 1 : 0;
-            unread = null;
+            // A verdict may outlast the edit, so what stops it must too, until a listing says otherwise.
+            unread = version >= Entry.FENCED && job.live() ? unread : null;
             // Whoever asked for a release under the old job file has not seen the new one.
             runs.withdrawReleases(_ -> true);
         }
@@ -249,21 +252,26 @@ final class JobLedger {
         });
     }
 
-    /** Takes a bundle's releases, under the given job. The caller has checked that they fit together. */
-    void restore(Job job, Map<Integer, List<Release>> releases, Command.Stamp stamp) {
+    void restore(Restoration restoration, Command.Stamp stamp, int version) {
+        Job job = restoration.job();
         distrust("the job was restored from a bundle", stamp);
         accounted = Set.of();
         readings += Placing.of(job).equals(Placing.of(context.job())) ? 0 : 1;
         define(job);
-        releases.forEach((shard, restoredReleases) -> {
+        restoration.releases().forEach((shard, all) -> {
             ShardState state = shards.get(shard);
-            List<Release> all = EditRule.merge(state.releases(), restoredReleases);
-            if (!all.equals(state.releases())) {
-                // An audit lists no source, and takes it for released until a listing shows otherwise.
-                shards.set(
-                        shard,
-                        state.withReleases(all, null)
-                                .withListing(all.getLast().source().files(), null, null));
+            List<Release> added = all.stream()
+                    .filter(release -> ReleaseOrder.twin(release, state.releases()) == null)
+                    .toList();
+            boolean outdated = version >= Entry.FENCED ? added.contains(all.getLast()) : !all.equals(state.releases());
+            // An audit lists no source, and takes it for released until a listing shows otherwise.
+            shards.set(
+                    shard,
+                    outdated
+                            ? state.withReleases(all, null).withListing(all.getLast().source().files(), null, null)
+                            : state.withReleases(all, state.holding()));
+            if (version >= Entry.FENCED) {
+                added.forEach(release -> history.addRestored(shard, release, stamp));
             }
         });
         define(job);

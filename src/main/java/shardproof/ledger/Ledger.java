@@ -53,8 +53,6 @@ public final class Ledger implements Machine {
     /** What the history calls a release. */
     public static final String RELEASED = "RELEASED";
 
-    private static final Pattern JOB_ID = Pattern.compile("[0-9a-f]{32}");
-
     private final Map<String, JobLedger> jobs = new TreeMap<>();
 
     /** What readers see of the jobs that are still in an earlier format. */
@@ -515,82 +513,34 @@ public final class Ledger implements Machine {
     }
 
     private void restore(Command.Restore command, int version) {
-        JobContext context = command.context();
-        Job job = context.job();
-        refuseIf(malformed(command));
-        JobState kept = find(job.name());
+        String name = command.context().job().name();
+        refuseIf(Restoration.malformed(command, jobs.values().stream().map(JobLedger::id).toList()));
+        JobState kept = find(name);
         // A copy is named after its content, and equal audits share it.
         if (version >= Entry.FENCED && command.temporary() && kept != null && kept.temporary()) {
             return;
         }
+        Restoration restoration;
         if (kept == null || kept.lastReleases().isEmpty()) {
-            refuseIf(kept != null && command.temporary() ? "a job named " + job.name() + " is kept already" : null);
-            drop(job.name(), version);
-            jobs.put(job.name(), create(context, command.temporary(), true));
+            refuseIf(kept != null && command.temporary() ? "a job named " + name + " is kept already" : null);
+            restoration = Restoration.anew(command, version);
+            drop(name, version);
+            jobs.put(name, create(command.context(), command.temporary(), true));
             if (kept != null) {
-                job(job.name()).inherit(kept);
+                job(name).inherit(kept);
             }
         } else {
-            refuseIf(
-                    kept.context().hashKey().equals(context.hashKey()) && !command.temporary()
-                            ? null
-                            : "the job " + job.name() + " has releases here under another hash key than the bundle's");
-            List<Release> own = List.copyOf(kept.lastReleases().values());
-            List<Release> given = command.releases().entrySet().stream()
-                    .map(entry -> Migration.withTerms(entry.getValue().getLast(), entry.getKey(), context.job()))
-                    .toList();
-            Set<String> ownReceipts = receipts(kept.shards().stream().map(ShardState::releases));
-            Set<String> givenReceipts = receipts(command.releases().values().stream());
-            // Whichever knows all releases has the job as it was at the last one.
-            boolean bundleIsNewer = !ownReceipts.containsAll(givenReceipts)
-                    && command.releases()
-                            .keySet()
-                            .containsAll(kept.lastReleases().keySet());
-            job = bundleIsNewer ? job : kept.job();
-            refuseIf(
-                    command.releases().keySet().stream().allMatch(job.shards()::contains)
-                            ? EditRule.restoreRefusal(job, own, given)
-                            : "the job " + job.name() + " has fewer shards here than in the bundle");
+            restoration = Restoration.joining(kept, command, version);
         }
-        job(job.name()).restore(job, command.releases(), command.stamp());
+        job(name).restore(restoration, command.stamp(), version);
         if (!command.temporary()) {
             markRestored(command.stamp(), version);
-            voidArchivesInReleasedSources(job.name(), command.stamp());
+            voidArchivesInReleasedSources(name, command.stamp());
         }
     }
 
     private static boolean foldersOverlap(String pattern, String other) {
         return Locations.overlap(Locations.topFolder(pattern), Locations.topFolder(other));
-    }
-
-    private static Set<String> receipts(Stream<List<Release>> releases) {
-        return releases.flatMap(List::stream).map(Release::receipt).collect(Collectors.toSet());
-    }
-
-    /** The id names a scratch folder that will be emptied, so it must be a plain name, and nobody else's. */
-    private @Nullable String malformed(Command.Restore command) {
-        JobContext context = command.context();
-        if (!JOB_ID.matcher(String.valueOf(context.id())).matches()
-                || jobs.keySet().stream()
-                        .anyMatch(name -> state(name).context().id().equals(context.id()))) {
-            return "the restored job needs an id of its own";
-        }
-        String hashKey = String.valueOf(context.hashKey());
-        if (!BaseEncoding.base64().canDecode(hashKey)
-                || BaseEncoding.base64().decode(hashKey).length != RowScanner.HASH_KEY_BYTES) {
-            return "the bundle's hash key is malformed";
-        }
-        for (Map.Entry<Integer, List<Release>> entry : command.releases().entrySet()) {
-            if (entry.getKey() < 0 || entry.getKey() >= context.job().shardCount()) {
-                return "the bundle has a release of shard " + entry.getKey() + ", which its job lacks";
-            }
-            if (entry.getValue() == null
-                    || entry.getValue().isEmpty()
-                    || entry.getValue().contains(null)) {
-                return "the bundle's releases of shard " + entry.getKey() + " are malformed";
-            }
-        }
-        return null;
     }
 
     private void remove(String name, int version) {

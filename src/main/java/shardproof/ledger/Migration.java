@@ -78,7 +78,7 @@ public final class Migration {
     static ShardState imported(ShardState state) {
         return state.withReleases(
                 state.releases().stream()
-                        .map(release -> release.withOrigin(new Release.Origin("", "", "")))
+                        .map(release -> release.withOrigin(Release.Origin.UNSIGNED))
                         .toList(),
                 state.holding());
     }

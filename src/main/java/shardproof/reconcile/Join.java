@@ -78,6 +78,7 @@ public final class Join {
     private final List<Scratch.Index> runs;
     private final List<Offence> offences = new ArrayList<>();
     private final Map<Offender.Kind, Long> totals = new EnumMap<>(Offender.Kind.class);
+    private long offenceBytes;
     private Sums sums = Sums.NONE;
 
     private Join(int cap, List<Scratch.Index> runs) {
@@ -192,7 +193,7 @@ public final class Join {
             Offender.Kind kind = table.kind(key);
             if (kind != null) {
                 totals.merge(kind, 1L, Long::sum);
-                if (offences.size() < cap) {
+                if (offences.size() < cap && offenceBytes <= OffenderList.MAX_BYTES) {
                     offences.add(new Offence(
                             kind,
                             table.bytes(key),
@@ -200,6 +201,7 @@ public final class Join {
                             table.placesCut(key),
                             table.copy(key),
                             kind == Offender.Kind.ALTERED ? table.differingColumns(key) : List.of()));
+                    offenceBytes += offences.getLast().key().length;
                 }
             } else if (table.lacksContent(key)) {
                 sums = sums.plus(new Sums(Digest.EMPTY, Digest.EMPTY, 0, 1, 0, 0));

@@ -1,5 +1,9 @@
 package shardproof.reconcile;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import java.util.Iterator;
+import java.util.ArrayList;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.common.collect.Streams;
@@ -18,6 +22,9 @@ import tools.jackson.databind.MappingIterator;
 /** A verdict's offending keys, compressed and kept off the heap. Only {@link #read} costs memory. */
 public final class OffenderList {
     public static final OffenderList EMPTY = of(List.of());
+
+    /** The most that a list takes as JSON. A key can have megabytes, so a count alone bounds nothing. */
+    public static final int MAX_BYTES = 32 << 20;
 
     private final int size;
     private final HashCode checksum;
@@ -39,6 +46,15 @@ public final class OffenderList {
         ByteArrayOutputStream deflated = new ByteArrayOutputStream();
         Json.MAPPER.writeValue(new DeflaterOutputStream(deflated), offenders);
         return new OffenderList(new Stored(offenders.size(), deflated.toByteArray()));
+    }
+
+    /** The first offenders that {@link #MAX_BYTES} has room for, sorted. Only those are taken from the stream. */
+    public static OffenderList first(Stream<Offender> offenders) {
+        List<Offender> taken = new ArrayList<>();
+        var bytes = new AtomicLong(1);
+        offenders.takeWhile(offender -> bytes.addAndGet(Json.bytes(offender).length + 1L) <= MAX_BYTES)
+                .forEachOrdered(taken::add);
+        return of(Offender.sorted(taken));
     }
 
     /** Ledger formats 1 and 2 hold the plain array. */
@@ -66,12 +82,16 @@ public final class OffenderList {
         return read(size);
     }
 
-    /** The first few, at the cost of only those. */
     public List<Offender> read(int most) {
+        return read(most, Long.MAX_VALUE);
+    }
+
+    /** The first few, within {@code mostBytes} of JSON, at the cost of only those. */
+    public List<Offender> read(int most, long mostBytes) {
         try (MappingIterator<Offender> all = Json.MAPPER
                 .readerFor(Offender.class)
                 .readValues(new InflaterInputStream(new ByteArrayInputStream(compressed.bytes())))) {
-            return Streams.stream(all).limit(most).toList();
+            return Streams.stream(all).limit(most).takeWhile(_ -> all.currentLocation().getByteOffset() <= mostBytes).toList();
         }
     }
 

@@ -1,5 +1,7 @@
 package shardproof.rules;
 
+import shardproof.job.Locations;
+import shardproof.job.SideSettings;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -46,6 +48,44 @@ public final class EditRule {
             }
         }
         return null;
+    }
+
+    /**
+     * Why the job may not become {@code after}, though it keeps its columns; null if it may. An optional column whose values
+     * are passed over reads as NULL, so unchanged files would seem to hold released rows that nothing compares any more.
+     */
+    public static @Nullable String readingRefusal(Job before, Job after, SortedMap<Integer, Release> releases) {
+        for (Map.Entry<Integer, Release> entry : releases.entrySet()) {
+            int shard = entry.getKey();
+            Terms terms = entry.getValue().terms();
+            for (String column : terms == null ? List.<String>of() : Column.names(terms.columns())) {
+                if (passesOver(after, column, shard, entry.getValue(), before)
+                        && !passesOver(before, column, shard, entry.getValue(), before)) {
+                    return "shard " + shard + " of the job " + after.name() + " has been released with the column " + column
+                            + ", and after this edit its values would be passed over and read as NULL."
+                            + " Undo the edit, or give the job another name";
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Whether the job passes over the place where an optional column's values lay, at the release or under {@code since}. */
+    private static boolean passesOver(Job job, String column, int shard, Release release, Job since) {
+        Terms terms = Objects.requireNonNull(release.terms());
+        SideSettings source = shard < job.shardCount() ? job.settingsOf(shard) : SideSettings.NONE;
+        return job.optional().contains(column)
+                && (source.uncompared().contains(release.source().export().settings().nameInFiles(column))
+                        || passesOver(job, column, terms.archivePath(), terms.archiveSettings())
+                        || passesOver(job, column, since.archivePath(), since.archiveSettings()));
+    }
+
+    private static boolean passesOver(Job job, String column, String archivePath, SideSettings settings) {
+        String folder = "{" + column + "}";
+        return job.archiveSettings().uncompared().contains(settings.nameInFiles(column))
+                || (archivePath.contains(folder)
+                        && !job.archivePath().contains(folder)
+                        && Locations.overlap(Locations.topFolder(archivePath), Locations.topFolder(job.archivePath())));
     }
 
     /** What the job has changed of the terms that made a release's digest; null if the digest still applies. */
@@ -111,7 +151,7 @@ public final class EditRule {
         return null;
     }
 
-    /** A shard's releases with those of a bundle. A later release holds every row of an earlier one, so it is no smaller. */
+    /** How the entries of ledger format 3 join a shard's releases with a bundle's. Later ones use {@link ReleaseOrder}. */
     public static List<Release> merge(List<Release> kept, List<Release> restored) {
         Set<String> receipts = kept.stream().map(Release::receipt).collect(Collectors.toSet());
         return Stream.concat(kept.stream(), restored.stream().filter(release -> !receipts.contains(release.receipt())))

@@ -32,7 +32,15 @@ public record Release(
     }
 
     /** The envelopes as the releasing deployment signed them, and its public key as PEM. */
-    public record Origin(String publicKey, String certificate, String receipt) {}
+    public record Origin(String publicKey, String certificate, String receipt) {
+        /** Stands for the envelopes of a release that was imported without them. Nobody signs it later. */
+        public static final Origin UNSIGNED = new Origin("", "", "");
+    }
+
+    /** Whether its documents can be shown with signatures: this deployment's, or those that came with it. */
+    public boolean isSigned() {
+        return !Origin.UNSIGNED.equals(origin);
+    }
 
     public Decision.Source source() {
         return basis.source();

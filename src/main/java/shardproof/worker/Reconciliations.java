@@ -1,5 +1,6 @@
 package shardproof.worker;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -138,7 +139,7 @@ record Reconciliations(TaskContext context, Scratch scratch, EvidenceStore evide
         List<Column> keyColumns = job.key().stream()
                 .map(name -> job.columns().get(Column.names(job.columns()).indexOf(name)))
                 .toList();
-        List<Offender> offenders = join.offences().stream()
+        Stream<Offender> offenders = join.offences().stream()
                 .map(offence -> {
                     List<String> source = files(offence, task.inputs(), Side.SOURCE, paths);
                     List<String> archive = files(offence, task.inputs(), Side.ARCHIVE, paths);
@@ -156,9 +157,8 @@ record Reconciliations(TaskContext context, Scratch scratch, EvidenceStore evide
                                                     job.columns().get(column).name())
                                             .toList(),
                             offence.kind().mayRepeat() ? all : null);
-                })
-                .toList();
-        return new Result.Joined(OffenderList.of(Offender.sorted(offenders)), join.totals(), join.sums());
+                });
+        return new Result.Joined(OffenderList.first(offenders), join.totals(), join.sums());
     }
 
     private Join runJoin(Task.Join task, Scratch where, List<Join.Input> inputs) throws IOException {

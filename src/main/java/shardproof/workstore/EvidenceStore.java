@@ -64,7 +64,8 @@ public final class EvidenceStore {
     }
 
     /**
-     * Deletes an object once a copy of it is durable, in which {@link #get} still finds it.
+     * Deletes an object once a copy of it is durable, in which {@link #get} still finds it. After a failure the deletion
+     * may still land at any time, so the copy must stay.
      *
      * @param removal an id that no other caller uses, so that nobody else drops the copy
      * @return false if there was nothing to copy, and so nothing is deleted
@@ -73,7 +74,7 @@ public final class EvidenceStore {
         Optional<byte[]> content = find(name);
         if (content.isPresent()) {
             writer.write(copyOf(name, removal), MemorySegment.ofArray(content.get()), Store.Durability.SYNCED);
-            store.delete(folder + name);
+            store.deleteOnce(folder + name);
         }
         return content.isPresent();
     }

@@ -1,5 +1,9 @@
 package shardproof.ledger;
 
+import shardproof.reconcile.Digest;
+import shardproof.common.Refusal;
+import shardproof.common.Code;
+import shardproof.job.SideSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static shardproof.ledger.TestLedger.FILES;
@@ -139,6 +143,28 @@ class FencedEntriesTest {
         test.decide(NAME, 0, MISMATCH);
         test.apply(new Command.NoteMisplaced(NAME, values, STAMP));
         assertThat(test.verdict(NAME, 0)).isEqualTo(MISMATCH);
+    }
+
+    @Test
+    void anEditLeavesALiveArchiveStoppedUntilAListingSaysOtherwise() {
+        test.submit(job(NAME, 4, 10).withArchive("/live/", true, null, SideSettings.NONE));
+        var stop = new Command.LiveArchive(null, new Refusal(Code.TABLE_FORMAT, "a file of a table"));
+        test.apply(new Command.Observe(NAME, state().revision(), FILES, null, null, Map.of(), null, stop, Strays.NONE, STAMP));
+
+        assertThat(test.submit(job(NAME, 4, 11).withArchive("/live/", true, null, SideSettings.NONE)).unread()).isEqualTo(stop.unread());
+        assertThat(test.submit(job(NAME, 4, 11)).unread()).isNull();
+    }
+
+    @Test
+    void aBundleThatContradictsAReleaseChangesNothing() {
+        test.decide(NAME, 0, VERIFIED);
+        release(new Command.Receipted(0, 0, "receipt"));
+        JobState before = state();
+        var other = new Release(TestLedger.basis(new Digest(1, 9, 9)), "other", "other", before.shard(0).release().terms(), null);
+
+        assertThatThrownBy(() -> test.apply(new Command.Restore(test.context(before.job()), Map.of(0, List.of(other)), false, STAMP)))
+                .hasMessageContaining("other rows");
+        assertThat(state()).isEqualTo(before);
     }
 
     @Test

@@ -1,5 +1,12 @@
 package shardproof.cluster.http;
 
+import shardproof.job.Job;
+import java.util.Arrays;
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
+import tools.jackson.databind.json.JsonMapper;
+import shardproof.api.Role;
+import shardproof.api.Request;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -35,6 +42,9 @@ public final class ControlTransport {
         System.setProperty("http.keepAlive.time.server", "20");
     }
 
+    /** Built at its first use, which a worker never makes. */
+    private static final Supplier<JsonMapper> COMPACT = Suppliers.memoize(() -> Json.MAPPER.rebuild().addModule(Ditto.module()).build());
+
     private final SSLSocketFactory sockets;
     private final Token token;
 
@@ -64,12 +74,18 @@ public final class ControlTransport {
         return exchange(server, path, null, false, null);
     }
 
-    /** A node refuses an oversized body unread and hangs up, which its sender could not tell from a failed node. */
-    public void requireWithinLimit(Class<?> requestType, byte[] json) {
-        String excess = RequestReader.excess(json.length, requestType, token.role());
+    /**
+     * A request as JSON. A node refuses an oversized body unread and hangs up, which its sender could not tell from a
+     * failed node, so it is refused here.
+     */
+    public byte[] body(Request<?> request) {
+        boolean hasJob = Arrays.stream(request.getClass().getRecordComponents()).anyMatch(part -> part.getType() == Job.class);
+        byte[] json = (hasJob ? COMPACT.get() : Json.MAPPER).writeValueAsBytes(request);
+        String excess = RequestReader.excess(json.length, request.getClass(), token.role());
         if (excess != null) {
             throw new BadInputException(excess);
         }
+        return json;
     }
 
     /**

@@ -35,9 +35,6 @@ public record JobExport(int version, JobContext context, byte @Nullable [] map, 
     /** Format 1 has only each shard's last release, and no envelopes. */
     private static final int VERSION = 2;
 
-    /** Stands for the envelopes of a release that was imported without them. Nobody signs it later. */
-    public static final Release.Origin UNSIGNED = new Release.Origin("", "", "");
-
     private record Header(int version) {}
 
     public JobExport {
@@ -84,6 +81,18 @@ public record JobExport(int version, JobContext context, byte @Nullable [] map, 
         return context.job();
     }
 
+    /** The same export without its map, which is large and can travel by itself. */
+    public JobExport withoutMap() {
+        return new JobExport(version, context, null, releases);
+    }
+
+    /** The same export without the releases that were imported without their signatures. */
+    public JobExport signedOnly() {
+        Map<Integer, List<Release>> signed = Maps.transformValues(
+                releases, all -> all.stream().filter(Release::isSigned).toList());
+        return new JobExport(version, context, map, Maps.filterValues(signed, all -> !all.isEmpty()));
+    }
+
     /** The same export, with envelopes, given by shard, for the releases that lack them. */
     public JobExport withOrigins(Function<Integer, Release.@Nullable Origin> origins) {
         Map<Integer, List<Release>> signed = new TreeMap<>();
@@ -91,7 +100,7 @@ public record JobExport(int version, JobContext context, byte @Nullable [] map, 
                 shard,
                 all.stream()
                         .map(release -> release.origin() == null
-                                ? release.withOrigin(Objects.requireNonNullElse(origins.apply(shard), UNSIGNED))
+                                ? release.withOrigin(Objects.requireNonNullElse(origins.apply(shard), Release.Origin.UNSIGNED))
                                 : release)
                         .toList()));
         return new JobExport(VERSION, context, map, signed);
@@ -124,7 +133,7 @@ public record JobExport(int version, JobContext context, byte @Nullable [] map, 
         if (origin == null || origin.publicKey() == null || origin.certificate() == null || origin.receipt() == null) {
             throw new BadEvidenceException("its signed certificate and receipt are missing");
         }
-        if (trustedKeys != null || !origin.equals(UNSIGNED)) {
+        if (trustedKeys != null || release.isSigned()) {
             String keys = Objects.requireNonNullElse(trustedKeys, origin.publicKey());
             require(
                     Envelope.open(origin.certificate(), keys).equals(release.certificate()),

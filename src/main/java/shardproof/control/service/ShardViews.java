@@ -13,9 +13,12 @@ import shardproof.rules.ShardState;
 public final class ShardViews {
     private ShardViews() {}
 
-    /** A shard's status with at most {@code maxOffenders} keys, or with no list of keys if that is null. */
-    public static ShardStatus of(int shard, ShardState state, @Nullable Integer maxOffenders) {
-        return view(shard, state, state.verdict(), state.reason(), maxOffenders);
+    /** How much of a shard's list a status may hold. */
+    public record Limit(int offenders, long bytes) {}
+
+    /** A shard's status, with no list of keys if {@code limit} is null. */
+    public static ShardStatus of(int shard, ShardState state, @Nullable Limit limit) {
+        return view(shard, state, state.verdict(), state.reason(), limit);
     }
 
     /** A shard that the caller's job file defines otherwise than the ledger does. */
@@ -29,13 +32,13 @@ public final class ShardViews {
     }
 
     private static ShardStatus view(
-            int shard, ShardState state, Verdict verdict, @Nullable String reason, @Nullable Integer maxOffenders) {
+            int shard, ShardState state, Verdict verdict, @Nullable String reason, @Nullable Limit limit) {
         Decision decision = verdict == Verdict.PENDING ? null : state.decision();
         Decision.Basis basis = decision == null ? null : decision.basis();
         Decision.Offences offences = decision == null ? null : decision.offences();
-        List<Offender> listed = offences == null || maxOffenders == null
+        List<Offender> listed = offences == null || limit == null
                 ? null
-                : offences.listed().read(maxOffenders);
+                : offences.listed().read(limit.offenders(), limit.bytes());
         // A restored release covers the source until a listing shows otherwise.
         boolean released = state.sourceIsReleased() || (state.release() != null && state.sourceFiles() == null);
         return new ShardStatus(

@@ -195,10 +195,9 @@ record DrillDown(Session session, TaskFailures failures, ScanStage.Scans archive
         int cap = session.job.offenderCap();
         OffenderList listed = parts.size() == 1
                 ? parts.getFirst().offenders()
-                : OffenderList.of(Offender.sorted(parts.stream()
+                : OffenderList.first(parts.stream()
                         .flatMap(part -> part.offenders().read().stream())
-                        .limit(cap)
-                        .toList()));
+                        .limit(cap));
         // A list that stays within the cap claims to be complete, so its rows must make up the whole difference.
         boolean claimsAll = found <= cap;
         boolean exact = sides.isExplainedBy(attempt, sums);

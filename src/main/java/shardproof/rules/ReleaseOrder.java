@@ -1,0 +1,93 @@
+package shardproof.rules;
+
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import shardproof.certificate.BadEvidenceException;
+import shardproof.certificate.Certificate;
+import shardproof.certificate.Receipt;
+
+/**
+ * Joins a shard's releases with those of a bundle. An audit compares only the last release, so that one must be known to
+ * hold the rows of all others. Within one list it does, but a ledger that was lost or rolled back begins another list.
+ */
+public final class ReleaseOrder {
+    private static final Comparator<Release> BY_ROWS_AND_TIME = Comparator.<Release>comparingLong(
+                    release -> release.source().rows().count())
+            .thenComparing(ReleaseOrder::releasedAt);
+
+    private ReleaseOrder() {}
+
+    /** All releases, oldest first; null if nothing shows that either list's rows include the other's. */
+    public static @Nullable List<Release> merge(List<Release> kept, List<Release> restored) {
+        List<Release> own = kept.stream().map(release -> completed(release, restored)).toList();
+        List<Release> added = restored.stream().filter(release -> twin(release, kept) == null).toList();
+        if (added.isEmpty() || kept.isEmpty()) {
+            return Stream.concat(own.stream(), added.stream()).toList();
+        }
+        if (!includes(restored, kept.getLast()) && !includes(kept, restored.getLast())) {
+            return null;
+        }
+        return kept.stream().allMatch(release -> twin(release, restored) != null)
+                ? restored.stream()
+                        .map(release -> Objects.requireNonNullElse(twin(release, own), release))
+                        .toList()
+                : Stream.concat(own.stream(), added.stream())
+                        .sorted(BY_ROWS_AND_TIME)
+                        .toList();
+    }
+
+    /** The same release among others, under whichever of its receipts. */
+    public static @Nullable Release twin(Release release, List<Release> others) {
+        return others.stream()
+                .filter(other -> firstReceipt(other).equals(firstReceipt(release)))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** A bundle may have the signatures that an import lacked, or a receipt that came after a backup. */
+    private static Release completed(Release kept, List<Release> restored) {
+        Release twin = twin(kept, restored);
+        boolean knowsMore = twin != null
+                && twin.isSigned()
+                && (!kept.isSigned() || (kept.firstReceipt() == null && twin.firstReceipt() != null));
+        return knowsMore
+                ? new Release(kept.basis(), kept.certificate(), twin.receipt(), kept.terms(), twin.origin(), twin.firstReceipt())
+                : kept;
+    }
+
+    private static boolean includes(List<Release> list, Release other) {
+        return list.stream().anyMatch(release -> release.source().rows().equals(other.source().rows()))
+                || replaced(list.getFirst(), other);
+    }
+
+    /** Up to 0.3.0, whose certificates have no terms, a shard's release took the place of the one before. */
+    private static boolean replaced(Release later, Release earlier) {
+        try {
+            Certificate second = Certificate.parse(later.certificate());
+            Certificate first = Certificate.parse(earlier.certificate());
+            return second.terms().isEmpty()
+                    && second.deployment().equals(first.deployment())
+                    && second.generation() > first.generation()
+                    && later.source().rows().count() > earlier.source().rows().count();
+        } catch (BadEvidenceException e) {
+            return false;
+        }
+    }
+
+    private static String firstReceipt(Release release) {
+        return Objects.requireNonNullElse(release.firstReceipt(), release.receipt());
+    }
+
+    private static Instant releasedAt(Release release) {
+        try {
+            return Instant.parse(Receipt.parse(firstReceipt(release)).releasedAt());
+        } catch (BadEvidenceException | DateTimeParseException e) {
+            return Instant.EPOCH;
+        }
+    }
+}
