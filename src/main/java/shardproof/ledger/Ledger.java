@@ -250,7 +250,7 @@ public final class Ledger implements Machine {
         return jobs.containsKey(job) ? state(job) : null;
     }
 
-    /** Like the methods below, it throws a {@link BadInputException} if the job is not kept. */
+    /** Like most methods below, it throws a {@link BadInputException} if the job is not kept. */
     public synchronized JobState state(String job) {
         return view(job).state();
     }
@@ -294,26 +294,18 @@ public final class Ledger implements Machine {
         return job(job).results.get(task);
     }
 
+    /** Empty if the job is not kept: one job's run reads those of others, which may be forgotten at any moment. */
     public synchronized Map<String, KeptResult> results(String job) {
-        return new LinkedHashMap<>(job(job).results);
-    }
-
-    /** For another job than the caller's own, which may be forgotten at any moment. */
-    public synchronized Map<String, KeptResult> resultsIfKept(String job) {
-        return jobs.containsKey(job) ? results(job) : Map.of();
+        return jobs.containsKey(job) ? new LinkedHashMap<>(job(job).results) : Map.of();
     }
 
     public synchronized @Nullable FingerprintPart fingerprintPart(String job, String id) {
         return job(job).rosters.get(id);
     }
 
+    /** Empty if the job is not kept. */
     public synchronized List<Event> history(String job) {
-        return view(job).history.all();
-    }
-
-    /** Like {@link #resultsIfKept}. */
-    public synchronized List<Event> historyIfKept(String job) {
-        return jobs.containsKey(job) ? history(job) : List.of();
+        return jobs.containsKey(job) ? view(job).history.all() : List.of();
     }
 
     /** The events by numbers that never change, though older events give way. */

@@ -371,7 +371,7 @@ class ReleasedShardTest extends OnSite {
 
         wipeAndVerify();
 
-        assertThat(site.history(1)).map(Event::what).containsExactly("VERIFIED");
+        assertThat(site.history(1)).map(Event::what).containsExactly("RELEASED", "VERIFIED");
     }
 
     @Test

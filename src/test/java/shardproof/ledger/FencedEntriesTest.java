@@ -87,6 +87,18 @@ class FencedEntriesTest {
     }
 
     @Test
+    void aJobThatWasForgottenSinceItWasNamedHasNoResultsAndNoHistory() {
+        test.submit(job("trial", 1, 10));
+        test.decide("trial", 0, VERIFIED);
+        String other = ledger.others(NAME).getFirst().job().name();
+
+        test.apply(new Command.Remove(other));
+
+        assertThat(ledger.results(other)).isEmpty();
+        assertThat(ledger.history(other)).isEmpty();
+    }
+
+    @Test
     void aRepeatedRequestGetsItsFirstReply() {
         Entry first = Entry.of(test.submission(job(NAME, 4, 11))).answering("request");
         long run = test.apply(first).number();

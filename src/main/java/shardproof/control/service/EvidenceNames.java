@@ -27,10 +27,10 @@ record EvidenceNames(Set<String> roots, Set<String> archiveNodes, Set<String> pa
             String job = state.job().name();
             state.shards().forEach(names::add);
             state.permits().forEach(permit -> names.add(permit.basis()));
-            ledger.resultsIfKept(job)
+            ledger.results(job)
                     .values()
                     .forEach(kept -> names.add(kept, state.job().live()));
-            for (Event event : ledger.historyIfKept(job).reversed()) {
+            for (Event event : ledger.history(job).reversed()) {
                 if (event.manifest() != null) {
                     names.roots.add(event.manifest().substring(Manifest.PREFIX.length()));
                 }

@@ -1,0 +1,14 @@
+# One `restore` counted twice
+
+**Found by** a tester who followed up the leads (a model).
+
+**How it showed.** Its repeat voided the verdicts that a colleague had got meanwhile.
+
+**Cause.** The client repeats a request whose reply is lost, and nothing told the repeat from a new request.
+
+**Fix.** The client names each `verify`, `forget`, `cancel` and `restore` in an `Idempotency-Key` header. The ledger remembers the last 10,000 names,
+and answers a repeat without applying it.
+
+**Cost.** Ledger format 4.
+
+**Test.** `RepeatedRequestsTest.aRestoreVoidsOnceAndTheHistoryTellsOfItsReleases`.
