@@ -8,7 +8,6 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import shardproof.cli.client.Connection;
-import shardproof.common.BadInputException;
 import shardproof.evidence.Bundle;
 import shardproof.job.Job;
 import shardproof.job.ShardSet;

@@ -35,8 +35,9 @@ final class RestoreCommand extends Subcommand {
                 say("Restored " + imported.job().name() + ", with the released shards "
                         + ShardSet.format(imported.shards()) + ".");
                 if (restored.damagedNodes() > 0) {
-                    throw new BadInputException(bundleOptions.file + " is damaged: its releases are restored, but parts of"
-                            + " their manifests are not (" + restored.damagedNodes() + "). Restore another copy of it too");
+                    throw new BadInputException(bundleOptions.file
+                            + " is damaged: its releases are restored, but parts of" + " their manifests are not ("
+                            + restored.damagedNodes() + "). Restore another copy of it too");
                 }
                 Bundle.warnOfLostManifests(export, bundle.folder(), this::remark);
                 say("Restore any newer bundle too, and then run verify.");

@@ -23,7 +23,6 @@ import shardproof.cluster.http.ControlTransport;
 import shardproof.cluster.http.Problem;
 import shardproof.cluster.http.Routes;
 import shardproof.common.BadInputException;
-import shardproof.common.Json;
 
 /**
  * Sends each request to whichever control node leads, or through a follower if the leader is out of reach. A request has no time limit, since a listing may take minutes.

@@ -1,6 +1,5 @@
 package shardproof.control;
 
-import shardproof.reconcile.OffenderList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -17,11 +16,11 @@ import shardproof.api.UnavailableException;
 import shardproof.common.BadInputException;
 import shardproof.common.Sha256;
 import shardproof.control.release.Statements;
-import shardproof.control.service.JobExport;
 import shardproof.control.service.ShardViews;
 import shardproof.job.Job;
 import shardproof.ledger.JobState;
 import shardproof.ledger.Ledger;
+import shardproof.reconcile.OffenderList;
 import shardproof.rules.Bindings;
 import shardproof.rules.Decision;
 import shardproof.rules.Release;
@@ -218,8 +217,8 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
         try {
             return new Reply.Content(evidence.get(sha256));
         } catch (LostObjectException e) {
-            throw new BadInputException(Request.ManifestNode.LOST + sha256
-                    + "; verify rebuilds it, unless it lists deleted files");
+            throw new BadInputException(
+                    Request.ManifestNode.LOST + sha256 + "; verify rebuilds it, unless it lists deleted files");
         } catch (IOException e) {
             throw new UnavailableException(String.valueOf(e.getMessage()));
         }

@@ -1,29 +1,23 @@
 package shardproof.evidence;
 
-import java.util.HashMap;
-import java.util.Collections;
-import java.util.Optional;
-import java.io.EOFException;
-import java.util.stream.Collectors;
-import shardproof.manifest.Page;
-import shardproof.manifest.Node;
-import java.nio.file.FileAlreadyExistsException;
-import java.util.TreeSet;
-import shardproof.common.Sha256;
-import shardproof.job.ShardSet;
-import java.util.function.Consumer;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.ProviderNotFoundException;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +31,8 @@ import shardproof.common.Parallel;
 import shardproof.common.PrivateFiles;
 import shardproof.common.TemporaryFolder;
 import shardproof.control.service.JobExport;
+import shardproof.job.ShardSet;
+import shardproof.manifest.Node;
 import shardproof.rules.Release;
 
 /** A ZIP file that holds an {@link EvidenceFolder} of a job's releases, and their {@link SealedExport}. */
@@ -60,7 +56,8 @@ public final class Bundle implements AutoCloseable {
      *
      * @param warnings is told what the bundle lacks
      */
-    public static List<Integer> write(Path file, Api api, String job, String passphrase, Consumer<String> warnings) throws IOException {
+    public static List<Integer> write(Path file, Api api, String job, String passphrase, Consumer<String> warnings)
+            throws IOException {
         JobExport whole;
         try {
             whole = JobExport.parse(api.call(new Request.Export(job)).bytes());
@@ -73,11 +70,13 @@ public final class Bundle implements AutoCloseable {
         }
         JobExport export = whole.signedOnly();
         List<Integer> unsigned = whole.releases().keySet().stream()
-                .filter(shard -> !Objects.equals(whole.releases().get(shard), export.releases().get(shard)))
+                .filter(shard -> !Objects.equals(
+                        whole.releases().get(shard), export.releases().get(shard)))
                 .toList();
         if (!unsigned.isEmpty()) {
-            String lack = "releases of the shards " + ShardSet.format(unsigned) + " were imported without their signatures."
-                    + " Keep this state, or restore a bundle that has them";
+            String lack =
+                    "releases of the shards " + ShardSet.format(unsigned) + " were imported without their signatures."
+                            + " Keep this state, or restore a bundle that has them";
             if (export.releases().isEmpty()) {
                 throw new BadInputException(job + " cannot be bundled: the " + lack);
             }
@@ -161,7 +160,8 @@ public final class Bundle implements AutoCloseable {
     }
 
     /** Names the shards of which the folder lacks a part of a manifest. */
-    public static void warnOfLostManifests(JobExport export, EvidenceFolder folder, Consumer<String> warnings) throws IOException {
+    public static void warnOfLostManifests(JobExport export, EvidenceFolder folder, Consumer<String> warnings)
+            throws IOException {
         Map<String, Boolean> wholeArchives = new HashMap<>();
         Set<Integer> lacking = new TreeSet<>();
         for (Map.Entry<Integer, List<Release>> shard : export.releases().entrySet()) {
@@ -170,20 +170,23 @@ public final class Bundle implements AutoCloseable {
                 if (!wholeArchives.containsKey(archive)) {
                     wholeArchives.put(archive, hasNodeAndPages(folder, archive));
                 }
-                if (!wholeArchives.get(archive) || !hasNodeAndPages(folder, release.basis().manifest())) {
+                if (!wholeArchives.get(archive)
+                        || !hasNodeAndPages(folder, release.basis().manifest())) {
                     lacking.add(shard.getKey());
                 }
             }
         }
         if (!lacking.isEmpty()) {
-            warnings.accept("The bundle lacks parts of the manifests of the shards " + ShardSet.format(List.copyOf(lacking))
-                    + ". Their digests are whole, so they can be audited. Keep any other bundle or export that has those manifests.");
+            warnings.accept(
+                    "The bundle lacks parts of the manifests of the shards " + ShardSet.format(List.copyOf(lacking))
+                            + ". Their digests are whole, so they can be audited. Keep any other bundle or export that has those manifests.");
         }
     }
 
     private static boolean hasNodeAndPages(EvidenceFolder folder, String name) throws IOException {
         return folder.find(name)
-                .filter(node -> Node.parse(node).pages().stream().allMatch(page -> Files.exists(folder.nodes().resolve(page.sha256()))))
+                .filter(node -> Node.parse(node).pages().stream()
+                        .allMatch(page -> Files.exists(folder.nodes().resolve(page.sha256()))))
                 .isPresent();
     }
 

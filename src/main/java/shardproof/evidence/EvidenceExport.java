@@ -1,12 +1,5 @@
 package shardproof.evidence;
 
-import java.util.ArrayList;
-import shardproof.common.PrivateFiles;
-import shardproof.common.Sha256;
-import shardproof.rules.Decision;
-import shardproof.manifest.Page;
-import shardproof.manifest.Node;
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -14,10 +7,12 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Api;
@@ -26,9 +21,13 @@ import shardproof.api.Request;
 import shardproof.api.ShardStatus;
 import shardproof.common.BadInputException;
 import shardproof.common.FileTrees;
+import shardproof.common.PrivateFiles;
 import shardproof.common.TemporaryFolder;
 import shardproof.manifest.Manifest;
+import shardproof.manifest.Node;
+import shardproof.manifest.Page;
 import shardproof.reconcile.Verdict;
+import shardproof.rules.Decision;
 
 /** Copies all that an auditor needs from the service to a folder, one manifest node at a time. */
 public final class EvidenceExport {
@@ -84,7 +83,9 @@ public final class EvidenceExport {
 
     /** What an earlier export saved under such a shard's own name is void, and is now saved as a release's. */
     private static boolean isOutdated(ShardStatus shard, String name) {
-        return shard.releases() != null && shard.released() == null && name.equals(EvidenceFolder.nameOf(shard.shard()));
+        return shard.releases() != null
+                && shard.released() == null
+                && name.equals(EvidenceFolder.nameOf(shard.shard()));
     }
 
     /** A shard's own certificate is that of its last release while that covers its source, and else the one that stands. */
@@ -117,7 +118,8 @@ public final class EvidenceExport {
         copyIfKept(basis.manifest());
         List<Page> pages = new ArrayList<>(basis.source().pages());
         if (copiedArchives.add(basis.archiveNode())) {
-            copyIfKept(basis.archiveNode()).ifPresent(node -> pages.addAll(Node.parse(node).pages()));
+            copyIfKept(basis.archiveNode())
+                    .ifPresent(node -> pages.addAll(Node.parse(node).pages()));
         }
         for (Page page : pages) {
             copyIfKept(page.sha256());

@@ -1,33 +1,31 @@
 package shardproof.evidence;
 
-import java.util.stream.Collectors;
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
-import java.util.LinkedHashSet;
-import java.nio.file.FileSystems;
-import java.nio.file.NoSuchFileException;
-import java.io.EOFException;
-import java.util.zip.ZipException;
-import shardproof.common.PrivateFiles;
-import shardproof.common.Sha256;
-import java.util.Set;
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.FileSystemException;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import java.util.zip.ZipException;
 import shardproof.api.Reply;
 import shardproof.common.AtomicFiles;
 import shardproof.common.BadInputException;
+import shardproof.common.PrivateFiles;
+import shardproof.common.Sha256;
 import shardproof.manifest.Manifest;
 
 /** A folder of shards' documents and manifest nodes, and what each is called there. A bundle has the same layout. */
@@ -133,7 +131,9 @@ public record EvidenceFolder(Path folder) implements Manifest.Nodes {
         String text = readText(receipt);
         if (!text.isEmpty() && !written.contains(text)) {
             String certificate = hasCertificate(name) ? readText(folder.resolve(name + CERTIFICATE_SUFFIX)) : null;
-            write(name + ".kept-" + Sha256.hex(text).substring(0, KEPT_NAME_DIGITS), new Reply.Signed(certificate, text));
+            write(
+                    name + ".kept-" + Sha256.hex(text).substring(0, KEPT_NAME_DIGITS),
+                    new Reply.Signed(certificate, text));
         }
         Files.delete(receipt);
     }
@@ -162,7 +162,9 @@ public record EvidenceFolder(Path folder) implements Manifest.Nodes {
 
     private void save(String name, Reply.Signed documents) throws IOException {
         Path receipt = folder.resolve(name + RECEIPT_SUFFIX);
-        if (documents.certificate() != null && Files.exists(receipt) && !readText(receipt).equals(documents.receipt())) {
+        if (documents.certificate() != null
+                && Files.exists(receipt)
+                && !readText(receipt).equals(documents.receipt())) {
             clear(name, Set.of());
         }
         write(name, documents);

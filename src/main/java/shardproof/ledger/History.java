@@ -1,8 +1,5 @@
 package shardproof.ledger;
 
-import shardproof.certificate.BadEvidenceException;
-import shardproof.certificate.Receipt;
-import shardproof.rules.Release;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
@@ -13,8 +10,11 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Event;
+import shardproof.certificate.BadEvidenceException;
+import shardproof.certificate.Receipt;
 import shardproof.manifest.Manifest;
 import shardproof.rules.Decision;
+import shardproof.rules.Release;
 import shardproof.rules.ShardState;
 
 /** A job's verdicts, voids and releases, oldest first. A job that is audited for years must not grow without bound. */
@@ -76,7 +76,14 @@ final class History {
         String cause = "restored from a bundle by " + restore.by() + " at " + restore.at();
         try {
             Receipt receipt = Receipt.parse(release.receipt());
-            add(new Event(receipt.releasedAt(), shard, receipt.generation(), Ledger.RELEASED, receipt.releasedBy(), manifest, cause));
+            add(new Event(
+                    receipt.releasedAt(),
+                    shard,
+                    receipt.generation(),
+                    Ledger.RELEASED,
+                    receipt.releasedBy(),
+                    manifest,
+                    cause));
         } catch (BadEvidenceException e) {
             add(new Event(restore.at(), shard, 0, Ledger.RELEASED, restore.by(), manifest, cause));
         }

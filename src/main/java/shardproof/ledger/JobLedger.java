@@ -1,6 +1,5 @@
 package shardproof.ledger;
 
-import shardproof.rules.ReleaseOrder;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSortedSet;
@@ -37,6 +36,7 @@ import shardproof.rules.InvalidationRule;
 import shardproof.rules.Permit;
 import shardproof.rules.Placing;
 import shardproof.rules.Release;
+import shardproof.rules.ReleaseOrder;
 import shardproof.rules.ReleaseRule;
 import shardproof.rules.ShardState;
 import shardproof.rules.Terms;
@@ -268,7 +268,8 @@ final class JobLedger {
             shards.set(
                     shard,
                     outdated
-                            ? state.withReleases(all, null).withListing(all.getLast().source().files(), null, null)
+                            ? state.withReleases(all, null)
+                                    .withListing(all.getLast().source().files(), null, null)
                             : state.withReleases(all, state.holding()));
             if (version >= Entry.FENCED) {
                 added.forEach(release -> history.addRestored(shard, release, stamp));

@@ -1,7 +1,6 @@
 package shardproof.ledger;
 
 import com.google.common.collect.Maps;
-import com.google.common.io.BaseEncoding;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Instant;
@@ -18,8 +17,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -31,11 +28,7 @@ import shardproof.job.Locations;
 import shardproof.log.Machine;
 import shardproof.rules.Decision;
 import shardproof.rules.EarlierRows;
-import shardproof.rules.EditRule;
-import shardproof.rules.Release;
 import shardproof.rules.ReleaseRule;
-import shardproof.rules.ShardState;
-import shardproof.scan.RowScanner;
 import shardproof.task.Chunk;
 import shardproof.task.JobContext;
 import tools.jackson.core.JacksonException;
@@ -506,7 +499,8 @@ public final class Ledger implements Machine {
 
     private void restore(Command.Restore command, int version) {
         String name = command.context().job().name();
-        refuseIf(Restoration.malformed(command, jobs.values().stream().map(JobLedger::id).toList()));
+        refuseIf(Restoration.malformed(
+                command, jobs.values().stream().map(JobLedger::id).toList()));
         JobState kept = find(name);
         // A copy is named after its content, and equal audits share it.
         if (version >= Entry.FENCED && command.temporary() && kept != null && kept.temporary()) {

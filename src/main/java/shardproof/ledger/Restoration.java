@@ -85,9 +85,12 @@ record Restoration(Job job, SortedMap<Integer, List<Release>> releases) {
         SortedMap<Integer, List<Release>> merged = new TreeMap<>();
         command.releases().forEach((shard, given) -> {
             List<Release> own = releasesOf(shards, shard);
-            List<Release> all = version >= Entry.FENCED ? ReleaseOrder.merge(own, withTerms(given, shard, command)) : EditRule.merge(own, given);
+            List<Release> all = version >= Entry.FENCED
+                    ? ReleaseOrder.merge(own, withTerms(given, shard, command))
+                    : EditRule.merge(own, given);
             if (all == null) {
-                throw new BadInputException("shard " + shard + " of the job " + command.context().job().name()
+                throw new BadInputException("shard " + shard + " of the job "
+                        + command.context().job().name()
                         + " has been released here with other rows than in the bundle, and nothing shows that either"
                         + " release holds the rows of the other. Nothing was restored. Keep the bundle and every row of"
                         + " the archive, and test the archive with audit --bundle");
@@ -99,7 +102,10 @@ record Restoration(Job job, SortedMap<Integer, List<Release>> releases) {
 
     /** The releases of 0.3.0 have no terms, and only the bundle's own job is sure to prove them. */
     private static List<Release> withTerms(List<Release> given, int shard, Command.Restore command) {
-        return given.stream().map(release -> Migration.withTerms(release, shard, command.context().job())).toList();
+        return given.stream()
+                .map(release ->
+                        Migration.withTerms(release, shard, command.context().job()))
+                .toList();
     }
 
     private static boolean endsWithNews(SortedMap<Integer, List<Release>> merged, JobState kept) {

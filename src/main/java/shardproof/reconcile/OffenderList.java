@@ -1,9 +1,5 @@
 package shardproof.reconcile;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
-import java.util.Iterator;
-import java.util.ArrayList;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.common.collect.Streams;
@@ -11,7 +7,10 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 import shardproof.common.Json;
@@ -52,7 +51,8 @@ public final class OffenderList {
     public static OffenderList first(Stream<Offender> offenders) {
         List<Offender> taken = new ArrayList<>();
         var bytes = new AtomicLong(1);
-        offenders.takeWhile(offender -> bytes.addAndGet(Json.bytes(offender).length + 1L) <= MAX_BYTES)
+        offenders
+                .takeWhile(offender -> bytes.addAndGet(Json.bytes(offender).length + 1L) <= MAX_BYTES)
                 .forEachOrdered(taken::add);
         return of(Offender.sorted(taken));
     }
@@ -91,7 +91,10 @@ public final class OffenderList {
         try (MappingIterator<Offender> all = Json.MAPPER
                 .readerFor(Offender.class)
                 .readValues(new InflaterInputStream(new ByteArrayInputStream(compressed.bytes())))) {
-            return Streams.stream(all).limit(most).takeWhile(_ -> all.currentLocation().getByteOffset() <= mostBytes).toList();
+            return Streams.stream(all)
+                    .limit(most)
+                    .takeWhile(_ -> all.currentLocation().getByteOffset() <= mostBytes)
+                    .toList();
         }
     }
 

@@ -1,7 +1,5 @@
 package shardproof.rules;
 
-import shardproof.job.Locations;
-import shardproof.job.SideSettings;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -13,6 +11,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.job.Job;
+import shardproof.job.Locations;
+import shardproof.job.SideSettings;
 import shardproof.row.Column;
 
 /**
@@ -61,7 +61,8 @@ public final class EditRule {
             for (String column : terms == null ? List.<String>of() : Column.names(terms.columns())) {
                 if (passesOver(after, column, shard, entry.getValue(), before)
                         && !passesOver(before, column, shard, entry.getValue(), before)) {
-                    return "shard " + shard + " of the job " + after.name() + " has been released with the column " + column
+                    return "shard " + shard + " of the job " + after.name() + " has been released with the column "
+                            + column
                             + ", and after this edit its values would be passed over and read as NULL."
                             + " Undo the edit, or give the job another name";
                 }
@@ -75,7 +76,8 @@ public final class EditRule {
         Terms terms = Objects.requireNonNull(release.terms());
         SideSettings source = shard < job.shardCount() ? job.settingsOf(shard) : SideSettings.NONE;
         return job.optional().contains(column)
-                && (source.uncompared().contains(release.source().export().settings().nameInFiles(column))
+                && (source.uncompared()
+                                .contains(release.source().export().settings().nameInFiles(column))
                         || passesOver(job, column, terms.archivePath(), terms.archiveSettings())
                         || passesOver(job, column, since.archivePath(), since.archiveSettings()));
     }

@@ -24,8 +24,10 @@ public final class ReleaseOrder {
 
     /** All releases, oldest first; null if nothing shows that either list's rows include the other's. */
     public static @Nullable List<Release> merge(List<Release> kept, List<Release> restored) {
-        List<Release> own = kept.stream().map(release -> completed(release, restored)).toList();
-        List<Release> added = restored.stream().filter(release -> twin(release, kept) == null).toList();
+        List<Release> own =
+                kept.stream().map(release -> completed(release, restored)).toList();
+        List<Release> added =
+                restored.stream().filter(release -> twin(release, kept) == null).toList();
         if (added.isEmpty() || kept.isEmpty()) {
             return Stream.concat(own.stream(), added.stream()).toList();
         }
@@ -56,12 +58,20 @@ public final class ReleaseOrder {
                 && twin.isSigned()
                 && (!kept.isSigned() || (kept.firstReceipt() == null && twin.firstReceipt() != null));
         return knowsMore
-                ? new Release(kept.basis(), kept.certificate(), twin.receipt(), kept.terms(), twin.origin(), twin.firstReceipt())
+                ? new Release(
+                        kept.basis(),
+                        kept.certificate(),
+                        twin.receipt(),
+                        kept.terms(),
+                        twin.origin(),
+                        twin.firstReceipt())
                 : kept;
     }
 
     private static boolean includes(List<Release> list, Release other) {
-        return list.stream().anyMatch(release -> release.source().rows().equals(other.source().rows()))
+        return list.stream()
+                        .anyMatch(release ->
+                                release.source().rows().equals(other.source().rows()))
                 || replaced(list.getFirst(), other);
     }
 

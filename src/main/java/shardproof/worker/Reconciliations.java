@@ -1,6 +1,5 @@
 package shardproof.worker;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import shardproof.job.Job;
 import shardproof.manifest.FileEntry;
 import shardproof.manifest.Page;
@@ -139,25 +139,23 @@ record Reconciliations(TaskContext context, Scratch scratch, EvidenceStore evide
         List<Column> keyColumns = job.key().stream()
                 .map(name -> job.columns().get(Column.names(job.columns()).indexOf(name)))
                 .toList();
-        Stream<Offender> offenders = join.offences().stream()
-                .map(offence -> {
-                    List<String> source = files(offence, task.inputs(), Side.SOURCE, paths);
-                    List<String> archive = files(offence, task.inputs(), Side.ARCHIVE, paths);
-                    boolean all = !offence.placesCut() && Math.max(source.size(), archive.size()) <= Offender.MAX_FILES;
-                    return new Offender(
-                            offence.kind(),
-                            Values.keyText(keyColumns, offence.key()),
-                            source.subList(0, Math.min(source.size(), Offender.MAX_FILES)),
-                            archive.subList(0, Math.min(archive.size(), Offender.MAX_FILES)),
-                            offence.copy(),
-                            offence.kind() != Offender.Kind.ALTERED
-                                    ? null
-                                    : offence.columns().stream()
-                                            .map(column ->
-                                                    job.columns().get(column).name())
-                                            .toList(),
-                            offence.kind().mayRepeat() ? all : null);
-                });
+        Stream<Offender> offenders = join.offences().stream().map(offence -> {
+            List<String> source = files(offence, task.inputs(), Side.SOURCE, paths);
+            List<String> archive = files(offence, task.inputs(), Side.ARCHIVE, paths);
+            boolean all = !offence.placesCut() && Math.max(source.size(), archive.size()) <= Offender.MAX_FILES;
+            return new Offender(
+                    offence.kind(),
+                    Values.keyText(keyColumns, offence.key()),
+                    source.subList(0, Math.min(source.size(), Offender.MAX_FILES)),
+                    archive.subList(0, Math.min(archive.size(), Offender.MAX_FILES)),
+                    offence.copy(),
+                    offence.kind() != Offender.Kind.ALTERED
+                            ? null
+                            : offence.columns().stream()
+                                    .map(column -> job.columns().get(column).name())
+                                    .toList(),
+                    offence.kind().mayRepeat() ? all : null);
+        });
         return new Result.Joined(OffenderList.first(offenders), join.totals(), join.sums());
     }
 

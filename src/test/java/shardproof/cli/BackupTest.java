@@ -91,8 +91,8 @@ class BackupTest {
     void aReleaseWithoutSignaturesKeepsNoOtherFromItsBundle() throws IOException {
         List<String> warnings = new ArrayList<>();
         try (LocalService service = LocalService.open(site.state())) {
-            JsonNode export =
-                    Json.MAPPER.readTree(service.call(new Request.Export(name())).bytes());
+            JsonNode export = Json.MAPPER.readTree(
+                    service.call(new Request.Export(name())).bytes());
             ((ObjectNode) export.requiredAt("/releases/0/0/origin"))
                     .put("publicKey", "")
                     .put("certificate", "")
@@ -106,7 +106,8 @@ class BackupTest {
                 }
             };
 
-            assertThat(Bundle.write(bundle, imported, name(), WORDS, warnings::add)).containsExactly(1);
+            assertThat(Bundle.write(bundle, imported, name(), WORDS, warnings::add))
+                    .containsExactly(1);
         }
         assertThat(warnings).singleElement().asString().contains("shards 0 ", "signatures");
         Result.run("audit", "--bundle", bundle, "--passphrase-file", passphrase).expect(0);
@@ -125,7 +126,8 @@ class BackupTest {
         site.onJob("manifest", "--shard", 0, "--out", evidence).expect(0);
 
         assertThat(documents(evidence)).containsAll(first).hasSize(3);
-        Result.run("inspect-evidence", evidence, "--key", evidence.resolve("public-key.pem")).expect(0);
+        Result.run("inspect-evidence", evidence, "--key", evidence.resolve("public-key.pem"))
+                .expect(0);
     }
 
     @Test
@@ -157,7 +159,8 @@ class BackupTest {
     }
 
     private Result bundle(Path file) {
-        return site.onJob("bundle", "--out", file, "--passphrase-file", passphrase).expect(0);
+        return site.onJob("bundle", "--out", file, "--passphrase-file", passphrase)
+                .expect(0);
     }
 
     private Result restore(Path file) {

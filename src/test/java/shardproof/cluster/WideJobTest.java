@@ -24,7 +24,8 @@ import shardproof.job.SideSettings;
 class WideJobTest {
     @Test
     void aJobOfTheMostShardsArrivesWhole(@TempDir Path folder) throws IOException {
-        List<String> names = IntStream.range(0, 100).mapToObj(each -> "column_" + each).toList();
+        List<String> names =
+                IntStream.range(0, 100).mapToObj(each -> "column_" + each).toList();
         var settings = new SideSettings(null, Map.of(), names, List.of());
         var usual = new Job.Source("/" + "long/".repeat(100) + "{shard}/", "monday", null, settings);
         List<Job.Source> sources = new ArrayList<>(Collections.nCopies(Job.MAX_SHARDS, usual));
@@ -36,7 +37,8 @@ class WideJobTest {
             controls.answer = _ -> new Reply.Started(1);
             controls.client(Role.OPERATOR).call(new Request.Verify(job, null, List.of(0), false, false));
 
-            assertThat(Json.sha256(((Request.Verify) controls.calls.getLast().request()).job())).isEqualTo(Json.sha256(job));
+            assertThat(Json.sha256(((Request.Verify) controls.calls.getLast().request()).job()))
+                    .isEqualTo(Json.sha256(job));
         }
     }
 }

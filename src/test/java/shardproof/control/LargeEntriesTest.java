@@ -58,15 +58,19 @@ class LargeEntriesTest extends OnSite {
 
     @Test
     void aJobOfManyShardsAndSettingsIsRecorded() {
-        List<String> names = IntStream.range(0, 100).mapToObj(each -> "a_column_that_nobody_compares_" + each).toList();
+        List<String> names = IntStream.range(0, 100)
+                .mapToObj(each -> "a_column_that_nobody_compares_" + each)
+                .toList();
         Job.Source source = site.job().sources().getFirst();
         var settings = new SideSettings(null, source.settings().names(), names, List.of());
-        Job wide = site.job().withSources(Collections.nCopies(6000, new Job.Source(source.path(), null, null, settings)));
+        Job wide =
+                site.job().withSources(Collections.nCopies(6000, new Job.Source(source.path(), null, null, settings)));
         assertThat(Json.bytes(wide).length).isGreaterThan(Log.MAX_ENTRY_BYTES);
 
         site.call(new Request.Verify(wide, null, List.of(0), false, false));
 
-        assertThat(site.call(new Request.Status("notes", null, null, false)).shards()).hasSize(6000);
+        assertThat(site.call(new Request.Status("notes", null, null, false)).shards())
+                .hasSize(6000);
     }
 
     @Test
@@ -81,7 +85,8 @@ class LargeEntriesTest extends OnSite {
 
             CompletableFuture.supplyAsync(
                             () -> CompletableFuture.allOf(
-                                    appender.append(Entry.of(new Command.Doubt("notes", "x".repeat(Log.MAX_ENTRY_BYTES)))),
+                                    appender.append(
+                                            Entry.of(new Command.Doubt("notes", "x".repeat(Log.MAX_ENTRY_BYTES)))),
                                     appender.append(Entry.of(new Command.Doubt("notes", "the later one")))),
                             loop)
                     .join()
@@ -117,7 +122,8 @@ class LargeEntriesTest extends OnSite {
                         basis.archiveNode(),
                         basis.archivePages(),
                         basis.archiveRows(),
-                        new Decision.Source(source.export(), pages, source.files(), source.rows(), source.encoding(), 0),
+                        new Decision.Source(
+                                source.export(), pages, source.files(), source.rows(), source.encoding(), 0),
                         null),
                 release.certificate(),
                 release.receipt(),

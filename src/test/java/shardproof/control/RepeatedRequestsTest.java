@@ -83,7 +83,8 @@ class RepeatedRequestsTest extends OnSite {
     void aRestoreVoidsOnceAndTheHistoryTellsOfItsReleases() throws IOException {
         site.verifyAndRelease();
         Event released = site.history(0).getLast();
-        var restore = named(new Request.Import(site.call(new Request.Export("notes")).bytes()));
+        var restore =
+                named(new Request.Import(site.call(new Request.Export("notes")).bytes()));
         site.close();
         site.delete("state");
         site.call(restore);
@@ -93,7 +94,10 @@ class RepeatedRequestsTest extends OnSite {
 
         assertThat(verdicts(site.status())).containsOnly(VERIFIED);
         assertThat(site.history(0)).map(Event::what).containsExactly(Ledger.RELEASED, "VERIFIED");
-        assertThat(site.history(0).getFirst()).usingRecursiveComparison().ignoringFields("cause").isEqualTo(released);
+        assertThat(site.history(0).getFirst())
+                .usingRecursiveComparison()
+                .ignoringFields("cause")
+                .isEqualTo(released);
     }
 
     private static <R> Request<R> named(Request<R> request) {

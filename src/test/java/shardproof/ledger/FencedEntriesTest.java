@@ -1,9 +1,5 @@
 package shardproof.ledger;
 
-import shardproof.reconcile.Digest;
-import shardproof.common.Refusal;
-import shardproof.common.Code;
-import shardproof.job.SideSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static shardproof.ledger.TestLedger.FILES;
@@ -24,6 +20,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import shardproof.api.Event;
 import shardproof.common.BadInputException;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
+import shardproof.job.SideSettings;
+import shardproof.reconcile.Digest;
 import shardproof.rules.Decision;
 import shardproof.rules.Permit;
 import shardproof.rules.Release;
@@ -161,9 +161,12 @@ class FencedEntriesTest {
     void anEditLeavesALiveArchiveStoppedUntilAListingSaysOtherwise() {
         test.submit(job(NAME, 4, 10).withArchive("/live/", true, null, SideSettings.NONE));
         var stop = new Command.LiveArchive(null, new Refusal(Code.TABLE_FORMAT, "a file of a table"));
-        test.apply(new Command.Observe(NAME, state().revision(), FILES, null, null, Map.of(), null, stop, Strays.NONE, STAMP));
+        test.apply(new Command.Observe(
+                NAME, state().revision(), FILES, null, null, Map.of(), null, stop, Strays.NONE, STAMP));
 
-        assertThat(test.submit(job(NAME, 4, 11).withArchive("/live/", true, null, SideSettings.NONE)).unread()).isEqualTo(stop.unread());
+        assertThat(test.submit(job(NAME, 4, 11).withArchive("/live/", true, null, SideSettings.NONE))
+                        .unread())
+                .isEqualTo(stop.unread());
         assertThat(test.submit(job(NAME, 4, 11)).unread()).isNull();
     }
 
@@ -172,9 +175,15 @@ class FencedEntriesTest {
         test.decide(NAME, 0, VERIFIED);
         release(new Command.Receipted(0, 0, "receipt"));
         JobState before = state();
-        var other = new Release(TestLedger.basis(new Digest(1, 9, 9)), "other", "other", before.shard(0).release().terms(), null);
+        var other = new Release(
+                TestLedger.basis(new Digest(1, 9, 9)),
+                "other",
+                "other",
+                before.shard(0).release().terms(),
+                null);
 
-        assertThatThrownBy(() -> test.apply(new Command.Restore(test.context(before.job()), Map.of(0, List.of(other)), false, STAMP)))
+        assertThatThrownBy(() -> test.apply(
+                        new Command.Restore(test.context(before.job()), Map.of(0, List.of(other)), false, STAMP)))
                 .hasMessageContaining("other rows");
         assertThat(state()).isEqualTo(before);
     }

@@ -23,16 +23,21 @@ class OldTermsTest {
                 JobExport.parse(Files.readAllBytes(Path.of("src/test/resources/format-2-0.3.0/terms/export.json")));
         Job job = export.job();
         Job wider = job.withColumns(
-                Stream.concat(job.columns().stream(), Stream.of(new Column("later", ColumnType.STRING))).toList(),
+                Stream.concat(job.columns().stream(), Stream.of(new Column("later", ColumnType.STRING)))
+                        .toList(),
                 List.of("later"));
         var test = new TestLedger();
-        test.apply(new Command.Restore(test.context(job), Map.of(0, export.releases().get(0)), false, STAMP));
+        test.apply(new Command.Restore(
+                test.context(job), Map.of(0, export.releases().get(0)), false, STAMP));
         test.submit(wider);
 
-        test.apply(new Command.Restore(test.context(job), Map.of(1, export.releases().get(1)), false, STAMP));
+        test.apply(new Command.Restore(
+                test.context(job), Map.of(1, export.releases().get(1)), false, STAMP));
 
         JobState state = test.ledger.state(job.name());
         assertThat(state.job()).isEqualTo(wider);
-        assertThat(state.shard(1).release().terms()).isNotNull().isEqualTo(state.shard(0).release().terms());
+        assertThat(state.shard(1).release().terms())
+                .isNotNull()
+                .isEqualTo(state.shard(0).release().terms());
     }
 }

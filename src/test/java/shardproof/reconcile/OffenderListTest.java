@@ -28,6 +28,7 @@ class OffenderListTest {
 
     private static Stream<Offender> offenders(int count, String text) {
         return IntStream.range(0, count)
-                .mapToObj(id -> new Offender(Offender.Kind.MISSING, Map.of("id", id + text), List.of("/source/a"), List.of()));
+                .mapToObj(id ->
+                        new Offender(Offender.Kind.MISSING, Map.of("id", id + text), List.of("/source/a"), List.of()));
     }
 }

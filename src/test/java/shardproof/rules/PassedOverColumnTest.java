@@ -26,9 +26,15 @@ class PassedOverColumnTest {
         assertThat(refusal(released, released, uncompared)).isNull();
         assertThat(refusal(released, released, optional(uncompared))).contains("shard 1", "column body");
         assertThat(refusal(released, uncompared, optional(uncompared))).isNotNull();
-        assertThat(refusal(JOB, released, optional(uncompared))).as("renamed since its release").isNotNull();
-        assertThat(refusal(JOB, JOB, optional(uncompared))).as("never read from there").isNull();
-        assertThat(refusal(released, optional(uncompared), optional(uncompared))).as("taken by an earlier version").isNull();
+        assertThat(refusal(JOB, released, optional(uncompared)))
+                .as("renamed since its release")
+                .isNotNull();
+        assertThat(refusal(JOB, JOB, optional(uncompared)))
+                .as("never read from there")
+                .isNull();
+        assertThat(refusal(released, optional(uncompared), optional(uncompared)))
+                .as("taken by an earlier version")
+                .isNull();
     }
 
     @Test
@@ -43,9 +49,12 @@ class PassedOverColumnTest {
     void aFoldersValueMayLeaveThePathOnlyWhereFilesMustHoldItOrTheArchiveIsAnother() {
         Job released = archive("/archive/{body}/", SideSettings.NONE);
 
-        assertThat(refusal(released, released, archive("/archive/{*}/", SideSettings.NONE))).isNull();
-        assertThat(refusal(released, released, optional(archive("/other/", SideSettings.NONE)))).isNull();
-        assertThat(refusal(released, released, optional(archive("/archive/{*}/", SideSettings.NONE)))).isNotNull();
+        assertThat(refusal(released, released, archive("/archive/{*}/", SideSettings.NONE)))
+                .isNull();
+        assertThat(refusal(released, released, optional(archive("/other/", SideSettings.NONE))))
+                .isNull();
+        assertThat(refusal(released, released, optional(archive("/archive/{*}/", SideSettings.NONE))))
+                .isNotNull();
     }
 
     private static @Nullable String refusal(Job released, Job before, Job after) {

@@ -37,7 +37,8 @@ class ReleaseOrderTest {
         Release lost = release("here", 2, MORE, false);
         Release later = release("there", 3, OTHERS, false);
 
-        assertThat(ReleaseOrder.merge(List.of(shared, later), List.of(shared, lost))).isNull();
+        assertThat(ReleaseOrder.merge(List.of(shared, later), List.of(shared, lost)))
+                .isNull();
         assertThat(ReleaseOrder.merge(List.of(lost), List.of(shared))).isNull();
         assertThat(ReleaseOrder.merge(List.of(shared), List.of(lost))).isNull();
     }
@@ -78,10 +79,12 @@ class ReleaseOrderTest {
 
         assertThat(ReleaseOrder.merge(List.of(unsigned), List.of(signed))).containsExactly(signed);
         assertThat(ReleaseOrder.merge(List.of(own), List.of(signed))).containsExactly(own);
-        assertThat(ReleaseOrder.merge(List.of(own), List.of(unsigned.withReceipt("wider")))).containsExactly(own);
+        assertThat(ReleaseOrder.merge(List.of(own), List.of(unsigned.withReceipt("wider"))))
+                .containsExactly(own);
         assertThat(ReleaseOrder.merge(List.of(own), List.of(wider))).containsExactly(wider);
         assertThat(ReleaseOrder.merge(List.of(wider), List.of(signed))).containsExactly(wider);
-        assertThat(ReleaseOrder.merge(List.of(own.withReceipt("wider")), List.of(wider))).containsExactly(own.withReceipt("wider"));
+        assertThat(ReleaseOrder.merge(List.of(own.withReceipt("wider")), List.of(wider)))
+                .containsExactly(own.withReceipt("wider"));
     }
 
     /** The generation is also the day of its receipt. */
@@ -94,8 +97,23 @@ class ReleaseOrderTest {
         }
         String root = "%064x".formatted(rows.hashCode() & 0xffff);
         String certificate = new Certificate(
-                        deployment, "notes", 0, generation, root, "/source/", "/archive/", null, root, rows.count(), rows.count(), Map.of(), root, at, stated)
+                        deployment,
+                        "notes",
+                        0,
+                        generation,
+                        root,
+                        "/source/",
+                        "/archive/",
+                        null,
+                        root,
+                        rows.count(),
+                        rows.count(),
+                        Map.of(),
+                        root,
+                        at,
+                        stated)
                 .statement();
-        return new Release(basis(rows), certificate, Receipt.statementFor(certificate, null, "ann", at), terms(JOB), null);
+        return new Release(
+                basis(rows), certificate, Receipt.statementFor(certificate, null, "ann", at), terms(JOB), null);
     }
 }

@@ -1,28 +1,27 @@
 package shardproof.cluster.http;
 
-import shardproof.job.Job;
-import java.util.Arrays;
 import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
-import tools.jackson.databind.json.JsonMapper;
-import shardproof.api.Role;
-import shardproof.api.Request;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.Proxy;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
+import shardproof.api.Request;
 import shardproof.cluster.access.Credential;
 import shardproof.cluster.access.Token;
 import shardproof.common.BadInputException;
 import shardproof.common.Json;
+import shardproof.job.Job;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Single HTTPS exchanges with control nodes, on kept connections. Interrupting a thread ends its exchange. */
 public final class ControlTransport {
@@ -43,7 +42,8 @@ public final class ControlTransport {
     }
 
     /** Built at its first use, which a worker never makes. */
-    private static final Supplier<JsonMapper> COMPACT = Suppliers.memoize(() -> Json.MAPPER.rebuild().addModule(Ditto.module()).build());
+    private static final Supplier<JsonMapper> COMPACT = Suppliers.memoize(
+            () -> Json.MAPPER.rebuild().addModule(Ditto.module()).build());
 
     private final SSLSocketFactory sockets;
     private final Token token;
@@ -79,7 +79,8 @@ public final class ControlTransport {
      * failed node, so it is refused here.
      */
     public byte[] body(Request<?> request) {
-        boolean hasJob = Arrays.stream(request.getClass().getRecordComponents()).anyMatch(part -> part.getType() == Job.class);
+        boolean hasJob =
+                Arrays.stream(request.getClass().getRecordComponents()).anyMatch(part -> part.getType() == Job.class);
         byte[] json = (hasJob ? COMPACT.get() : Json.MAPPER).writeValueAsBytes(request);
         String excess = RequestReader.excess(json.length, request.getClass(), token.role());
         if (excess != null) {

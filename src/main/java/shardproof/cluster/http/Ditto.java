@@ -26,7 +26,8 @@ final class Ditto {
         return new SimpleModule().setMixInAnnotation(Job.Source.class, SourceFields.class);
     }
 
-    private interface SourceFields {
+    /** Lends its annotations to the fields of a source. */
+    interface SourceFields {
         @JsonSerialize(using = Writer.class)
         @JsonDeserialize(using = TextReader.class)
         String path();

@@ -100,7 +100,8 @@ public record JobExport(int version, JobContext context, byte @Nullable [] map, 
                 shard,
                 all.stream()
                         .map(release -> release.origin() == null
-                                ? release.withOrigin(Objects.requireNonNullElse(origins.apply(shard), Release.Origin.UNSIGNED))
+                                ? release.withOrigin(
+                                        Objects.requireNonNullElse(origins.apply(shard), Release.Origin.UNSIGNED))
                                 : release)
                         .toList()));
         return new JobExport(VERSION, context, map, signed);

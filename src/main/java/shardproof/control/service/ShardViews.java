@@ -36,9 +36,8 @@ public final class ShardViews {
         Decision decision = verdict == Verdict.PENDING ? null : state.decision();
         Decision.Basis basis = decision == null ? null : decision.basis();
         Decision.Offences offences = decision == null ? null : decision.offences();
-        List<Offender> listed = offences == null || limit == null
-                ? null
-                : offences.listed().read(limit.offenders(), limit.bytes());
+        List<Offender> listed =
+                offences == null || limit == null ? null : offences.listed().read(limit.offenders(), limit.bytes());
         // A restored release covers the source until a listing shows otherwise.
         boolean released = state.sourceIsReleased() || (state.release() != null && state.sourceFiles() == null);
         return new ShardStatus(
