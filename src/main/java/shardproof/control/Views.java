@@ -122,7 +122,7 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
                 state.note(),
                 state.doubt(),
                 state.restored() ? true : null,
-                warnings(),
+                warnings(state),
                 shards.isEmpty() ? List.of() : state.faults(),
                 shards.isEmpty() ? List.of() : state.strays().paths(),
                 state.strays().count(),
@@ -152,8 +152,11 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
         return asked;
     }
 
-    private @Nullable List<String> warnings() {
+    private @Nullable List<String> warnings(JobState state) {
         List<String> warnings = new ArrayList<>();
+        if (state.unlisted() != null) {
+            warnings.add("The last listing failed, so these verdicts may be out of date: " + state.unlisted());
+        }
         live.workers().stream()
                 .map(Reply.WorkerStatus::throttled)
                 .filter(Objects::nonNull)

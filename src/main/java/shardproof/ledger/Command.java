@@ -155,6 +155,10 @@ public sealed interface Command {
     record LiveArchive(
             @Nullable List<Digest> files, @Nullable Refusal unread) {}
 
+    /** Records why a listing that nobody waits for has failed, until the next one is recorded. */
+    @JsonTypeName("Unlisted")
+    record Unlisted(String job, String cause) implements OfJob {}
+
     /** Raises generations although the listing is the same, as when a file's content has changed by itself. */
     @JsonTypeName("Raise")
     record Invalidate(String job, List<Integer> shards, String cause, Stamp stamp) implements OfJob {}

@@ -75,6 +75,7 @@ final class JobLedger {
     private long edits;
     private @Nullable Digest archiveFiles;
     private @Nullable String comparedAt;
+    private @Nullable String unlisted;
     private @Nullable String doubt;
     private long doubts;
     private @Nullable Refusal unread;
@@ -123,6 +124,7 @@ final class JobLedger {
         edits = state.edits();
         archiveFiles = state.archiveFiles();
         comparedAt = state.comparedAt();
+        unlisted = state.unlisted();
         doubt = state.doubt();
         doubts = state.doubts();
         unread = state.unread();
@@ -147,6 +149,7 @@ final class JobLedger {
                 List.copyOf(shards),
                 archiveFiles,
                 comparedAt,
+                unlisted,
                 doubt,
                 doubts,
                 unread,
@@ -397,6 +400,7 @@ final class JobLedger {
                 }
                 observe(command);
             }
+            case Command.Unlisted command -> unlisted = command.cause();
             case Command.Invalidate command ->
                 command.shards().forEach(shard -> raise(shard, command.cause(), command.stamp()));
             case Command.Decide command -> {
@@ -554,6 +558,7 @@ final class JobLedger {
         }
         archiveFiles = command.archive();
         comparedAt = command.stamp().at();
+        unlisted = null;
         if (command.live() != null) {
             unread = command.live().unread();
             rowsCompared = ownFiles != null;

@@ -29,6 +29,7 @@ import shardproof.task.JobContext;
  * @param readings rises whenever both sides have to be read afresh
  * @param edits rises with every edit of the job since format 4, so that no revision comes back
  * @param shards never shrinks, so that neither a generation nor a release is forgotten when the job is edited
+ * @param unlisted why the stores could not be listed since {@code comparedAt}, if a listing has failed
  * @param doubt why an archive file is in doubt; no certificate passes until it has been read again
  * @param doubts how many doubts there have been
  * @param unread why the last listing of a live archive has a file that could not be read; it stops every shard
@@ -52,6 +53,7 @@ public record JobState(
         List<ShardState> shards,
         @Nullable Digest archiveFiles,
         @Nullable String comparedAt,
+        @Nullable String unlisted,
         @Nullable String doubt,
         long doubts,
         @Nullable Refusal unread,
@@ -87,6 +89,7 @@ public record JobState(
                 0,
                 0,
                 Collections.nCopies(context.job().shardCount(), ShardState.initial(first)),
+                null,
                 null,
                 null,
                 null,

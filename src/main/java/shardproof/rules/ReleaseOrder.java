@@ -54,9 +54,10 @@ public final class ReleaseOrder {
     /** A bundle may have the signatures that an import lacked, or a receipt that came after a backup. */
     private static Release completed(Release kept, List<Release> restored) {
         Release twin = twin(kept, restored);
-        boolean knowsMore = twin != null
-                && twin.isSigned()
-                && (!kept.isSigned() || (kept.firstReceipt() == null && twin.firstReceipt() != null));
+        if (twin == null || !twin.isSigned()) {
+            return kept;
+        }
+        boolean knowsMore = !kept.isSigned() || (kept.firstReceipt() == null && twin.firstReceipt() != null);
         return knowsMore
                 ? new Release(
                         kept.basis(),

@@ -99,6 +99,16 @@ class FencedEntriesTest {
     }
 
     @Test
+    void aFailedListingIsRememberedUntilTheNextSucceeds() {
+        test.apply(new Command.Unlisted(NAME, "403"));
+        test.apply(listing("an earlier revision"));
+        assertThat(state().unlisted()).isEqualTo("403");
+
+        test.apply(listing(state().revision()));
+        assertThat(state().unlisted()).isNull();
+    }
+
+    @Test
     void aRepeatedRequestGetsItsFirstReply() {
         Entry first = Entry.of(test.submission(job(NAME, 4, 11))).answering("request");
         long run = test.apply(first).number();
