@@ -21,6 +21,7 @@ import shardproof.common.Sha256;
 import shardproof.control.service.JobExport;
 import shardproof.control.session.Appender;
 import shardproof.control.session.Environment;
+import shardproof.control.session.Futures;
 import shardproof.job.Job;
 import shardproof.job.SideSettings;
 import shardproof.ledger.Command;
@@ -83,13 +84,13 @@ class LargeEntriesTest extends OnSite {
             var appender = new Appender(
                     new Environment(loop, loop, InstantSource.system(), new Random(1), site.store, "/work/", 0), log);
 
-            CompletableFuture.supplyAsync(
-                            () -> CompletableFuture.allOf(
+            Futures.done()
+                    .thenComposeAsync(
+                            now -> CompletableFuture.allOf(
                                     appender.append(
                                             Entry.of(new Command.Doubt("notes", "x".repeat(Log.MAX_ENTRY_BYTES)))),
                                     appender.append(Entry.of(new Command.Doubt("notes", "the later one")))),
                             loop)
-                    .join()
                     .join();
         }
 

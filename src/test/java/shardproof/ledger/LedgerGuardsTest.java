@@ -85,7 +85,7 @@ class LedgerGuardsTest {
                         "Enroll[job, id, shard, files, part]",
                         "Pass[job, generations, certificateOnly, otherPermissions]",
                         "Swept[jobId]",
-"Unlisted[job, cause]",
+                        "Unlisted[job, cause]",
                         "Cancel[jobs, note]",
                         "Part[id, index, count, bytes]",
                         "DiscardParts[]",
