@@ -1,21 +1,31 @@
 package shardproof.control.service;
 
+import com.google.common.base.Stopwatch;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import shardproof.job.Job;
 import shardproof.job.Layout;
+import shardproof.store.Listing;
 import shardproof.store.PathRange;
 import shardproof.store.Storage;
 import shardproof.store.Store;
 import shardproof.store.StoredFile;
 import shardproof.store.Stores;
+import shardproof.workstore.ReadAhead;
 
 /** Looks for archive objects that cannot be read before they are restored, so that an audit does not fail halfway. */
 public final class ColdObjects {
-    /** A full listing is the workers' job. Lifecycle rules move whole prefixes, so the first files mostly tell. */
-    private static final int MAX_LISTED_FILES = 20_000;
+    /** The audit's request waits for this, and a little longer. A full listing of any size is the workers' job. */
+    private static final Duration LONGEST_LOOK = Duration.ofSeconds(8);
 
+    private static final int RANGES_AT_ONCE = 16;
+    private static final int FILES_A_VISIT = 7980;
+
+    private final Stopwatch time = Stopwatch.createStarted();
     private long listed;
     private long cold;
     private String example = "";
@@ -30,7 +40,7 @@ public final class ColdObjects {
         }
         var found = new ColdObjects();
         try {
-            store.withProfiles(job.profiles()).listing().visitWithStorage(folder, PathRange.ALL, found::count);
+            found.search(store.withProfiles(job.profiles()).listing(), folder);
         } catch (IOException e) {
             // Workers may have access that a control node lacks, and the run itself reports what they cannot list.
             LoggerFactory.getLogger(ColdObjects.class)
@@ -42,10 +52,39 @@ public final class ColdObjects {
                         .formatted(found.cold, found.listed, found.example);
     }
 
-    private boolean count(StoredFile file, Storage storage) {
+    /** Lists in rounds of ranges, until one has shown a cold object, or all is seen, or the time is up. */
+    private void search(Listing listing, String folder) throws IOException {
+        List<PathRange> ranges = List.of(PathRange.ALL);
+        while (!ranges.isEmpty() && cold == 0 && hasTime()) {
+            List<PathRange> rests = new ArrayList<>();
+            new ReadAhead(RANGES_AT_ONCE, 0)
+                    .forEach(ranges, _ -> 0, range -> visit(listing, folder, range), (_, rest) -> rests.addAll(rest));
+            ranges = rests;
+        }
+    }
+
+    /** Returns the rest of the range, in parts. */
+    private List<PathRange> visit(Listing listing, String folder, PathRange range) throws IOException {
+        List<String> seen = new ArrayList<>();
+        if (hasTime()) {
+            listing.visitWithStorage(folder, range, (file, storage) -> {
+                count(file, storage);
+                return seen.add(file.path()) && seen.size() < FILES_A_VISIT && hasTime();
+            });
+        }
+        return seen.size() < FILES_A_VISIT
+                ? List.of()
+                : new PathRange(seen.getLast(), range.upTo()).split(folder, seen, RANGES_AT_ONCE);
+    }
+
+    private boolean hasTime() {
+        return time.elapsed().compareTo(LONGEST_LOOK) < 0;
+    }
+
+    private synchronized void count(StoredFile file, Storage storage) {
+        listed++;
         if (storage.needsRestore() && cold++ == 0) {
             example = file.path() + " (" + storage.storageClass() + ")";
         }
-        return ++listed < MAX_LISTED_FILES;
     }
 }

@@ -292,6 +292,25 @@ class AmazonTest {
     }
 
     @Test
+    void aKeyThatOnlyTheNextPageShowsIsDeliveredInItsPlace() throws IOException {
+        IntStream.range(1000, 2500).forEach(name -> bucket.objects().put("in/" + name, ServedObject.of(CONTENT)));
+        serve(request -> {
+            Answer page = bucket.answer(request);
+            bucket.objects().put("in/1998late", ServedObject.of(CONTENT));
+            return page;
+        });
+        List<String> keys = new ArrayList<>();
+
+        store.listing()
+                .visit(
+                        "s3://data/in/",
+                        PathRange.ALL,
+                        found -> keys.add(found.path().substring("s3://data/".length())));
+
+        assertThat(keys).isEqualTo(List.copyOf(bucket.objects().keySet()));
+    }
+
+    @Test
     void aPageMayTakeManyStallsToBegin() throws IOException {
         serve(request -> {
             Thread.sleep(
