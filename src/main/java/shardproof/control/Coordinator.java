@@ -228,9 +228,11 @@ final class Coordinator implements Service {
     }
 
     private CompletableFuture<Reply.Done> finding(Request.Finding request) {
-        JobDriver driver = drivers.find(request.job(), request.revision());
-        if (driver != null) {
-            driver.findings.report(request.chunk(), request.finding());
+        JobState state = ledger.find(request.job());
+        if (state != null) {
+            drivers.current(request.job())
+                    .findings
+                    .report(request.chunk(), request.finding(), state.revision().equals(request.revision()));
         }
         return CompletableFuture.completedFuture(new Reply.Done());
     }

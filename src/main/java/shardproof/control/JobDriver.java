@@ -12,15 +12,19 @@ import shardproof.api.Request;
 import shardproof.control.listing.ChangeDetector;
 import shardproof.control.listing.Findings;
 import shardproof.control.listing.Housekeeping;
+import shardproof.control.listing.ListingSnapshot;
 import shardproof.control.release.ReleaseCheck;
 import shardproof.control.session.Futures;
 import shardproof.control.session.JobLog;
 import shardproof.control.session.Session;
+import shardproof.control.session.TaskFailedException;
+import shardproof.control.session.TaskFailures;
 import shardproof.control.verify.Verification;
 import shardproof.ledger.Command;
 import shardproof.ledger.JobState;
 import shardproof.ledger.Run;
 import shardproof.log.NotLeaderException;
+import shardproof.task.Result;
 
 /** Keeps one {@link Verification} of a job going while runs wait, and lists the stores on a timer in between. */
 @SuppressWarnings("FutureReturnValueIgnored") // Nobody waits here: outcomes go to the ledger.
@@ -92,18 +96,30 @@ final class JobDriver {
     /** Each listing of a live archive reads its new files, and so outdates results that no run may come to tidy. */
     private void relist() {
         if (!session.job.live() || verification != null || tidying) {
-            detector.listAndRecord(List.of(), ChangeDetector.Scope.ALL, TIMER);
+            listForTimer();
             return;
         }
         tidying = true;
         Housekeeping housekeeping = new Housekeeping(session);
-        detector.listAndRecord(List.of(), ChangeDetector.Scope.ALL, TIMER)
+        listForTimer()
                 .thenCompose(listing -> housekeeping.plan(listing, List.of()))
                 .thenCompose(planned -> detector.betweenListings(housekeeping::clear))
                 .whenComplete((done, failure) -> {
                     tidying = false;
                     resume();
                 });
+    }
+
+    /** Nobody waits for this listing, so its failure goes into the status: the verdicts there may be out of date. */
+    private CompletableFuture<ListingSnapshot> listForTimer() {
+        CompletableFuture<ListingSnapshot> listing = detector.listAndRecord(List.of(), ChangeDetector.Scope.ALL, TIMER);
+        return listing.exceptionallyCompose(failure -> TaskFailedException.of(failure) instanceof Result.Refused refused
+                ? session.commit(new Command.Unlisted(
+                                session.job.name(),
+                                TaskFailures.shortened(refused.refusals().getFirst())
+                                        .reason()))
+                        .thenCompose(noted -> listing)
+                : listing);
     }
 
     /** A run that breaks off through a defect ends with a note, so that nobody waits for it for ever. */

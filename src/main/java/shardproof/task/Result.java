@@ -274,6 +274,16 @@ public sealed interface Result {
     }
 
     /**
+     * What a cross-check found.
+     *
+     * @param pages those that hold a contradicted file
+     * @param path the first such file
+     * @param lost the pages that could not be read
+     */
+    @JsonTypeName("contradicted")
+    record Contradicted(List<Page> pages, @Nullable String path, List<Page> lost) implements Result {}
+
+    /**
      * What one node sees.
      *
      * @param found the signs that it was asked about and sees, and the first file of each such folder

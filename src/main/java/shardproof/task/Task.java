@@ -261,6 +261,16 @@ public sealed interface Task<R extends Result> {
         }
     }
 
+    /**
+     * Finds the pages of another job that a read of the same files contradicts.
+     *
+     * @param read pages of scans, and lists of the chunks that could not be read
+     * @param otherJob its id, since the pages of a live archive lie in its scratch
+     */
+    @JsonTypeName("cross-check")
+    record CrossCheck(List<Files> read, String otherJob, List<Page> pages, List<String> nodes)
+            implements Task<Result.Contradicted> {}
+
     /** Some released files' fingerprints in the evidence area, and the spans of their pages. */
     record FingerprintsRef(String sha256, List<Span> spans) {}
 

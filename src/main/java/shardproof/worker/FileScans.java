@@ -125,7 +125,10 @@ final class FileScans {
         } catch (FileFault fault) {
             faults.findings.read(file, sha256);
             faults.note(ChunkScan.refusal(file, fault), fault.liesInFile());
-            return new ScannedFile(FileEntry.unread(file), summary.endFile(serial, false, BlockChecksums.NONE, null));
+            // Its checksum is kept, since another job may have read other bytes.
+            return new ScannedFile(
+                    new FileEntry(file, sha256, 0, FileEntry.ANY_SHARD),
+                    summary.endFile(serial, false, BlockChecksums.NONE, null));
         }
         boolean sound = result.unmapped().isEmpty();
         FileRecord record = summary.endFile(serial, sound, fetched.blockChecksums(), deferredFault(file, role, result));

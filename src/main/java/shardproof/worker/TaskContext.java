@@ -158,6 +158,10 @@ public final class TaskContext {
                 new EvidenceStore(workStore, writeProbe, context.workFolder()));
     }
 
+    Scratch scratchOf(String otherJobId) {
+        return new Scratch(workStore, context.workFolder(), otherJobId);
+    }
+
     Summary newSummary() {
         return new Summary(job.shardCount(), job.offenderCap(), budgetBytes / 2);
     }

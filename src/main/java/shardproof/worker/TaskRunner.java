@@ -94,6 +94,7 @@ public final class TaskRunner {
             case Task.Match task -> manifests.match(task);
             case Task.Covered task -> manifests.covered(task);
             case Task.Recognize task -> new SameFiles(context, manifests).recognize(task);
+            case Task.CrossCheck task -> new CrossCheck(context, manifests).run(task);
             case Task.Expiry task -> new ArchiveProbes(context).expiry(task);
             case Task.Identify task -> new ArchiveProbes(context).identify(task);
             case Task.Sweep task -> {

@@ -87,7 +87,7 @@ public final class EvidenceStore {
 
     private byte[] read(String name) throws IOException {
         try {
-            return store.read(folder + name);
+            return WorkObjects.read(store, folder, name, store::read);
         } catch (NoSuchFileException absent) {
             List<String> copies = new ArrayList<>();
             store.listing().visit(folder + SET_ASIDE, PathRange.ALL, file -> copies.add(file.path()));

@@ -44,11 +44,11 @@ class LiveArchiveTest extends OnSite {
     @Test
     void noCopyIsSaidToBeAbsentThatCameBeforeTheLastListing() throws IOException {
         site.write("source/shard=0/moved", List.of(Row.of(1, 9)));
-        // The scan reads that file twice, and the third read is the drill-down's.
+        // The second read that counts is the drill-down's.
         site.store.once(
                 Moment.AFTER_READ,
                 "shard=0/moved",
-                3,
+                2,
                 () -> site.write("archive/workspace=1/late", List.of(Row.of(1, 9))));
 
         assertThat(site.verify(0).shards().getFirst().offenders())

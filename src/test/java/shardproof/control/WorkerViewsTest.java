@@ -93,6 +93,18 @@ class WorkerViewsTest extends OnSite {
     }
 
     @Test
+    void aWorkerThatIsDeniedTheListingRefusesNothing() {
+        odd.always(Moment.BEFORE_LISTING, "/source/", () -> {
+            throw new IOException("Permission denied");
+        });
+        join("odd", odd);
+        join("sound", sound);
+
+        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+        assertThat(worked).containsExactly("sound");
+    }
+
+    @Test
     void theOnlyWorkerIsNotBelievedAgainstTheLeaderUntilItIsMended() {
         odd.hides = path -> path.contains("/archive/");
         join("odd", odd);
@@ -121,7 +133,7 @@ class WorkerViewsTest extends OnSite {
         JobStatus status = site.verify();
 
         assertThat(verdicts(status)).containsOnly(VERIFIED);
-        assertThat(status.note()).contains("no longer mounted");
+        assertThat(status.note()).contains("/archive/", "mount");
     }
 
     @Test

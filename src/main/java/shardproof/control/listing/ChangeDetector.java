@@ -133,7 +133,7 @@ public final class ChangeDetector {
         });
     }
 
-    /** Lists and records. It starts again if a work object is lost, or a live archive's file vanishes unread. */
+    /** Lists and records. It starts again if a work object is lost, a live archive's file vanishes unread, or a refusal was one worker's own. */
     private CompletableFuture<ListingSnapshot> list(List<Integer> owners, Scope scope, String by, int attempt) {
         ListingPass started = new ListingPass(session, owners, scope.sources());
         pass = started;
@@ -146,6 +146,12 @@ public final class ChangeDetector {
             }
             if (attempt < MAX_LISTINGS && LiveArchive.fileVanished(trouble)) {
                 return list(owners, scope, by, attempt + 1);
+            }
+            if (attempt < MAX_LISTINGS && trouble instanceof Result.Refused) {
+                return views.excludesAnother()
+                        .thenCompose(excluded -> excluded
+                                ? list(owners, scope, by, attempt + 1)
+                                : CompletableFuture.failedFuture(failure));
             }
             return CompletableFuture.failedFuture(
                     trouble instanceof Result.Lost

@@ -1,24 +1,30 @@
 package shardproof.control.listing;
 
-import com.google.common.collect.Lists;
+import com.google.common.base.Strings;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
+import shardproof.control.session.Appender;
 import shardproof.control.session.Futures;
+import shardproof.control.session.ScanCache;
 import shardproof.control.session.Session;
 import shardproof.control.session.TaskFailures;
 import shardproof.job.FileRole;
-import shardproof.job.Job;
 import shardproof.job.Locations;
 import shardproof.ledger.Command;
+import shardproof.ledger.Entry;
 import shardproof.ledger.JobState;
+import shardproof.manifest.Page;
 import shardproof.manifest.Span;
 import shardproof.task.Chunk;
 import shardproof.task.Result;
@@ -26,22 +32,40 @@ import shardproof.task.Result;
 /**
  * Commits a doubt as soon as a worker meets an archive file that it cannot read, or that has other bytes than before.
  * The run that met the file may take hours more, or be cancelled, and no deletion may pass meanwhile, in any job whose
- * archive has that file.
+ * archive has that file. A job first forgets its earlier scans of the file, so that only a new read can end its doubt.
+ *
+ * <p>A finding belongs to the file, so it is committed even if its session has ended. It reaches other jobs by its
+ * path here, and under any other path through {@link OtherJobs}.
  */
 public final class Findings {
-    /** These say something of a file's bytes. Any other fault may be a mistake in the job file. */
-    private static final Set<Code> OF_EVERY_JOB = Set.of(
-            Code.FILE_DAMAGED, Code.FILE_UNSUPPORTED, Code.FILE_OVER_LIMIT, Code.FILE_UNREADABLE, Code.FILE_UNSTABLE);
-
-    private static final int SCANS_PER_ENTRY = 2000;
+    /** No path in a folder comes after the folder's name with this added. */
+    private static final String LAST = Character.toString(Character.MAX_CODE_POINT);
 
     private final Session session;
-    private final Map<Span, Refusal> forOtherJobs = new LinkedHashMap<>();
+    private final Appender appender;
+    private final boolean temporary;
+    private final Map<Span, Finding> waiting = new LinkedHashMap<>();
     private boolean committing;
-    private @Nullable Refusal waiting;
+
+    /**
+     * @param own the finding that puts this job's archive in doubt
+     * @param shared the one that concerns every job
+     * @param anyScan whether even a scan that the job would use as it is now may have the bad file's earlier bytes
+     */
+    private record Finding(@Nullable Refusal own, @Nullable Refusal shared, boolean anyScan) {
+        Finding then(Finding later) {
+            return new Finding(
+                    later.own != null ? later.own : own,
+                    later.shared != null ? later.shared : shared,
+                    anyScan || later.anyScan);
+        }
+    }
 
     public Findings(Session session) {
         this.session = session;
+        appender = new Appender(session.environment, session.log);
+        JobState state = session.ledger.find(session.job.name());
+        temporary = state != null && state.temporary();
     }
 
     /** Ends the doubt that {@code before} had, once the whole archive has been read since and the voids are recorded. */
@@ -51,72 +75,132 @@ public final class Findings {
                 : session.commit(new Command.Resolve(session.job.name(), before.doubts()));
     }
 
-    public void report(Chunk chunk, Refusal finding) {
-        // Files of a live archive come and go, and every check reads those that it lists.
-        if (chunk.owner() == FileRole.ARCHIVE && !(session.job.live() && finding.code() == Code.FILE_CHANGED)) {
-            waiting = finding;
-        }
-        if (OF_EVERY_JOB.contains(finding.code())) {
-            forOtherJobs.put(chunk.span(), finding);
-        }
-        commit();
+    /** For an archive file that has failed outside a scan. It completes once the doubts are committed. */
+    public static CompletableFuture<Void> reportPath(Session session, String path, Refusal finding) {
+        return new Findings(session).commit(Map.of(new Span("", 1, path, path), new Finding(finding, finding, true)));
     }
 
-    /** For a finding that says nothing against this job's own reads. */
-    public void reportToOtherJobs(List<Span> files, Refusal finding) {
-        files.forEach(span -> forOtherJobs.put(span, finding));
-        commit();
+    /** A scan whose page is lost cannot be compared, and so is forgotten too. */
+    static CompletableFuture<Void> reportContradiction(Session session, JobState other, Result.Contradicted found) {
+        Findings findings = new Findings(session);
+        List<Span> spans = Stream.concat(found.pages().stream(), found.lost().stream())
+                .map(Page::span)
+                .toList();
+        CompletableFuture<Void> forgotten = findings.forget(other, spans, (_, _) -> true);
+        if (found.path() == null) {
+            return forgotten;
+        }
+        String cause = "%s: the job %s has read other content under the same version, or could not read its folder"
+                .formatted(found.path(), session.job.name());
+        return CompletableFuture.allOf(forgotten, findings.doubt(other, new Refusal(Code.FILE_UNSTABLE, cause)));
+    }
+
+    public void report(Chunk chunk, Refusal finding) {
+        report(chunk, finding, true);
+    }
+
+    /** A finding that is not {@code current} was made under an earlier revision of the job. */
+    public void report(Chunk chunk, Refusal finding, boolean current) {
+        // Files of a live archive come and go, and every check reads those that it lists.
+        boolean own = chunk.owner() == FileRole.ARCHIVE && !(session.job.live() && finding.code() == Code.FILE_CHANGED);
+        boolean shared = ScanCache.concernsEveryJob(finding);
+        if (own || shared) {
+            waiting.merge(
+                    chunk.span(), new Finding(own ? finding : null, shared ? finding : null, !current), Finding::then);
+            commitWaiting();
+        }
     }
 
     /** Findings that come during a commit share the next, since an outage fails thousands of scans. */
-    private void commit() {
-        if (committing || (waiting == null && forOtherJobs.isEmpty())) {
+    private void commitWaiting() {
+        if (committing || waiting.isEmpty()) {
             return;
         }
-        List<Command.OfJob> commands = new ArrayList<>();
-        if (waiting != null) {
-            commands.add(doubt(session.job, waiting));
-        }
-        session.ledger.others(session.job.name()).forEach(other -> passOn(other.job(), commands));
-        waiting = null;
-        forOtherJobs.clear();
+        Map<Span, Finding> findings = new LinkedHashMap<>(waiting);
+        waiting.clear();
         committing = true;
-        var _ = Futures.each(commands, session::commit).whenComplete((done, failure) -> {
+        var _ = commit(findings).whenComplete((done, failure) -> {
             committing = false;
-            commit();
+            commitWaiting();
         });
     }
 
-    /** The other job first forgets its scans of the files, so that only a new read of them can end its doubt. */
-    private void passOn(Job other, List<Command.OfJob> commands) {
+    private CompletableFuture<Void> commit(Map<Span, Finding> findings) {
+        return Futures.each(
+                        session.ledger.states(),
+                        job -> job.job().name().equals(session.job.name())
+                                ? commitOwn(job, findings)
+                                : passOn(job, findings))
+                .thenRun(() -> {});
+    }
+
+    /** A scan under another reading would become current again if an edit of the job were undone. */
+    private CompletableFuture<Void> commitOwn(JobState job, Map<Span, Finding> findings) {
+        Map<Span, Finding> own = Maps.filterValues(findings, finding -> finding.own() != null);
+        if (own.isEmpty()) {
+            return Futures.done();
+        }
+        boolean anyScan = own.values().stream().anyMatch(Finding::anyScan);
+        return CompletableFuture.allOf(
+                forget(job, List.copyOf(own.keySet()), (id, scan) -> anyScan || !session.scans.isCurrent(id, scan)),
+                doubt(
+                        job,
+                        Objects.requireNonNull(
+                                List.copyOf(own.values()).getLast().own())));
+    }
+
+    private CompletableFuture<Void> passOn(JobState other, Map<Span, Finding> findings) {
         // An audit of another place may reach it by another endpoint, where the same path is another file.
-        if (session.state().temporary()
+        if (temporary
                 && !Objects.equals(
                         session.job.archiveSettings().profile(),
-                        other.archiveSettings().profile())) {
-            return;
+                        other.job().archiveSettings().profile())) {
+            return Futures.done();
         }
-        String top = Locations.topFolder(other.archivePath());
-        List<Span> spans = forOtherJobs.keySet().stream()
-                .filter(span -> span.first().startsWith(top) || span.last().startsWith(top) || span.holds(top))
-                .toList();
-        if (spans.isEmpty()) {
-            return;
-        }
+        String top = Locations.topFolder(other.job().archivePath());
+        Map<Span, Finding> shared =
+                Maps.filterEntries(findings, each -> each.getValue().shared() != null && mayReach(each.getKey(), top));
+        return shared.isEmpty()
+                ? Futures.done()
+                : CompletableFuture.allOf(
+                        forget(other, List.copyOf(shared.keySet()), (_, _) -> true),
+                        doubt(
+                                other,
+                                Objects.requireNonNull(
+                                        shared.values().iterator().next().shared())));
+    }
+
+    /** Whether a span could hold a file of the folder, in either order of listing. */
+    private static boolean mayReach(Span span, String folder) {
+        String common = Strings.commonPrefix(span.first(), span.last());
+        return (common.startsWith(folder) || folder.startsWith(common))
+                && span.mayOverlap(new Span("", 0, folder, folder + LAST));
+    }
+
+    private CompletableFuture<Void> forget(
+            JobState job, Collection<Span> spans, BiPredicate<String, Result.Scanned> which) {
         List<String> scans = new ArrayList<>();
-        session.ledger.results(other.name()).forEach((id, kept) -> {
+        session.ledger.results(job.job().name()).forEach((id, kept) -> {
             if (kept.owner() == FileRole.ARCHIVE
                     && kept.result() instanceof Result.ScanOutcome outcome
-                    && spans.stream().anyMatch(outcome.scan().chunk().span()::mayOverlap)) {
+                    && spans.stream().anyMatch(outcome.scan().chunk().span()::mayOverlap)
+                    && which.test(id, outcome.scan())) {
                 scans.add(id);
             }
         });
-        Lists.partition(scans, SCANS_PER_ENTRY)
-                .forEach(part -> commands.add(new Command.Forget(other.name(), part, List.of())));
-        commands.add(doubt(other, Objects.requireNonNull(forOtherJobs.get(spans.getFirst()))));
+        return scans.isEmpty()
+                ? Futures.done()
+                : append(job, new Command.Forget(job.job().name(), scans, List.of()));
     }
 
-    private static Command.Doubt doubt(Job job, Refusal finding) {
-        return new Command.Doubt(job.name(), TaskFailures.shortened(finding).reason());
+    private CompletableFuture<Void> doubt(JobState job, Refusal finding) {
+        return append(
+                job,
+                new Command.Doubt(
+                        job.job().name(), TaskFailures.shortened(finding).reason()));
+    }
+
+    private CompletableFuture<Void> append(JobState job, Command.OfJob command) {
+        return appender.append(Entry.of(command).about(job.context().id())).thenRun(() -> {});
     }
 }

@@ -39,7 +39,10 @@ public final class LiveArchive {
             Session session, ListingSnapshot listing, Map<Integer, String> causes) {
         TaskFailures failures = new TaskFailures();
         ScanStage sides = new ScanStage(session, listing, failures, new ManifestInspector(session), new Meter());
-        return sides.archive()
+        CompletableFuture<ScanStage.Archive> read = sides.archive();
+        return read.handle((archive, failure) -> null)
+                .thenCompose(ended -> OtherJobs.crossCheck(session))
+                .thenCompose(checked -> read)
                 .thenCompose(archive -> explain(sides, archive, causes)
                         .thenApply(explained ->
                                 new Command.LiveArchive(filesByShard(session.job, archive), noTable(archive))))

@@ -2,6 +2,7 @@ package shardproof.control.session;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -43,6 +44,11 @@ public final class ScanCache {
     /** By owner and first path, the id of the latest scan. It is filled from the ledger when first needed. */
     private @Nullable Map<Integer, NavigableMap<String, String>> latest;
 
+    /** The reads that have yet to be held against other jobs': a scan's page, or the list of a chunk that failed. */
+    private final Set<Task.Files> unchecked = new LinkedHashSet<>();
+
+    private final Set<String> checkedPages = new HashSet<>();
+
     private BiConsumer<Chunk, Refusal> onFinding = (_, _) -> {};
     private boolean anyScannedAhead;
 
@@ -81,6 +87,7 @@ public final class ScanCache {
         Chunk chunk = files.chunk();
         String id = id(chunk);
         if (results.find(id) instanceof Result.Scanned scanned) {
+            noteRead(scanned);
             return CompletableFuture.completedFuture(scanned);
         }
         Ref list = files.list();
@@ -99,6 +106,9 @@ public final class ScanCache {
                     } else if (Futures.cause(failure) instanceof TaskFailedException
                             && TaskFailedException.of(failure) instanceof Result.Refused refused) {
                         report(chunk, refused.refusals());
+                        if (refused.refusals().stream().anyMatch(ScanCache::concernsEveryJob)) {
+                            unchecked.add(new Task.Files(chunk, null, list));
+                        }
                     }
                 });
     }
@@ -124,6 +134,32 @@ public final class ScanCache {
                 throw new TaskFailedException(again ? Result.Refused.of(cause) : lost);
             });
         });
+    }
+
+    /** Whether a fault says something of a file's bytes. Any other may be a mistake in the job file. */
+    public static boolean concernsEveryJob(Refusal fault) {
+        return switch (fault.code()) {
+            case FILE_DAMAGED, FILE_UNSUPPORTED, FILE_OVER_LIMIT, FILE_UNREADABLE, FILE_UNSTABLE -> true;
+            default -> false;
+        };
+    }
+
+    /** The reads since the last call, without the scans that were {@link #checked} before. */
+    public List<Task.Files> takeUnchecked() {
+        List<Task.Files> reads = List.copyOf(unchecked);
+        unchecked.clear();
+        return reads;
+    }
+
+    /** Notes that these reads have been held against every other job's. */
+    public void checked(List<Task.Files> reads) {
+        reads.stream().map(Task.Files::page).filter(Objects::nonNull).forEach(checkedPages::add);
+    }
+
+    private void noteRead(Result.Scanned scan) {
+        if (!checkedPages.contains(scan.page())) {
+            unchecked.add(new Task.Files(scan.chunk(), scan.page(), null));
+        }
     }
 
     public Result.@Nullable Scanned scanned(Chunk chunk) {
@@ -159,6 +195,9 @@ public final class ScanCache {
 
     private void finished(String scanId, Result.ScanOutcome outcome, @Nullable Kept base) {
         Result.Scanned scan = outcome.scan();
+        // A chunk that was read again may have gone back to bytes that another job has not seen.
+        checkedPages.remove(scan.page());
+        noteRead(scan);
         int owner = scan.chunk().owner();
         String id = outcome instanceof Result.Partial ? partialId(scan) : scanId;
         if (outcome instanceof Result.Partial partial) {

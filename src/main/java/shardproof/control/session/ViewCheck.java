@@ -5,6 +5,7 @@ import static shardproof.control.session.Environment.TICKS_PER_SECOND;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +34,7 @@ public final class ViewCheck {
     private final String job;
     private final List<String> roots;
     private final Sight sight;
+    private Set<String> blind = Set.of();
     private CompletableFuture<Void> underWay = Futures.done();
     private CompletableFuture<?> leaderLooking = Futures.done();
 
@@ -49,6 +51,15 @@ public final class ViewCheck {
     public CompletableFuture<Void> beforeListing() {
         boolean due = !roots.stream().allMatch(Stores::isRemote) || session.scheduler.hasStrangers(job);
         return due && !session.environment.oneProcess() ? run() : Futures.done();
+    }
+
+    /** Compares the views again, as after a refused listing. It completes with whether that has cost a worker its place. */
+    public CompletableFuture<Boolean> excludesAnother() {
+        if (session.environment.oneProcess()) {
+            return CompletableFuture.completedFuture(false);
+        }
+        Set<String> before = blind;
+        return run().thenApply(compared -> !before.containsAll(blind));
     }
 
     public void tick() {
@@ -74,15 +85,20 @@ public final class ViewCheck {
                 return Futures.done();
             }
             if (views.agree()) {
-                session.scheduler.admit(job, views.workers().keySet(), Map.of());
+                admit(views, Map.of());
             } else if (looks.size() == MOST_LOOKS) {
                 Views judged = looks.get(2);
-                session.scheduler.admit(job, judged.workers().keySet(), ViewRule.blind(looks.get(1), judged, views));
+                admit(judged, ViewRule.blind(looks.get(1), judged, views));
             } else {
                 return compare(views.signs(), looks);
             }
             return Futures.done();
         });
+    }
+
+    private void admit(Views views, Map<String, String> causes) {
+        blind = causes.keySet();
+        session.scheduler.admit(job, views.workers().keySet(), causes);
     }
 
     private CompletableFuture<Views> look(List<String> signs) {

@@ -78,9 +78,7 @@ final class Review {
                     ? raise(session.job.shards(), refused.found().reason())
                     : Futures.done();
         }
-        return CompletableFuture.allOf(
-                        new OtherReads(session, read.join().scans()).compare(),
-                        session.job.live() ? ownFiles(read.join()) : allFiles(read.join()))
+        return (session.job.live() ? ownFiles(read.join()) : allFiles(read.join()))
                 .thenCompose(voided -> Findings.resolve(session, state));
     }
 

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.control.listing.ChangeDetector;
 import shardproof.control.listing.ListingSnapshot;
 import shardproof.control.listing.LiveArchive;
+import shardproof.control.listing.OtherJobs;
 import shardproof.control.release.ReleasedShard;
 import shardproof.control.session.Futures;
 import shardproof.control.session.JobLog;
@@ -96,7 +97,8 @@ final class Round {
                         .thenCompose(found ->
                                 new FormerReadings(sides, stage.archive().join().scans()).apply(found))));
         return Futures.each(opened.values(), each -> each.exceptionally(failure -> null))
-                .thenCompose(compared -> {
+                .thenCompose(compared -> OtherJobs.crossCheck(session))
+                .thenCompose(checked -> {
                     CompletableFuture<ScanStage.Archive> archive = stage.archiveIfRead();
                     return archive == null ? Futures.done() : review.archive(archive);
                 })

@@ -1,0 +1,117 @@
+package shardproof.control.listing;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import shardproof.control.session.Futures;
+import shardproof.control.session.Session;
+import shardproof.control.session.TaskFailures;
+import shardproof.job.FileRole;
+import shardproof.job.Layout;
+import shardproof.job.Locations;
+import shardproof.ledger.JobState;
+import shardproof.manifest.Page;
+import shardproof.rules.Decision;
+import shardproof.store.FolderIdentity;
+import shardproof.store.Store;
+import shardproof.task.Result;
+import shardproof.task.Task;
+
+/**
+ * Holds all that a job has read, on either side and whether it parsed or not, against the other jobs' archives. A file that
+ * has rotted may be no fault to the job that reads it now, while another has verified what it held before.
+ */
+public final class OtherJobs {
+    /** A task holds two words for each of so many files. */
+    private static final int FILES_PER_TASK = 500_000;
+
+    private OtherJobs() {}
+
+    /** Completes once each job that the latest reads contradict is in doubt. Reads that cannot be compared are tried again. */
+    public static CompletableFuture<Void> crossCheck(Session session) {
+        List<Task.Files> reads = session.scans.takeUnchecked();
+        List<JobState> others = session.ledger.others(session.job.name());
+        if (reads.isEmpty() || others.isEmpty()) {
+            return Futures.done();
+        }
+        // Of two jobs that read a file at once, at least one then finds the other's scan in the ledger.
+        return session.settle()
+                .thenCompose(settled -> session.offLoop(() -> sharingFiles(session, others)))
+                .thenCompose(sharing -> Futures.each(sharing, other -> crossCheck(session, reads, other)))
+                .thenAccept(compared -> {
+                    if (!compared.contains(false)) {
+                        session.scans.checked(reads);
+                    }
+                });
+    }
+
+    /** The jobs whose archives may overlap one of this job's folders, under any name. */
+    private static List<JobState> sharingFiles(Session session, List<JobState> others) {
+        Store store = session.environment.store();
+        try {
+            List<FolderIdentity> own = new ArrayList<>();
+            for (String root : new Layout(session.job).roots()) {
+                own.add(store.withProfiles(session.job.profiles()).identify(root));
+            }
+            List<JobState> sharing = new ArrayList<>();
+            for (JobState other : others) {
+                FolderIdentity archive = store.withProfiles(other.job().profiles())
+                        .identify(Locations.topFolder(other.job().archivePath()));
+                if (own.stream().anyMatch(archive::overlaps)) {
+                    sharing.add(other);
+                }
+            }
+            return sharing;
+        } catch (IOException e) {
+            return others;
+        }
+    }
+
+    /** Completes with whether all could be compared. */
+    private static CompletableFuture<Boolean> crossCheck(Session session, List<Task.Files> reads, JobState other) {
+        Set<Page> pages = new LinkedHashSet<>();
+        session.ledger.results(other.job().name()).values().forEach(kept -> {
+            if (kept.owner() == FileRole.ARCHIVE && kept.result() instanceof Result.ScanOutcome outcome) {
+                pages.add(new Page(outcome.scan().page(), outcome.scan().chunk().span()));
+            }
+        });
+        // A verdict can outlast its scans, as after a restore.
+        List<String> nodes = other.standing().stream()
+                .filter(basis -> basis.archivePages() > pages.size())
+                .map(Decision.Basis::archiveNode)
+                .distinct()
+                .toList();
+        Set<String> own =
+                reads.stream().map(Task.Files::page).filter(Objects::nonNull).collect(Collectors.toSet());
+        List<Page> differing =
+                pages.stream().filter(page -> !own.contains(page.sha256())).toList();
+        if (differing.isEmpty() && nodes.isEmpty()) {
+            return CompletableFuture.completedFuture(true);
+        }
+        return Futures.each(
+                        batches(reads),
+                        batch -> TaskFailures.succeeds(session.run(new Task.CrossCheck(
+                                        batch, other.context().id(), differing, nodes))
+                                .thenCompose(found -> Findings.reportContradiction(session, other, found))))
+                .thenApply(compared -> !compared.contains(false));
+    }
+
+    private static List<List<Task.Files>> batches(List<Task.Files> reads) {
+        List<List<Task.Files>> batches = new ArrayList<>();
+        int room = 0;
+        for (Task.Files files : reads) {
+            if (room <= 0) {
+                batches.add(new ArrayList<>());
+                room = FILES_PER_TASK;
+            }
+            batches.getLast().add(files);
+            room -= files.chunk().span().files();
+        }
+        return batches;
+    }
+}
