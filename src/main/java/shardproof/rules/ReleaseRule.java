@@ -9,6 +9,7 @@ import shardproof.certificate.Certificate;
 import shardproof.certificate.Envelope;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
+import shardproof.reconcile.Digest;
 import shardproof.reconcile.Verdict;
 
 /**
@@ -117,6 +118,19 @@ public final class ReleaseRule {
         }
         // Replay must keep every release that was recorded, so this cannot rise with Decision.READER.
         return Objects.requireNonNull(state.decision()).reader() == 0 ? VERIFY_AGAIN : null;
+    }
+
+    /**
+     * Why the gate's own listing does not bear out the verdict that stood before it; null if it does.
+     *
+     * @param liveFiles by shard, the digest of the files of a live archive that hold its rows, if they were read
+     */
+    public static @Nullable Refusal listingRefusal(
+            ShardState verified, int shard, Digest source, boolean archiveChanged, @Nullable List<Digest> liveFiles) {
+        return InvalidationRule.byListing(verified, shard, source, archiveChanged, liveFiles != null, liveFiles)
+                        == InvalidationRule.Change.NONE
+                ? null
+                : new Refusal(Code.FILE_CHANGED, "the stores hold other files than were verified; run verify");
     }
 
     /** A certificate passes only if its statement is, byte for byte, that of the verdict that stands. */

@@ -134,10 +134,25 @@ public sealed interface Task<R extends Result> {
     @JsonTypeName("reread")
     record Reread(List<Page> pages) implements Task<Result.Named> {}
 
-    /** Sums up a shard's archive rows as they were read for an earlier release. */
+    /**
+     * Sums up a shard's rows as they were read for a release.
+     *
+     * @param hashKey the secret of the job that made the release, in Base64, if that is another job
+     */
     @JsonTypeName("redigest")
-    record Redigest(List<Stored> scans, int shard, List<String> slots, boolean formerMeanings, boolean nullFolderIsText)
-            implements Kept<Result.Redigested> {}
+    record Redigest(
+            List<Stored> scans,
+            int shard,
+            List<String> slots,
+            boolean formerMeanings,
+            boolean nullFolderIsText,
+            @Nullable String hashKey)
+            implements Kept<Result.Redigested> {
+        public Redigest(
+                List<Stored> scans, int shard, List<String> slots, boolean formerMeanings, boolean nullFolderIsText) {
+            this(scans, shard, slots, formerMeanings, nullFolderIsText, null);
+        }
+    }
 
     /** Stores manifest pages of exactly those files of a live archive that hold a shard's rows. */
     @JsonTypeName("write-pages")

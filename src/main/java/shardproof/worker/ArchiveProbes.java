@@ -133,7 +133,7 @@ record ArchiveProbes(TaskContext context) {
                 Optional<String> closed = ask(() -> around.closedFolder(!top.equals(archive)));
                 if (closed.isPresent()) {
                     throw refuse(
-                            Code.STORE_UNAVAILABLE,
+                            Code.FILE_UNREADABLE,
                             closed.get() + ": may not be listed, so " + top + " may lie in a Delta, Iceberg or Hudi"
                                     + " table, or in an export that never finished. Grant "
                                     + (Stores.isRemote(top)

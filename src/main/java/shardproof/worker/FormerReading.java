@@ -20,7 +20,7 @@ import shardproof.scan.RowScanner;
 import shardproof.task.Result;
 import shardproof.task.Task;
 
-/** Sums up one shard's archive rows as an earlier version read them for its release. */
+/** Sums up one shard's rows as they were read for a release, by an earlier version or by another job. */
 final class FormerReading implements AutoCloseable {
     private final TaskContext context;
     private final Task.Redigest task;
@@ -31,7 +31,7 @@ final class FormerReading implements AutoCloseable {
     FormerReading(TaskContext context, Task.Redigest task) throws IOException {
         this.context = context;
         this.task = task;
-        scanner = context.newScanner(task.slots(), task.formerMeanings());
+        scanner = context.newScanner(task.slots(), task.formerMeanings(), task.hashKey());
     }
 
     void add(FileContent file, FileRole.Data role) throws FileFault {

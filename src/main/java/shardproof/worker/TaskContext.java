@@ -5,6 +5,7 @@ import com.google.common.cache.CacheBuilder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -188,7 +189,15 @@ public final class TaskContext {
     }
 
     RowScanner newScanner(List<String> slots, boolean formerMeanings) throws IOException {
-        return new RowScanner(job, rule(), context.context().hashKeyBytes(), slots, formerMeanings);
+        return newScanner(slots, formerMeanings, null);
+    }
+
+    /** Hashes under another job's secret, in Base64, unless that is null. */
+    RowScanner newScanner(List<String> slots, boolean formerMeanings, @Nullable String hashKey) throws IOException {
+        byte[] secret = hashKey == null
+                ? context.context().hashKeyBytes()
+                : Base64.getDecoder().decode(hashKey);
+        return new RowScanner(job, rule(), secret, slots, formerMeanings);
     }
 
     void giveBack(RowScanner scanner) {

@@ -29,8 +29,8 @@ class EditedExportTest extends OnSite {
         site.delete(source(0));
         site.delete(source(1));
 
-        assertThat(verdicts(site.verifyAs(SKIPPING))).containsOnly(VERIFIED);
-        assertThat(site.deletable(0)).isEmpty();
+        assertThat(verdicts(site.verifyAs(SKIPPING))).containsExactly(REFUSED, VERIFIED, VERIFIED);
+        assertThat(site.release(0, null).code()).isEqualTo(Code.NOT_VERIFIED);
         assertThat(site.deletable(1)).containsExactly(source(4));
     }
 

@@ -48,7 +48,7 @@ class LastingArchiveTest extends OnSite {
                 .containsOnly(VERIFIED);
 
         Reply.Outcome refused = site.release(0, null);
-        assertThat(refused.code()).isEqualTo(Code.STORE_UNAVAILABLE);
+        assertThat(refused.code()).isEqualTo(Code.FILE_UNREADABLE);
         assertThat(refused.refusal()).contains(log, "Grant");
 
         site.store.behave();

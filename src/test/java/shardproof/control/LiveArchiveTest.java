@@ -74,7 +74,7 @@ class LiveArchiveTest extends OnSite {
         assertThat(checked.join().refusal()).isNull();
         assertThat(site.check(1, certificate).refusal()).isNull();
         assertThat(site.counter("scanTasks")).isEqualTo(scans + 2);
-        assertThat(site.takeReads()).containsOnly(LATE, LATE + "r");
+        assertThat(site.takeReads()).containsOnly(LATE, LATE + "r", Site.source(1), Site.source(4));
     }
 
     @Test
@@ -88,7 +88,7 @@ class LiveArchiveTest extends OnSite {
 
         assertThat(site.release(1, certificate).refusal()).isNull();
 
-        assertThat(site.takeReads()).containsExactly(LATE);
+        assertThat(site.takeReads()).containsExactlyInAnyOrder(LATE, Site.source(1), Site.source(4));
         assertThat(verdicts(site.status())).containsExactly(VERIFIED, VERIFIED, VOID);
         assertThat(reason(site.status(), 2)).contains(LATE + " was added");
         assertThat(site.history(0)).hasSize(1);

@@ -60,7 +60,7 @@ class ReleasedShardTest extends OnSite {
             assertThat(site.release(1, certificate).refusal()).isNull();
             assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
         }
-        assertThat(site.takeReads()).isEmpty();
+        assertThat(site.takeReads()).containsExactly(source(4));
         assertThat(site.history(1)).map(Event::what).containsExactly("VERIFIED", "RELEASED");
     }
 

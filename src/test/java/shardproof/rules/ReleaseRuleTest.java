@@ -155,6 +155,19 @@ class ReleaseRuleTest {
     }
 
     @Test
+    void theGatesListingMustShowTheVerifiedFiles() {
+        assertThat(ReleaseRule.listingRefusal(state, 0, Samples.FILES, false, null))
+                .isNull();
+        assertThat(ReleaseRule.listingRefusal(state, 0, Samples.FILES, true, null)
+                        .code())
+                .isEqualTo(Code.FILE_CHANGED);
+        assertThat(ReleaseRule.listingRefusal(state, 0, Samples.OTHER_FILES, false, null))
+                .isNotNull();
+        assertThat(ReleaseRule.listingRefusal(state, 0, Samples.FILES, false, List.of(Samples.FILES)))
+                .isNotNull();
+    }
+
+    @Test
     void aJobIsForgottenOnlyIfNoSourceCanBeGone() {
         assertThat(ReleaseRule.forgetRefusal("notes", List.of(state), false)).isNull();
         assertThat(ReleaseRule.forgetRefusal("notes", List.of(state), true)).contains("passed a check");

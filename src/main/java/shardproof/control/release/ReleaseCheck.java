@@ -32,6 +32,7 @@ import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.control.listing.ChangeDetector;
 import shardproof.control.listing.ListingSnapshot;
+import shardproof.control.listing.LocalSources;
 import shardproof.control.session.Futures;
 import shardproof.control.session.ManifestInspector;
 import shardproof.control.session.Session;
@@ -116,7 +117,7 @@ public final class ReleaseCheck {
     }
 
     private CompletableFuture<Reply.Checked> run() {
-        return CompletableFuture.allOf(inspectManifests(), inspectStorage(), inspectSides())
+        return CompletableFuture.allOf(inspectManifests(), inspectStorage(), inspectSides(), confirmSources())
                 .thenCompose(inspected -> {
                     patience.require();
                     return detector.listAndRecord(
@@ -208,6 +209,16 @@ public final class ReleaseCheck {
         });
     }
 
+    private CompletableFuture<?> confirmSources() {
+        return Futures.each(
+                request.certificateOnly() ? Set.<Integer>of() : verified,
+                shard -> objectIfRefused(
+                                List.of(shard),
+                                LocalSources.confirm(
+                                        session, shard, basis(shard).source(), caller))
+                        .thenRun(() -> {}));
+    }
+
     private CompletableFuture<?> inspectSides() {
         return objectIfRefused(
                 verified,
@@ -220,6 +231,7 @@ public final class ReleaseCheck {
         if (verified.isEmpty()) {
             return Futures.done();
         }
+        holdAgainstVerdicts(Objects.requireNonNull(listing.observed()));
         Stream.ofNullable(listing.refusals().get(FileRole.ARCHIVE))
                 .forEach(refusal -> verified.forEach(shard -> objections.put(shard, refusal)));
         List<JobState> others = session.ledger.others(session.job.name());
@@ -234,6 +246,24 @@ public final class ReleaseCheck {
                                     .toList());
                         })
                         .thenAccept(objections::putAll));
+    }
+
+    /** The ledger voids a verdict by the same listing, but no deletion is to rest on its having done so. */
+    private void holdAgainstVerdicts(Command.Observe listed) {
+        Command.LiveArchive live = listed.live();
+        for (int shard : verified) {
+            Refusal refusal = live != null && live.unread() != null
+                    ? live.unread()
+                    : ReleaseRule.listingRefusal(
+                            before.shard(shard),
+                            shard,
+                            Objects.requireNonNull(listed.sources()).get(shard),
+                            !listed.archive().equals(before.archiveFiles()),
+                            live == null ? null : live.files());
+            if (refusal != null) {
+                objections.put(shard, refusal);
+            }
+        }
     }
 
     private CompletableFuture<?> findDeletable(ListingSnapshot listing) {

@@ -121,12 +121,11 @@ public final class ReleasedShard {
         Decision.Source source =
                 Objects.requireNonNullElse(state.standing(), basis).source();
         String difference = digestApplies() ? otherExport(source, layout) : "other columns or another key";
-        boolean readable = listing.digest(shard).equals(source.files())
-                && !(audit && source.pages().isEmpty());
         if (difference == null) {
-            return readable && skipsMore(source) ? null : new StandIn(source, null);
+            return new StandIn(source, null);
         }
-        if (readable) {
+        if (listing.digest(shard).equals(source.files())
+                && !(audit && source.pages().isEmpty())) {
             return null;
         }
         Refusal refusal = new Refusal(
@@ -249,13 +248,6 @@ public final class ReleasedShard {
             return "another snapshot";
         }
         return asked.rows() != null && asked.rows() != source.rows().count() ? "another count of rows" : null;
-    }
-
-    private boolean skipsMore(Decision.Source source) {
-        return !source.export()
-                .settings()
-                .skip()
-                .containsAll(session.job.settingsOf(shard).skip());
     }
 
     /** A pattern may be spelt anew, so the files decide. An export without files is known by its path or its count. */

@@ -213,8 +213,13 @@ final class CompareStage {
         // A verdict of today's reader that stands is only held against its manifest.
         return released != null || (state.standing() != null && !state.isProvisional())
                 ? CompletableFuture.completedFuture(ReleasedRowsGuard.none(shard))
-                : failures.watch(
-                        new Guards(session, listing, otherJobs, archiveNode).of(shard, source.scans(), comparison));
+                : failures.watch(new Guards(
+                                session,
+                                listing,
+                                otherJobs,
+                                archiveNode,
+                                new RewrittenCopies(sides, archive().join().scans()))
+                        .of(shard, source.scans(), comparison));
     }
 
     private Judge.Coverage coverage(

@@ -55,20 +55,25 @@ record FormerReadings(ScanStage sides, ScanStage.Scans archive) {
 
     private CompletableFuture<ShardComparison> read(
             ShardComparison found, Digest released, Function<List<Task.Stored>, Task.Redigest> reading) {
-        Session session = sides.session();
-        return sides.failures()
-                .all(archive.batches(sides.listing().bytes()).stream()
-                        .map(batch -> reading.apply(batch.stored()))
-                        .map(task -> session.scans.watchSecondRead(
-                                FileRole.ARCHIVE, session.run(FileRole.ARCHIVE, task, task)))
-                        .toList())
+        return readAgain(sides, FileRole.ARCHIVE, archive, reading)
                 .thenApply(parts -> parts.stream().noneMatch(Result.Redigested::anyMisplaced)
-                                && parts.stream()
-                                        .map(Result.Redigested::rows)
-                                        .reduce(Digest.EMPTY, Digest::plus)
-                                        .equals(released)
+                                && rows(parts).equals(released)
                         ? withArchive(found, released)
                         : found);
+    }
+
+    static CompletableFuture<List<Result.Redigested>> readAgain(
+            ScanStage sides, int owner, ScanStage.Scans scans, Function<List<Task.Stored>, Task.Redigest> reading) {
+        Session session = sides.session();
+        return sides.failures()
+                .all(scans.batches(sides.listing().bytes()).stream()
+                        .map(batch -> reading.apply(batch.stored()))
+                        .map(task -> session.scans.watchSecondRead(owner, session.run(owner, task, task)))
+                        .toList());
+    }
+
+    static Digest rows(List<Result.Redigested> parts) {
+        return parts.stream().map(Result.Redigested::rows).reduce(Digest.EMPTY, Digest::plus);
     }
 
     private static ShardComparison withArchive(ShardComparison found, Digest archive) {

@@ -32,7 +32,8 @@ record Guards(
         Session session,
         ListingSnapshot listing,
         Supplier<CompletableFuture<List<EarlierRows.OtherJob>>> others,
-        String archiveNode) {
+        String archiveNode,
+        RewrittenCopies copies) {
     CompletableFuture<ReleasedRowsGuard> of(int shard, ScanStage.Scans source, Comparison sides) {
         ReleasedShard released = ReleasedShard.of(session, listing, shard);
         CompletableFuture<Optional<ReleasedRowsGuard.RemainingSource>> remainingSource = released == null
@@ -42,7 +43,7 @@ record Guards(
         boolean equal = sides.source().equals(sides.archive());
         CompletableFuture<Optional<String>> releasedBy = equal
                 ? CompletableFuture.completedFuture(Optional.empty())
-                : others.get().thenCompose(jobs -> releasedBy(shard, source, jobs));
+                : others.get().thenCompose(jobs -> releasedBy(shard, source, sides, jobs));
         CompletableFuture<Optional<String>> whyKeep = equal
                 ? CompletableFuture.completedFuture(Optional.empty())
                 : others.get().thenCompose(jobs -> whyKeep(shard, source, jobs));
@@ -63,16 +64,17 @@ record Guards(
                         session.job.range() != null));
     }
 
-    /** Another job on this archive, unless this source still has every file that it released. */
+    /** Another job on this archive or on a copy of it, unless this source still has every file that it released. */
     private CompletableFuture<Optional<String>> releasedBy(
-            int shard, ScanStage.Scans source, List<EarlierRows.OtherJob> jobs) {
+            int shard, ScanStage.Scans source, Comparison sides, List<EarlierRows.OtherJob> jobs) {
         return Futures.each(jobs, other -> {
                     List<Release> releases = EarlierRows.releasesAtRisk(session.job, shard, other);
                     CompletableFuture<Boolean> atRisk = releases.size() == 1
                             ? lacksFiles(source, releases.getFirst().source().pages())
                             : CompletableFuture.completedFuture(!releases.isEmpty());
-                    return atRisk.thenApply(
-                            lacks -> Optional.of(other.kept().job().name()).filter(_ -> lacks));
+                    String name = other.kept().job().name();
+                    return (releases.isEmpty() ? copies.holdReleasedRows(shard, source, sides, name) : atRisk)
+                            .thenApply(lacks -> Optional.of(name).filter(_ -> lacks));
                 })
                 .thenApply(names -> names.stream().flatMap(Optional::stream).findFirst());
     }

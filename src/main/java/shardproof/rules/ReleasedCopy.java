@@ -1,0 +1,38 @@
+package shardproof.rules;
+
+import shardproof.job.Job;
+import shardproof.reconcile.Digest;
+
+/**
+ * How a shard's archive could hold the rows of another job's release, by the counts alone. A release keeps no keys, so
+ * once every file is rewritten only its digest tells its rows from those of another table with the same columns.
+ */
+public enum ReleasedCopy {
+    /** The archive has those rows and no others, and the source lacks some. */
+    ALONE,
+    /** It has those rows, and the source's beside them. */
+    BESIDE_SOURCE,
+    NONE;
+
+    public static ReleasedCopy of(Job job, Release release, long sourceRows, long archiveRows) {
+        long released = release.source().rows().count();
+        if (release.terms() == null
+                || !job.columns().containsAll(release.terms().columns())
+                || released == 0) {
+            return NONE;
+        }
+        if (archiveRows == released) {
+            return ALONE;
+        }
+        return archiveRows == released + sourceRows ? BESIDE_SOURCE : NONE;
+    }
+
+    /**
+     * Whether the digests, taken as the release's was, bear the counts out.
+     *
+     * @param beside of the source under {@link #BESIDE_SOURCE}, and otherwise empty
+     */
+    public static boolean isProved(Release release, Digest beside, Digest archive) {
+        return archive.equals(release.source().rows().plus(beside));
+    }
+}

@@ -1,0 +1,149 @@
+package shardproof.control;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static shardproof.control.Site.archive;
+import static shardproof.control.Site.verdicts;
+import static shardproof.reconcile.Verdict.VERIFIED;
+
+import com.google.common.reflect.Reflection;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import shardproof.api.Api;
+import shardproof.api.Event;
+import shardproof.api.Request;
+import shardproof.api.UnavailableException;
+import shardproof.certificate.BadEvidenceException;
+import shardproof.certificate.Envelope;
+import shardproof.certificate.Receipt;
+import shardproof.common.Code;
+import shardproof.control.WatchedStore.Moment;
+import shardproof.ledger.Command;
+import shardproof.ledger.Ledger;
+import shardproof.log.Log;
+import shardproof.store.Store;
+import shardproof.store.StoreDownException;
+import shardproof.worker.Worker;
+
+/** The gate while the ledger, a store or the workers fail it. */
+class GateFaultsTest extends OnSite {
+    private final Ledger ledger = new Ledger();
+
+    private volatile boolean dropsListings;
+    private volatile @Nullable String failingCall;
+    private ControlService control;
+    private Api api;
+    private Worker worker;
+
+    @BeforeEach
+    void leadAndVerify() {
+        Log log = new Log() {
+            @Override
+            public CompletableFuture<byte[]> append(byte[] entry) {
+                boolean dropped = dropsListings && new String(entry, UTF_8).contains("\"command\":\"Observe\"");
+                return CompletableFuture.completedFuture(
+                        ledger.apply(dropped ? Ledger.encode(new Command.AdmitWorker("nobody")) : entry));
+            }
+
+            @Override
+            public CompletableFuture<Void> barrier() {
+                return CompletableFuture.completedFuture(null);
+            }
+        };
+        control = ControlService.start(ledger, log, site.store, site.path("work") + "/", Duration.ZERO);
+        api = new DirectApi(control, request -> request);
+        startWorker();
+        site.use(api);
+        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+    }
+
+    @AfterEach
+    void stop() {
+        control.close();
+        worker.close();
+    }
+
+    @Test
+    void itsOwnListingDecidesEvenIfTheLedgerHasDroppedIt() throws IOException {
+        dropsListings = true;
+        assertThat(site.release(1, null).code()).isNull();
+
+        site.delete(archive(0));
+
+        assertThat(site.release(0, null).code()).isEqualTo(Code.FILE_CHANGED);
+        assertThat(site.history(0)).map(Event::what).containsExactly("VERIFIED");
+    }
+
+    @Test
+    void aWorkStoreThatIsDownGivesNoAnswerAndNoLateRelease() {
+        site.store.always(Moment.BEFORE_EVIDENCE_READ, "evidence", () -> {
+            throw new StoreDownException("the store is down");
+        });
+
+        assertNoAnswerAndNoLateRelease("the store is down", site.store::behave);
+    }
+
+    @Test
+    void norDoesAStoreThatIsBackInTimeForTheListing() {
+        failingCall = "sync";
+
+        assertNoAnswerAndNoLateRelease("sync failed", () -> failingCall = null);
+    }
+
+    @Test
+    @Tag("slow")
+    void norAClusterWithoutWorkers() {
+        worker.close();
+
+        assertNoAnswerAndNoLateRelease("no worker is connected", this::startWorker);
+    }
+
+    @Test
+    void aLaterReleaseWithTheDatabasesCountGetsAReceiptThatSaysSo() throws BadEvidenceException {
+        site.release(0, null);
+
+        String receipt =
+                site.claim(new Request.Claim(0, null, 6L), true).signed().receipt();
+
+        assertThat(Receipt.parse(Envelope.open(
+                                receipt, site.call(new Request.Overview()).publicKey()))
+                        .liveRows())
+                .isEqualTo(6);
+        assertThat(site.release(0, null).signed().receipt()).isEqualTo(receipt);
+        assertThat(ledger.state("notes").shard(0).releases()).hasSize(1);
+    }
+
+    private void assertNoAnswerAndNoLateRelease(String cause, Runnable mend) {
+        assertThatThrownBy(() -> site.release(0, null))
+                .isInstanceOf(UnavailableException.class)
+                .hasMessageContaining(cause);
+
+        mend.run();
+
+        assertThat(site.release(1, null).code()).isNull();
+        assertThat(site.check(0, null).code()).isNull();
+        assertThat(site.history(0)).map(Event::what).containsExactly("VERIFIED");
+    }
+
+    private void startWorker() {
+        Store store = Reflection.newProxy(Store.class, (proxy, method, arguments) -> {
+            if (method.getName().equals(failingCall)) {
+                throw new IOException(failingCall + " failed");
+            }
+            try {
+                return method.getName().equals("withProfiles") ? proxy : method.invoke(site.store, arguments);
+            } catch (InvocationTargetException e) {
+                throw e.getCause();
+            }
+        });
+        worker = Worker.start("test", api, store, site.path("spool"), 2);
+    }
+}

@@ -1,0 +1,60 @@
+package shardproof.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static shardproof.control.Site.code;
+import static shardproof.control.Site.offenders;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import shardproof.common.Code;
+import shardproof.common.KnownBug;
+
+/** Released rows are known by their digest in a copy of the archive that shares no file with it. */
+class RewrittenCopyTest extends OnSite {
+    private static final String NEXT = Site.JOB
+            .replace("name: notes", "name: next")
+            .replace("archive/", "copy/")
+            .replace("source/", "export/");
+
+    @BeforeEach
+    void releaseAndRewrite() throws IOException {
+        site.verifyAndRelease();
+        site.delete("source");
+        site.write("copy/workspace=1/part", Row.all(1).reversed());
+        site.write("copy/workspace=4/part", Row.all(4).reversed());
+    }
+
+    @Test
+    void besideTheRowsOfALaterExport() throws IOException {
+        site.write("export/shard=1/part", List.of(Row.of(1, 9)));
+        site.write("copy/workspace=1/later", List.of(Row.of(1, 9)));
+
+        assertThat(code(site.verifyAs(NEXT), 1)).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @Test
+    void orUnderAnExportThatLacksSomeOfThem() throws IOException {
+        site.write("export/shard=1/part", Row.range(1, 1, 2));
+
+        assertThat(code(site.verifyAs(NEXT), 1)).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @Test
+    void anotherTableWithTheSameKeysAndCountsGetsItsList() throws IOException {
+        site.write("copy/workspace=4/part", Row.altered(4));
+        site.write("export/shard=1/part", Row.all(1).reversed());
+
+        assertThat(offenders(site.verifyAs(NEXT), 1)).containsExactly("extra 4/1", "extra 4/2", "extra 4/3");
+    }
+
+    @Test
+    @KnownBug("a rewritten copy is not recognised under an export that has some released rows and some new ones")
+    void releasedRowsAreKnownUnderAnyExport() throws IOException {
+        site.write("export/shard=1/part", List.of(Row.of(1, 1), Row.of(1, 9)));
+        site.write("copy/workspace=1/later", List.of(Row.of(1, 9)));
+
+        assertThat(code(site.verifyAs(NEXT), 1)).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+}

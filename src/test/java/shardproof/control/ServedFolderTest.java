@@ -1,0 +1,120 @@
+package shardproof.control;
+
+import static java.time.temporal.ChronoUnit.MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static shardproof.control.Site.verdicts;
+import static shardproof.reconcile.Verdict.VERIFIED;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import shardproof.common.Code;
+import shardproof.common.KnownBug;
+import shardproof.store.Listing;
+import shardproof.store.PathRange;
+import shardproof.store.Store;
+import shardproof.store.StoredFile;
+import shardproof.store.local.LocalVersion;
+
+/** The archive is the source's own folder, behind a server that no mount table or address gives away. */
+class ServedFolderTest extends OnSite {
+    private static final String BUCKET = "s3://gateway/";
+
+    @Test
+    void aNetworkMountShowsTheSameVersions() throws IOException {
+        // The gate asks the mounted files themselves whether they are hard links.
+        for (Path file : site.filesBelow("source")) {
+            site.write("mount/" + site.path("source").relativize(file), "");
+        }
+
+        assertThat(release(site.path("mount") + "/", StoredFile::version)).isEqualTo(Code.SIDES_OVERLAP);
+    }
+
+    @Test
+    void aGatewayShowsTheSameTimes() throws IOException {
+        assertThat(release(BUCKET, timed(time -> time.truncatedTo(MILLIS)))).isEqualTo(Code.SIDES_OVERLAP);
+    }
+
+    @Test
+    void anUploadOfTheSameFilesIsLater() throws IOException {
+        assertThat(release(BUCKET, timed(time -> time.plusMillis(5)))).isNull();
+    }
+
+    @Test
+    @KnownBug("a gateway that does not give its files' own times cannot be told from an upload")
+    void aGatewayWithOtherTimesIsRefusedToo() throws IOException {
+        assertThat(release(BUCKET, timed(_ -> Instant.EPOCH))).isEqualTo(Code.SIDES_OVERLAP);
+    }
+
+    private interface Versions {
+        String of(StoredFile local);
+    }
+
+    private static Versions timed(UnaryOperator<Instant> shown) {
+        return file -> "tag@" + shown.apply(LocalVersion.of(file).orElseThrow().modified());
+    }
+
+    private @Nullable Code release(String top, Versions versions) throws IOException {
+        site.write("job.yaml", Site.JOB.replace("archive/workspace={workspace}/", top));
+        try (LocalService service =
+                LocalService.open(site.path("state"), new Served(site.store, top, site.path("source"), versions), 2)) {
+            site.use(service);
+            assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+            return site.release(0, null).code();
+        }
+    }
+
+    /** Shows the files of {@code folder} below {@code top} too. */
+    private record Served(Store local, String top, Path folder, Versions versions) implements Store {
+        @Override
+        public Listing listing() {
+            return (listed, range, visitor) -> {
+                if (!listed.startsWith(top)) {
+                    local.listing().visit(listed, range, visitor);
+                    return;
+                }
+                local.listing().visit(real(listed), PathRange.ALL, file -> {
+                    String path = top + folder.relativize(Path.of(file.path()));
+                    return !range.mayHold(path)
+                            || visitor.test(new StoredFile(path, file.size(), versions.of(file), true));
+                });
+            };
+        }
+
+        @Override
+        public void read(StoredFile file, MemorySegment into) throws IOException {
+            into.copyFrom(MemorySegment.ofArray(read(file.path())));
+        }
+
+        @Override
+        public byte[] read(String path, long offset, int length) throws IOException {
+            return local.read(real(path), offset, length);
+        }
+
+        @Override
+        public byte[] read(String path) throws IOException {
+            return local.read(real(path));
+        }
+
+        @Override
+        public void write(String path, MemorySegment content, Durability durability) throws IOException {
+            local.write(path, content, durability);
+        }
+
+        @Override
+        public void delete(String path) throws IOException {
+            local.delete(path);
+        }
+
+        @Override
+        public void close() {}
+
+        private String real(String path) {
+            return path.startsWith(top) ? folder + "/" + path.substring(top.length()) : path;
+        }
+    }
+}

@@ -1,0 +1,40 @@
+package shardproof.rules;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static shardproof.rules.Samples.ID;
+import static shardproof.rules.Samples.JOB;
+import static shardproof.rules.Samples.ROWS;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import shardproof.reconcile.Digest;
+
+class ReleasedCopyTest {
+    private static final Release SIX_ROWS = Samples.release(JOB);
+
+    @Test
+    void theCountsMustFit() {
+        assertThat(ReleasedCopy.of(JOB, SIX_ROWS, 2, 6)).isEqualTo(ReleasedCopy.ALONE);
+        assertThat(ReleasedCopy.of(JOB, SIX_ROWS, 2, 8)).isEqualTo(ReleasedCopy.BESIDE_SOURCE);
+        assertThat(ReleasedCopy.of(JOB, SIX_ROWS, 2, 7)).isEqualTo(ReleasedCopy.NONE);
+    }
+
+    @Test
+    void andTheJobMustHaveTheColumnsOfSomeReleasedRows() {
+        Release unknown = new Release(SIX_ROWS.basis(), "statement", "receipt", null, null);
+
+        assertThat(ReleasedCopy.of(JOB.withColumns(List.of(ID), List.of()), SIX_ROWS, 2, 6))
+                .isEqualTo(ReleasedCopy.NONE);
+        assertThat(ReleasedCopy.of(JOB, unknown, 2, 6)).isEqualTo(ReleasedCopy.NONE);
+        assertThat(ReleasedCopy.of(JOB, Samples.release(JOB, Digest.EMPTY, "receipt"), 2, 2))
+                .isEqualTo(ReleasedCopy.NONE);
+    }
+
+    @Test
+    void onlyTheDigestProvesIt() {
+        Digest source = new Digest(2, 5, 5);
+
+        assertThat(ReleasedCopy.isProved(SIX_ROWS, source, ROWS.plus(source))).isTrue();
+        assertThat(ReleasedCopy.isProved(SIX_ROWS, source, new Digest(8, 1, 1))).isFalse();
+    }
+}
