@@ -10,7 +10,8 @@ public interface Retention {
      * When the store will delete the file, or null if it is known to have no such plan.
      *
      * @throws FileChangedException if the store says that the listed version is gone
-     * @throws IOException if the store does not tell; the message then names the right to grant
+     * @throws ListedButAbsentException if it says so, but still lists that version
+     * @throws UnknownExpiryException if it does not tell
      */
     @Nullable
     Instant expires(StoredFile file) throws IOException;

@@ -227,9 +227,14 @@ public sealed interface Result {
     @JsonTypeName("matched")
     record Matched(List<String> arrivals, Digest strangers, long compared) implements Result {}
 
-    /** By shard, or under {@code FileEntry.ANY_SHARD} for files of several, the file that expires first. */
+    /**
+     * What the store says of the archive's files.
+     *
+     * @param first by shard, or under {@code FileEntry.ANY_SHARD} for files of several, the file that expires first
+     * @param absent a file that the store lists but no longer has; the search has then stopped
+     */
     @JsonTypeName("expiries")
-    record Expiries(Map<Integer, Expiring> first) implements Result {}
+    record Expiries(Map<Integer, Expiring> first, @Nullable String absent) implements Result {}
 
     record Expiring(String path, Instant at) {}
 

@@ -27,6 +27,7 @@ import shardproof.store.Retention;
 import shardproof.store.Store;
 import shardproof.store.StoredFile;
 import shardproof.store.Stores;
+import shardproof.store.UnknownExpiryException;
 import shardproof.store.WorkerFaultException;
 import shardproof.task.Result;
 import shardproof.task.Task;
@@ -81,6 +82,14 @@ record ArchiveProbes(TaskContext context) {
         if (task.part() == 0) {
             requireOpenSurroundings(task.shards());
         }
+        try {
+            return new Result.Expiries(firstExpiries(task), null);
+        } catch (ListedButAbsentException e) {
+            return new Result.Expiries(Map.of(), e.path());
+        }
+    }
+
+    private Map<Integer, Result.Expiring> firstExpiries(Task.Expiry task) throws IOException {
         String archive = context.layout.archiveRoot();
         Retention retention = ask(() -> context.store.retention(archive));
         List<Page> pages = Node.parse(context.evidence.get(task.node())).pages();
@@ -103,7 +112,7 @@ record ArchiveProbes(TaskContext context) {
                                 BinaryOperator.minBy(Comparator.comparing(Result.Expiring::at))));
                     });
         });
-        return new Result.Expiries(first);
+        return first;
     }
 
     private static Optional<Instant> expiry(Retention retention, StoredFile file) throws IOException {
@@ -111,10 +120,6 @@ record ArchiveProbes(TaskContext context) {
             return Optional.ofNullable(retention.expires(file));
         } catch (FileChangedException e) {
             throw refuse(Code.FILE_CHANGED, String.valueOf(e.getMessage()));
-        } catch (ListedButAbsentException e) {
-            // No listing will ever void the verdict, so this has to count as a failed read of the file.
-            throw new RefusalException(
-                    Result.Refused.finding(new Refusal(Code.FILE_UNREADABLE, String.valueOf(e.getMessage()))));
         }
     }
 
@@ -156,8 +161,10 @@ record ArchiveProbes(TaskContext context) {
     private static <T> T ask(Question<T> question) throws IOException {
         try {
             return question.answer();
-        } catch (WorkerFaultException e) {
+        } catch (WorkerFaultException | ListedButAbsentException e) {
             throw e;
+        } catch (UnknownExpiryException e) {
+            throw refuse(Code.ARCHIVE_EXPIRES, String.valueOf(e.getMessage()));
         } catch (IOException e) {
             throw refuse(Code.STORE_UNAVAILABLE, String.valueOf(e.getMessage()));
         }

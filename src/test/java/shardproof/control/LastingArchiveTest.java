@@ -14,6 +14,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Reply;
 import shardproof.common.Code;
 import shardproof.control.WatchedStore.Moment;
+import shardproof.store.ListedButAbsentException;
+import shardproof.store.UnknownExpiryException;
 
 /** A release rests on no sample of the archive's files, and on no folder that could not be looked into. */
 class LastingArchiveTest extends OnSite {
@@ -52,6 +54,37 @@ class LastingArchiveTest extends OnSite {
         assertThat(refused.refusal()).contains(log, "Grant");
 
         site.store.behave();
+        assertThat(site.deletable(0)).hasSize(2);
+    }
+
+    @Test
+    void aStoreThatDoesNotTellWhenAFileExpiresStopsTheRelease() {
+        site.verify();
+        site.store.always(Moment.BEFORE_STATUS, Site.archive(0), () -> {
+            throw new UnknownExpiryException("grant the right");
+        });
+
+        assertThat(site.release(0, null).code()).isEqualTo(Code.ARCHIVE_EXPIRES);
+        assertThat(site.deletable(1)).hasSize(2);
+    }
+
+    @Test
+    void aFileThatIsListedButGoneCountsAsAFailedRead() {
+        site.verify();
+        String path = site.path(Site.archive(0)).toString();
+        for (Moment moment : List.of(Moment.BEFORE_STATUS, Moment.BEFORE_READ)) {
+            site.store.always(moment, path, () -> {
+                throw new ListedButAbsentException(path);
+            });
+        }
+
+        assertThat(site.release(0, null).refusal()).contains(path);
+        assertThat(site.status().doubt()).contains(path);
+        assertThat(site.verify().doubt()).contains(path);
+        assertThat(site.check(1, null).code()).isEqualTo(Code.ARCHIVE_IN_DOUBT);
+
+        site.store.behave();
+        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
         assertThat(site.deletable(0)).hasSize(2);
     }
 

@@ -52,6 +52,7 @@ final class WatchedStore implements Store {
     enum Moment {
         BEFORE_LISTING,
         AFTER_LISTING,
+        BEFORE_STATUS,
         BEFORE_READ,
         AFTER_READ,
         BEFORE_EVIDENCE_READ,
@@ -137,7 +138,8 @@ final class WatchedStore implements Store {
     }
 
     @Override
-    public FileStatus status(StoredFile file) {
+    public FileStatus status(StoredFile file) throws IOException {
+        reach(Moment.BEFORE_STATUS, file.path());
         return new FileStatus(Storage.STANDARD, expiries.get(file.path()));
     }
 

@@ -31,6 +31,7 @@ import shardproof.common.BadInputException;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.control.listing.ChangeDetector;
+import shardproof.control.listing.Findings;
 import shardproof.control.listing.ListingSnapshot;
 import shardproof.control.listing.LocalSources;
 import shardproof.control.session.Futures;
@@ -188,6 +189,7 @@ public final class ReleaseCheck {
         return Futures.each(
                 IntStream.range(0, parts).boxed().toList(),
                 part -> session.run(new Task.Expiry(basis.archiveNode(), shards, part, parts))
+                        .thenCompose(this::requirePresent)
                         .thenAccept(found -> shards.forEach(shard -> Stream.of(shard, FileEntry.ANY_SHARD)
                                 .map(found.first()::get)
                                 .filter(Objects::nonNull)
@@ -196,6 +198,18 @@ public final class ReleaseCheck {
                                         new ReleaseRule.Expiring(
                                                 file.path(), LocalDate.ofInstant(file.at(), ZoneOffset.UTC)),
                                         BinaryOperator.minBy(Comparator.comparing(ReleaseRule.Expiring::day)))))));
+    }
+
+    /** No listing will ever void the verdict for a file that is listed but gone, so it counts as a failed read. */
+    private CompletableFuture<Result.Expiries> requirePresent(Result.Expiries found) {
+        String path = found.absent();
+        if (path == null) {
+            return CompletableFuture.completedFuture(found);
+        }
+        Refusal finding = new Refusal(Code.FILE_UNREADABLE, path + ": the store lists this file, but no longer has it");
+        return Findings.reportPath(session, path, finding).thenApply(done -> {
+            throw new TaskFailedException(Result.Refused.finding(finding));
+        });
     }
 
     /** A fact that could not be had stops these shards. A void or a lost manifest is named first, as the likely cause. */

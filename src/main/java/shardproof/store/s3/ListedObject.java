@@ -51,7 +51,7 @@ final class ListedObject {
         } catch (StoreAccessException e) {
             throw e;
         } catch (IOException e) {
-            throw disowned ? new ListedButAbsentException(String.valueOf(e.getMessage())) : e;
+            throw disowned ? new ListedButAbsentException(file.path()) : e;
         }
     }
 

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.store.Retention;
 import shardproof.store.StoredFile;
+import shardproof.store.UnknownExpiryException;
 import shardproof.store.s3.HttpTransport.Response;
 
 /**
@@ -56,8 +57,9 @@ final class S3Retention implements Retention {
     private void requireNoRemovedRule(S3Path bucket, XmlElement configuration) throws IOException {
         if (client.vendor(bucket) == Vendor.SEAWEEDFS
                 && configuration.all("Rule").findAny().isEmpty()) {
-            throw new IOException(bucket + ": had a lifecycle rule, and SeaweedFS still deletes the files that were"
-                    + " written under it, without saying which. Copy the archive to a bucket that never had one");
+            throw new UnknownExpiryException(
+                    bucket + ": had a lifecycle rule, and SeaweedFS still deletes the files that were"
+                            + " written under it, without saying which. Copy the archive to a bucket that never had one");
         }
     }
 
@@ -87,8 +89,9 @@ final class S3Retention implements Retention {
             if (saysNever) {
                 return null;
             }
-            throw new IOException(file.path() + ": the store does not say whether it will delete this file. Grant"
-                    + " s3:GetLifecycleConfiguration on the bucket (" + whyNoRules + ")");
+            throw new UnknownExpiryException(
+                    file.path() + ": the store does not say whether it will delete this file. Grant"
+                            + " s3:GetLifecycleConfiguration on the bucket (" + whyNoRules + ")");
         }
         // A new rule takes minutes to reach every answer, so one that needs no tags counts whatever the HEAD says.
         boolean tagsMatter =
@@ -113,8 +116,8 @@ final class S3Retention implements Retention {
         try {
             return DateTimeFormatter.RFC_1123_DATE_TIME.parse(date.find() ? date.group(1) : "", Instant::from);
         } catch (DateTimeParseException e) {
-            throw new IOException(
-                    file.path() + ": the store says that it will expire, but not when: " + header.get(), e);
+            throw new UnknownExpiryException(
+                    file.path() + ": the store says that it will expire, but not when: " + header.get());
         }
     }
 
@@ -134,10 +137,9 @@ final class S3Retention implements Retention {
                 return LifecycleRule.tagsIn(tagging);
             });
         } catch (S3Error.Rejected e) {
-            throw new IOException(
+            throw new UnknownExpiryException(
                     path + ": a lifecycle rule deletes files by their tags. Grant s3:GetObjectTagging on the archive ("
-                            + e.getMessage() + ")",
-                    e);
+                            + e.getMessage() + ")");
         }
     }
 }

@@ -22,6 +22,7 @@ import shardproof.store.PathRange;
 import shardproof.store.Store;
 import shardproof.store.StoredFile;
 import shardproof.store.Stores;
+import shardproof.store.UnknownExpiryException;
 import shardproof.store.server.Bucket;
 import shardproof.store.server.LoopbackS3;
 import shardproof.store.server.LoopbackS3.Answer;
@@ -117,7 +118,9 @@ class RetentionTest {
         vendor = name;
         for (Answer refusal : List.of(DENIED, Answer.error(501, "NotImplemented"))) {
             lifecycle = refusal;
-            assertThatThrownBy(this::expiry).hasMessageContainingAll("arc/file", "s3:GetLifecycleConfiguration");
+            assertThatThrownBy(this::expiry)
+                    .isInstanceOf(UnknownExpiryException.class)
+                    .hasMessageContainingAll("arc/file", "s3:GetLifecycleConfiguration");
         }
     }
 
