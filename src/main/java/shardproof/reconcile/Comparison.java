@@ -20,17 +20,4 @@ public record Comparison(
     public boolean needsJoin() {
         return unequal > 0 || misplacedRows > 0 || repeats > 0;
     }
-
-    /** Whether the joined rows explain all that is wrong with the shard, so that no other key can offend. */
-    public boolean isExplainedBy(Attempt attempt, Join.Sums joined) {
-        Digest rest = source.minus(archive).minus(joined.difference());
-        boolean accountedFor = attempt.unevenWeight() == 0
-                ? rest.equals(Digest.EMPTY)
-                : DifferenceTable.weightOf(rest) == attempt.unevenWeight();
-        return accountedFor
-                && rest.count() == joined.unevenRows()
-                && joined.undecidedKeys() == 0
-                && misplacedRows == joined.misplacedRows()
-                && repeats == joined.repeats();
-    }
 }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * more keys differ than the first strata can tell apart, the later ones still name a random sample, and its size
  * estimates the rest. The rare strata, which have fewer rows than cells, keep the rows themselves in one list.
  */
-final class DifferenceTable {
+public final class DifferenceTable {
     /** The top bits of a key's fingerprint, which are its short fingerprint. The rest of a word checks a division. */
     static final int KEY_BITS = 44;
 
@@ -94,7 +94,7 @@ final class DifferenceTable {
     }
 
     /** The sum of the weights of the rows that have this digest. */
-    static long weightOf(Digest rows) {
+    public static long weightOf(Digest rows) {
         return 2 * rows.low() + rows.count();
     }
 

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Refusal;
+import shardproof.job.Job;
 import shardproof.manifest.FileEntry;
 import shardproof.scan.RowBatch;
 import shardproof.workstore.Block;
@@ -35,8 +36,8 @@ public final class Summary {
     /** The most memory that a row takes in a table that is not yet full. */
     private static final int ROW_BYTES = 32;
 
-    /** Enough to pass any cap. */
-    private static final int MOST_MISPLACED_KEYS = 10_001;
+    /** As many as a comparison asks for under any cap. */
+    private static final int MOST_MISPLACED_KEYS = DifferenceTable.pastCap(Job.MAX_OFFENDER_CAP);
 
     private final DigestTable digests;
     private final @Nullable Shard[] shards;
@@ -120,6 +121,21 @@ public final class Summary {
                 checksums,
                 List.copyOf(fileMisplaced),
                 deferredFault);
+    }
+
+    /**
+     * Whether a scan can start from an earlier one. If that ran out of room for misplaced keys, the files that are kept may
+     * lack theirs, which matters once others have gone.
+     */
+    public static boolean canInherit(List<FileRecord> kept, List<FileRecord> removed) {
+        int gone = misplacedKeys(removed);
+        return !kept.isEmpty()
+                && removed.stream().allMatch(FileRecord::canBeSubtracted)
+                && (gone == 0 || gone + misplacedKeys(kept) < MOST_MISPLACED_KEYS);
+    }
+
+    private static int misplacedKeys(List<FileRecord> files) {
+        return files.stream().mapToInt(file -> file.misplaced().size()).sum();
     }
 
     /**

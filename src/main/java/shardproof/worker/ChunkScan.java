@@ -77,7 +77,7 @@ final class ChunkScan {
         return faults.outcome(store(all, faults.findings.otherContent()));
     }
 
-    /** Takes over the sound files that are unchanged, unless one of the others cannot be subtracted. */
+    /** Takes over the sound files that are unchanged, if the others can be taken out of the summary. */
     private Map<StoredFile, ScannedFile> inherit(Task.Stored base, List<StoredFile> files) throws IOException {
         Set<StoredFile> listed = Set.copyOf(files);
         Scratch.Index stored = stores.scratch().open(base.summary());
@@ -90,13 +90,11 @@ final class ChunkScan {
                 removed.add(file.record());
             }
         }
-        if (kept.isEmpty() || !removed.stream().allMatch(FileRecord::canBeSubtracted)) {
+        List<FileRecord> records = kept.stream().map(ScannedFile::record).toList();
+        if (!Summary.canInherit(records, removed)) {
             return Map.of();
         }
-        summary.inherit(
-                stored.read(0, Integer.MAX_VALUE),
-                kept.stream().map(ScannedFile::record).toList(),
-                removed);
+        summary.inherit(stored.read(0, Integer.MAX_VALUE), records, removed);
         index.inherit(
                 base.index(),
                 removed.stream()

@@ -100,7 +100,7 @@ public final class Scratch {
     /** The same, but one request fetches the blocks too. They stay in memory as long as the index does. */
     public Index load(Ref ref) throws IOException {
         try {
-            byte[] object = store.read(folder + ref.sha256());
+            byte[] object = WorkObjects.read(store, folder, ref.sha256(), store::read);
             onRead.accept(object.length);
             return new Index(ref, Arrays.copyOf(object, ref.indexBytes()), object);
         } catch (NoSuchFileException e) {
@@ -154,7 +154,9 @@ public final class Scratch {
 
     private byte[] read(Ref ref, long offset, int length) throws IOException {
         try {
-            byte[] bytes = length == 0 ? new byte[0] : store.read(folder + ref.sha256(), offset, length);
+            byte[] bytes = length == 0
+                    ? new byte[0]
+                    : WorkObjects.read(store, folder, ref.sha256(), path -> store.read(path, offset, length));
             onRead.accept(length);
             return bytes;
         } catch (NoSuchFileException | EOFException e) {

@@ -74,6 +74,16 @@ class ConfirmedReadsTest extends OnSite {
                 .containsExactly(site.path(source(4)).toString());
     }
 
+    @Test
+    void aLocalSourceFileWithOtherBytesUnderItsVersionIsNotReleased() throws IOException {
+        site.verify();
+        site.rot(source(1), Row.file(Row.altered(1)).bytes());
+
+        assertThat(site.release(1, null).refusal()).contains(source(1));
+        assertThat(site.deletable(0)).containsExactly(source(0), source(3));
+        assertThat(offenders(site.verify(), 1)).singleElement().asString().startsWith("altered");
+    }
+
     /** Has one read of a file, counted from 1, give other bytes. */
     private void misread(String file, int wrongRead, byte[] wrong) throws IOException {
         byte[] stored = Files.readAllBytes(site.path(file));

@@ -97,9 +97,6 @@ final class RandomOperator {
             }
             operator.counts.put("wrong reads", (long) operator.files.misreads());
             return operator.counts;
-        } catch (RandomOperatorModel.Coincidence e) {
-            log.accept(e.getMessage());
-            return Map.of("ended, as a wrong read hid a real offender", 1L);
         } finally {
             operator.service.close();
         }

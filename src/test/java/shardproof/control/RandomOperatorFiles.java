@@ -6,10 +6,8 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
@@ -32,7 +30,6 @@ final class RandomOperatorFiles {
     private final Consumer<String> log;
     private final NavigableMap<String, File> files = new TreeMap<>();
     private final Set<File> misread = new HashSet<>();
-    private final Map<File, File> displaced = new HashMap<>();
     private final Set<File> rotten = new HashSet<>();
     private final Multiset<String> reads = HashMultiset.create();
     private long changes;
@@ -174,15 +171,6 @@ final class RandomOperatorFiles {
         return reads.count(path);
     }
 
-    /** The file as one read gave it, if that gave its first row another workspace or day; else the file itself. */
-    File displaced(File file) {
-        return displaced.getOrDefault(file, file);
-    }
-
-    boolean wasMisread(File file) {
-        return misread.contains(file);
-    }
-
     int misreads() {
         return misread.size();
     }
@@ -202,11 +190,6 @@ final class RandomOperatorFiles {
         byte[] bytes = parquet(wrong);
         if (bytes.length != listed.size() || !misread.add(file)) {
             return null;
-        }
-        Row first = file.rows().getFirst();
-        if (first.workspace() != rows.getFirst().workspace()
-                || first.day() != rows.getFirst().day()) {
-            displaced.put(file, wrong);
         }
         log.accept("one read of " + file + " gives " + rows);
         return bytes;

@@ -5,7 +5,6 @@ import static shardproof.control.RandomOperatorFiles.DATA;
 import static shardproof.control.RandomOperatorFiles.rowsOf;
 
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.FormatMethod;
 import com.google.errorprone.annotations.FormatString;
@@ -17,7 +16,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.ShardStatus;
 import shardproof.control.RandomOperatorFiles.File;
@@ -96,18 +94,6 @@ final class RandomOperatorModel {
         }
     }
 
-    /**
-     * One wrong read has hidden the very row that offends, and the shard looks clean. Only reading a clean job
-     * twice could tell, so the run ends there.
-     */
-    static final class Coincidence extends RuntimeException {
-        private static final long serialVersionUID = 1;
-
-        Coincidence(File file) {
-            super("a wrong read of " + file + " has hidden a row that offends");
-        }
-    }
-
     RandomOperatorModel(RandomOperatorFiles files) {
         this.files = files;
     }
@@ -170,15 +156,8 @@ final class RandomOperatorModel {
 
     /** Checks a VERIFIED, or a check that passed, and returns the shard's rows. */
     List<Content> passed(RandomOperatorJob job, int shard) {
-        try {
-            return checkPass(job, shard, source(job, shard), archive(job));
-        } catch (Violation violation) {
-            endIfOffenderWasHidden(job, shard);
-            throw violation;
-        }
-    }
-
-    private List<Content> checkPass(RandomOperatorJob job, int shard, List<File> source, List<File> archive) {
+        List<File> source = source(job, shard);
+        List<File> archive = archive(job);
         for (File file : archive) {
             require(isSound(job, file, shard), VERIFIED, "shard %d passes with %s", shard, file);
             require(
@@ -319,23 +298,6 @@ final class RandomOperatorModel {
         }
     }
 
-    /** Only if the pass is right in every respect for the rows that one wrong read gave. */
-    private void endIfOffenderWasHidden(RandomOperatorJob job, int shard) {
-        List<File> source = source(job, shard);
-        List<File> archive = archive(job);
-        for (File file : Iterables.concat(source, archive)) {
-            UnaryOperator<List<File>> asRead = side -> side.stream()
-                    .map(each -> each.equals(file) ? files.displaced(file) : each)
-                    .toList();
-            try {
-                checkPass(job, shard, asRead.apply(source), asRead.apply(archive));
-            } catch (Violation stillWrong) {
-                continue;
-            }
-            throw new Coincidence(file);
-        }
-    }
-
     private void calledExtra(RandomOperatorJob job, ShardStatus shard, Offender offender) {
         Predicate<Row> key = hasKey(offender);
         for (Release release : releases) {
@@ -371,11 +333,9 @@ final class RandomOperatorModel {
                 .toList();
         RandomOperatorJob then = release.job();
         boolean recognized = archive(job).stream()
-                .anyMatch(file -> !files.wasMisread(file)
-                        && release.archived().stream()
-                                .anyMatch(old -> !files.wasMisread(old)
-                                        && old.rows().equals(file.rows())
-                                        && Objects.equals(old.textColumn(), file.textColumn())));
+                .anyMatch(file -> release.archived().stream()
+                        .anyMatch(old ->
+                                old.rows().equals(file.rows()) && Objects.equals(old.textColumn(), file.textColumn())));
         return !recognized
                 && !then.name().equals(job.name())
                 && !then.archiveTop().equals(job.archiveTop())

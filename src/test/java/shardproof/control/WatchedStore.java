@@ -56,6 +56,8 @@ final class WatchedStore implements Store {
         BEFORE_READ,
         AFTER_READ,
         BEFORE_EVIDENCE_READ,
+        /** Of a whole object or a part. */
+        BEFORE_WORK_READ,
         AFTER_WRITE,
         BEFORE_DELETE
     }
@@ -167,12 +169,14 @@ final class WatchedStore implements Store {
 
     @Override
     public byte[] read(String path, long offset, int length) throws IOException {
+        reach(Moment.BEFORE_WORK_READ, path);
         return store.read(path, offset, length);
     }
 
     @Override
     public byte[] read(String path) throws IOException {
         reach(Moment.BEFORE_EVIDENCE_READ, path);
+        reach(Moment.BEFORE_WORK_READ, path);
         return store.read(path);
     }
 

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import shardproof.reconcile.Rows.One;
+import shardproof.rules.JoinRule;
 import shardproof.workstore.MemoryStore;
 import shardproof.workstore.Ref;
 import shardproof.workstore.Scratch;
@@ -67,7 +68,7 @@ class ComparerTest {
         assertThat(comparison).returns(true, Comparison::needsJoin).returns(1L, Comparison::repeats);
         assertThat(join.totals()).isEmpty();
         assertThat(explains(comparison, 0, join)).isTrue();
-        assertThat(comparison.isExplainedBy(comparison.attempts().getFirst(), Join.Sums.NONE))
+        assertThat(JoinRule.explainsAll(comparison, comparison.attempts().getFirst(), Join.Sums.NONE))
                 .isFalse();
     }
 
@@ -172,7 +173,7 @@ class ComparerTest {
     }
 
     private static boolean explains(Comparison comparison, int attempt, Join join) {
-        return comparison.isExplainedBy(comparison.attempts().get(attempt), join.sums());
+        return JoinRule.explainsAll(comparison, comparison.attempts().get(attempt), join.sums());
     }
 
     private List<One> rows(int count) {

@@ -2,6 +2,7 @@ package shardproof.control.schedule;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Brings tasks that nobody holds together with workers that wait for one. */
 final class Dispatcher {
@@ -22,6 +24,9 @@ final class Dispatcher {
     private final StragglerDetector stragglers = new StragglerDetector();
     private final WorkerFaults faults;
     private boolean dispatchDue;
+
+    /** The worker that is left to run empty for a task that must run alone. Other jobs would otherwise keep all busy. */
+    private @Nullable KnownWorker draining;
 
     Dispatcher(Executor loop, LongSupplier ticks, WorkerFaults faults) {
         this.faults = faults;
@@ -88,6 +93,12 @@ final class Dispatcher {
         }
     }
 
+    /** For a worker that has left or is lost. */
+    void forget(KnownWorker worker) {
+        faults.forget(worker);
+        draining = worker.equals(draining) ? null : draining;
+    }
+
     void answer(KnownWorker worker) {
         waiting.remove(worker);
         worker.answer();
@@ -133,14 +144,26 @@ final class Dispatcher {
                 worker.grant(toRunAlone.removeFirst(), ticks.getAsLong());
             }
         }
+        chooseDraining();
         for (boolean granted = true; granted && !queue.isEmpty(); ) {
             granted = false;
             for (Iterator<KnownWorker> next = waiting.iterator(); next.hasNext() && !queue.isEmpty(); ) {
                 KnownWorker worker = next.next();
-                granted |= worker.hasRoom() && grantNext(worker, _ -> true);
+                granted |= worker.hasRoom() && grantNext(worker, task -> !worker.equals(draining) || task.lists());
             }
         }
         answerGranted();
+    }
+
+    private void chooseDraining() {
+        Predicate<KnownWorker> fit =
+                worker -> !toRunAlone.isEmpty() && !worker.reserved && faults.mayRun(worker, toRunAlone.getFirst());
+        if (draining == null || !fit.test(draining)) {
+            draining = waiting.stream()
+                    .filter(fit)
+                    .min(Comparator.comparingInt(worker -> worker.leases.size()))
+                    .orElse(null);
+        }
     }
 
     private boolean grantNext(KnownWorker worker, Predicate<OpenTask> wanted) {

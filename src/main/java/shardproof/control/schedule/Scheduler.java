@@ -182,7 +182,7 @@ public final class Scheduler {
         worker.reserved &= worker.leases.stream().anyMatch(OpenTask::runsAlone);
         if (worker.hasLeft()) {
             LOG.info("Worker {} has left, and handed back its tasks", poll.name());
-            faults.forget(worker);
+            dispatcher.forget(worker);
             dropQuestions(worker);
             dispatcher.answer(worker);
             dispatcher.dispatchSoon();
@@ -233,7 +233,7 @@ public final class Scheduler {
             if (ticks - worker.heardAt > LEASE_TICKS) {
                 workers.remove(worker.poll.worker());
                 forgetUnasked(worker);
-                faults.forget(worker);
+                dispatcher.forget(worker);
                 slots -= worker.poll.slots();
                 if (!worker.hasLeft()) {
                     LOG.info("Worker {} is lost, with {} tasks", worker.poll.name(), worker.leases.size());

@@ -28,6 +28,7 @@ import shardproof.reconcile.Offender;
 import shardproof.reconcile.OffenderList;
 import shardproof.reconcile.Side;
 import shardproof.reconcile.Slice;
+import shardproof.rules.JoinRule;
 import shardproof.rules.Judge;
 import shardproof.task.Result;
 import shardproof.task.Task;
@@ -178,37 +179,26 @@ record DrillDown(Session session, TaskFailures failures, ScanStage.Scans archive
         return failures.all(Slice.ALL.split(bytes, joinBytes).stream()
                         .map(slice -> session.run(new Task.Join(subject.shard(), bytes, inputs, slice, cap)))
                         .toList())
-                .thenApply(parts -> {
-                    Outcome outcome = outcome(subject.comparison(), progress.next(), parts);
-                    boolean settled = outcome.exact() || outcome.drilled().offendingKeys() > cap;
-                    return settled || progress.left().size() == 1
-                            ? new Progress(subject, List.of(), outcome)
-                            : progress.afterAttempt(null);
-                });
+                .thenApply(parts -> afterJoin(progress, parts));
     }
 
-    private Outcome outcome(Comparison sides, Attempt attempt, List<Result.Joined> parts) {
+    private Progress afterJoin(Progress progress, List<Result.Joined> parts) {
         Map<Offender.Kind, Long> totals = new EnumMap<>(Offender.Kind.class);
         parts.forEach(part -> part.totals().forEach((kind, count) -> totals.merge(kind, count, Long::sum)));
         long found = totals.values().stream().mapToLong(Long::longValue).sum();
         Join.Sums sums = parts.stream().map(Result.Joined::sums).reduce(Join.Sums.NONE, Join.Sums::plus);
         int cap = session.job.offenderCap();
+        JoinRule.Shown shown = JoinRule.of(progress.subject().comparison(), progress.next(), sums, found, cap);
+        if (!shown.settled() && progress.left().size() > 1) {
+            return progress.afterAttempt(null);
+        }
         OffenderList listed = parts.size() == 1
                 ? parts.getFirst().offenders()
                 : OffenderList.first(parts.stream()
                         .flatMap(part -> part.offenders().read().stream())
                         .limit(cap));
-        // A list that stays within the cap claims to be complete, so its rows must make up the whole difference.
-        boolean claimsAll = found <= cap;
-        boolean exact = sides.isExplainedBy(attempt, sums);
-        Digest difference = sides.source().minus(sides.archive());
-        Digest expected = attempt.bucketRows().plus(claimsAll ? difference : Digest.EMPTY);
-        Digest joined = sums.bucketRows().plus(!claimsAll ? Digest.EMPTY : exact ? difference : sums.difference());
-        return new Outcome(
-                new Judge.Drilled(expected, joined, sums.repeats(), found),
-                listed,
-                found > listed.size() || !exact,
-                totals,
-                exact);
+        boolean truncated = found > listed.size() || !shown.exact();
+        return new Progress(
+                progress.subject(), List.of(), new Outcome(shown.drilled(), listed, truncated, totals, shown.exact()));
     }
 }
