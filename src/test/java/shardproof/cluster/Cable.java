@@ -15,6 +15,7 @@ final class Cable implements Closeable {
     private final Queue<Socket> sockets = new ConcurrentLinkedQueue<>();
     private final AtomicInteger connections = new AtomicInteger();
     private volatile boolean silent;
+    private volatile long mostBytes = Long.MAX_VALUE;
 
     Cable(int targetPort) throws IOException {
         Thread.startVirtualThread(() -> {
@@ -44,12 +45,22 @@ final class Cable implements Closeable {
         silent = true;
     }
 
+    /** A connection that carries more than this one way is forgotten, as by a firewall. The others go on. */
+    void silenceEachConnectionAfter(long bytes) {
+        mostBytes = bytes;
+    }
+
     private void pump(Socket from, Socket to) {
         sockets.add(from);
         byte[] buffer = new byte[1 << 16];
         try {
             to.setTcpNoDelay(true);
+            long carried = 0;
             for (int length; (length = from.getInputStream().read(buffer)) >= 0 && !silent; ) {
+                carried += length;
+                if (carried > mostBytes) {
+                    return;
+                }
                 to.getOutputStream().write(buffer, 0, length);
             }
             if (!silent) {

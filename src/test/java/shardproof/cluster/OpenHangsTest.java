@@ -1,0 +1,128 @@
+package shardproof.cluster;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+
+import com.google.common.io.Closer;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import shardproof.api.Reply;
+import shardproof.api.Request;
+import shardproof.api.Role;
+import shardproof.common.KnownBug;
+
+/** Requests to a healthy leader that get no answer. The waits are for what cannot happen while the bugs are open. */
+@Tag("slow")
+@Timeout(280)
+@Execution(CONCURRENT)
+class OpenHangsTest {
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
+    private static final int READS = 8;
+    private static final int UPLOAD_BYTES = 128 << 20;
+
+    /** More than the kernel buffers on the way, so that a write of it ends only once the node reads the body. */
+    private static final int SENT_BYTES = 48 << 20;
+
+    @Test
+    @KnownBug("stalled uploads hold up every large request, workers' reports included")
+    void aWorkerReportsBesideStalledUploads(@TempDir Path folder) throws Exception {
+        try (var controls = new FakeControls(folder);
+                Closer sockets = Closer.create()) {
+            controls.answer = _ -> new Reply.Done();
+            String report = "{\"worker\":\"w\",\"reports\":[]" + " ".repeat(100_000) + "}";
+            Callable<Integer> finish = () -> controls.send(0, "/v1/finish", controls.token(Role.WORKER), report)
+                    .statusCode();
+            checkState(finish.call() == 200);
+
+            for (int upload = 0; upload < 2; upload++) {
+                begin(controls, sockets, "/v1/import-node", UPLOAD_BYTES, " ".repeat(SENT_BYTES));
+            }
+
+            assertThat(inBackground(finish)).succeedsWithin(PATIENCE).isEqualTo(200);
+        }
+    }
+
+    @Test
+    @KnownBug("abandoned reads of a hanging work store block a credential's other reads")
+    void aReadIsAnsweredBesideAbandonedReadsOfManifests(@TempDir Path folder) throws Exception {
+        var hanging = new CompletableFuture<Reply.Content>();
+        try (var controls = new FakeControls(folder)) {
+            var begun = new Semaphore(0);
+            controls.answer = request -> {
+                begun.release();
+                return request instanceof Request.ManifestNode ? hanging : FakeControls.DEPLOYMENT;
+            };
+            try (Closer sockets = Closer.create()) {
+                String body = "{\"sha256\":\"" + "0".repeat(64) + "\"}";
+                for (int read = 0; read < READS; read++) {
+                    begin(controls, sockets, "/v1/manifest-node", body.length(), body);
+                }
+                begun.acquire(READS);
+            }
+
+            var reply = controls.send(0, "/v1/overview", controls.token(Role.OPERATOR), "{}");
+
+            checkState(reply.statusCode() == 200 || reply.body().contains("too many reads"), reply.body());
+            assertThat(reply.statusCode()).isEqualTo(200);
+        } finally {
+            hanging.cancel(false);
+        }
+    }
+
+    @Test
+    @KnownBug("a request whose connection goes silent is never repeated")
+    void aRequestIsRepeatedOnceItsConnectionIsSilent(@TempDir Path folder) throws Exception {
+        try (var controls = new FakeControls(folder)) {
+            controls.cables.getFirst().silenceEachConnectionAfter(1 << 20);
+            var tooLarge = new Reply.Deployment("x".repeat(2 << 20), "key", List.of(), List.of());
+            var asked = new AtomicBoolean();
+            controls.answer = _ -> asked.getAndSet(true) ? FakeControls.DEPLOYMENT : tooLarge;
+            ClusterClient client = controls.client(Role.OPERATOR);
+
+            var reply = inBackground(() -> client.call(new Request.Overview()));
+
+            try {
+                assertThat(reply).succeedsWithin(PATIENCE).isEqualTo(FakeControls.DEPLOYMENT);
+            } finally {
+                reply.cancel(true);
+            }
+        }
+    }
+
+    /** Sends an operator's request as far as {@code sent} goes, and reads no reply. */
+    private static void begin(FakeControls controls, Closer sockets, String path, int lengthBytes, String sent)
+            throws IOException {
+        URI url = URI.create(controls.url(0));
+        Socket plain = sockets.register(new Socket(url.getHost(), url.getPort()));
+        Socket socket = controls.credential(Role.OPERATOR)
+                .clientTls()
+                .getSocketFactory()
+                .createSocket(plain, url.getHost(), url.getPort(), false);
+        String head = "POST %s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+                .formatted(path, controls.token(Role.OPERATOR), lengthBytes);
+        socket.getOutputStream().write((head + sent).getBytes(UTF_8));
+    }
+
+    private static <T> Future<T> inBackground(Callable<T> call) {
+        var task = new FutureTask<>(call);
+        Thread.ofPlatform().daemon().start(task);
+        return task;
+    }
+}

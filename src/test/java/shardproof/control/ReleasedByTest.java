@@ -1,0 +1,52 @@
+package shardproof.control;
+
+import static com.google.common.base.Preconditions.checkState;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.Base64;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import shardproof.api.Api;
+import shardproof.api.Request;
+import shardproof.common.Json;
+import shardproof.worker.Worker;
+
+/** Whom a receipt names. No worker runs until all requests are made, so they wait behind the first. */
+class ReleasedByTest extends OnSite {
+    @Test
+    void aReceiptNamesWhoAskedForTheRelease() throws IOException {
+        assertThat(releasedByAfter("operator")).isEqualTo("ana");
+    }
+
+    @Test
+    void aReceiptNamesNoBystander() throws IOException {
+        assertThat(releasedByAfter("operator", "bob")).isEqualTo("ana");
+    }
+
+    /** Each of the others verifies shard 1, and then ana releases shard 0. */
+    private String releasedByAfter(String... others) throws IOException {
+        try (var leader = new LoneLeader(site)) {
+            Api api = new DirectApi(leader.control, request -> request);
+            site.use(api);
+            for (String other : others) {
+                leader.control
+                        .handle(other, new Request.Verify(site.job(), null, List.of(1), false, false))
+                        .join();
+            }
+            long run = leader.control
+                    .handle("ana", new Request.Verify(site.job(), null, List.of(0), false, true))
+                    .join()
+                    .run();
+            try (var _ = Worker.start("w", api, site.store, site.path("spool"), 2)) {
+                checkState(site.finish(run).shards().getFirst().released());
+            }
+            String receipt = site.call(new Request.Documents("notes", 0)).receipt();
+            String payload = Json.MAPPER.readTree(receipt).required("payload").asString();
+            return Json.MAPPER
+                    .readTree(Base64.getDecoder().decode(payload))
+                    .requiredAt("/predicate/releasedBy")
+                    .asString();
+        }
+    }
+}
