@@ -118,7 +118,8 @@ public final class ReleaseCheck {
     }
 
     private CompletableFuture<Reply.Checked> run() {
-        return CompletableFuture.allOf(inspectManifests(), inspectStorage(), inspectSides(), confirmSources())
+        return session.checks
+                .after(CompletableFuture.allOf(inspectManifests(), inspectStorage(), inspectSides(), confirmSources()))
                 .thenCompose(inspected -> {
                     patience.require();
                     return detector.listAndRecord(

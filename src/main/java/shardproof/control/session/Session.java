@@ -41,6 +41,10 @@ public final class Session {
     public final Log log;
     public final Scheduler scheduler;
     public final Alarms alarms = new Alarms();
+
+    /** The checks that have yet to ask for their listing. */
+    public final Cohort checks = new Cohort(alarms);
+
     public final TaskCache tasks;
     public final ScanCache scans;
 
