@@ -9,6 +9,9 @@
 **Fix.** In a request, `true` stands for the path, snapshot or settings of the source before. Stored and hashed jobs are unchanged. A higher limit
 would have let any reader fill the leader's heap.
 
+The test showed a second bug when it was run without the fix: a node that refused a body halfway hung up, and the client sent it again for ever. The node
+now reads such a body to its end before it answers.
+
 **Cost.** Older nodes do not understand the new client's requests.
 
 **Test.** `WideJobTest`.

@@ -1,6 +1,7 @@
 package shardproof.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.Role;
+import shardproof.common.BadInputException;
 import shardproof.common.Json;
 import shardproof.job.Job;
 import shardproof.job.SideSettings;
@@ -22,6 +24,24 @@ import shardproof.job.SideSettings;
 /** A job repeats its source's settings for each shard, and must fit in a request all the same. */
 @Timeout(120)
 class WideJobTest {
+    @Test
+    void aJobWithTooManyValuesOfItsOwnIsRefusedAndNotSentForEver(@TempDir Path folder) throws IOException {
+        Job job = Samples.JOB.withSources(IntStream.range(0, Job.MAX_SHARDS)
+                .mapToObj(shard -> IntStream.range(0, 200)
+                        .mapToObj(each -> "c" + shard + "_" + each)
+                        .toList())
+                .map(names -> new Job.Source(
+                        "/source/{shard}/", null, null, new SideSettings(null, Map.of(), names, List.of())))
+                .toList());
+
+        try (var controls = new FakeControls(folder)) {
+            assertThatThrownBy(() -> controls.client(Role.OPERATOR)
+                            .call(new Request.Verify(job, null, List.of(0), false, false)))
+                    .isInstanceOf(BadInputException.class)
+                    .hasMessageContaining("exceeds");
+        }
+    }
+
     @Test
     void aJobOfTheMostShardsArrivesWhole(@TempDir Path folder) throws IOException {
         List<String> names =

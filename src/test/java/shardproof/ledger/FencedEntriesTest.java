@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import shardproof.api.Event;
 import shardproof.common.BadInputException;
 import shardproof.common.Code;
+import shardproof.common.KnownBug;
 import shardproof.common.Refusal;
 import shardproof.job.SideSettings;
 import shardproof.reconcile.Digest;
@@ -152,6 +153,18 @@ class FencedEntriesTest {
 
         test.apply(new Command.RecordRelease("other", List.of(new Command.Receipted(0, 0, "receipt")), 0, STAMP));
         assertThat(test.verdict(NAME, 0)).isEqualTo(VOID);
+    }
+
+    @Test
+    @KnownBug("another job's release voids a MISMATCH under a similar key, though no file changed")
+    void aReleaseFromAnotherArchiveLeavesAMismatch() {
+        test.decide(NAME, 0, MISMATCH);
+        test.submit(job("other", 1, 10));
+        test.decide("other", 0, VERIFIED);
+
+        test.apply(new Command.RecordRelease("other", List.of(new Command.Receipted(0, 0, "receipt")), 0, STAMP));
+
+        assertThat(test.verdict(NAME, 0)).isEqualTo(MISMATCH);
     }
 
     @Test

@@ -57,6 +57,22 @@ class PassedOverColumnTest {
                 .isNotNull();
     }
 
+    @Test
+    void aFolderThatStaysMayBecomeOptional() {
+        Job released = archive("/archive/{body}/", SideSettings.NONE);
+
+        assertThat(refusal(released, released, optional(released))).isNull();
+    }
+
+    @Test
+    void aReleaseWithoutTermsOrWithoutItsShardIsLeftToTheOtherRules() {
+        Release release = Samples.release(JOB);
+        var withoutTerms = new Release(release.basis(), release.certificate(), release.receipt(), null, null);
+
+        assertThat(EditRule.readingRefusal(JOB, optional(JOB), new TreeMap<>(Map.of(1, withoutTerms, 2, release))))
+                .isNull();
+    }
+
     private static @Nullable String refusal(Job released, Job before, Job after) {
         return EditRule.readingRefusal(before, after, new TreeMap<>(Map.of(1, Samples.release(released))));
     }

@@ -48,7 +48,9 @@ class ReleaseOrderTest {
         Release older = release("here", 1, FEW, false);
         Release again = release("there", 3, FEW, false);
         Release grown = release("there", 2, MORE, false);
+        Release undated = Samples.release(JOB, FEW, "unreadable");
 
+        assertThat(ReleaseOrder.merge(List.of(older), List.of(undated))).containsExactly(undated, older);
         assertThat(ReleaseOrder.merge(List.of(again), List.of(older))).containsExactly(older, again);
         assertThat(ReleaseOrder.merge(List.of(again, grown), List.of(older))).containsExactly(older, again, grown);
         assertThat(ReleaseOrder.merge(List.of(older), List.of(again, grown))).containsExactly(older, again, grown);

@@ -59,6 +59,7 @@ final class RequestReader {
             .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
             .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .disable(StreamReadFeature.AUTO_CLOSE_SOURCE)
             .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
             .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
             .addModule(Ditto.module())
@@ -111,7 +112,14 @@ final class RequestReader {
 
     private Request<?> parse(HttpExchange exchange, int lengthBytes, Class<?> type, Role caller) throws IOException {
         if (caller != Role.WORKER && caller != Role.READER) {
-            return parse(STRICT, exchange.getRequestBody(), type);
+            try {
+                return parse(STRICT, exchange.getRequestBody(), type);
+            } catch (HttpFailure | BadInputException refusal) {
+                // A sender that is still writing would take the refusal for a broken connection, and try again for
+                // ever.
+                ByteStreams.exhaust(exchange.getRequestBody());
+                throw refusal;
+            }
         }
         byte[] body = new byte[lengthBytes];
         ByteStreams.readFully(exchange.getRequestBody(), body);
