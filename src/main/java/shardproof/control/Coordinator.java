@@ -54,7 +54,7 @@ final class Coordinator implements Service {
         this.environment = environment;
         this.ledger = ledger;
         this.log = log;
-        scheduler = new Scheduler(environment.loop());
+        scheduler = new Scheduler(environment.loop(), resume);
         evidence = new EvidenceStore(environment.store(), environment.workFolder());
         intake = new Intake(environment, ledger, log, evidence, alarms);
         audits = new Audits(environment, ledger, intake, alarms);

@@ -26,6 +26,9 @@ final class OpenTask {
 
     int losses;
 
+    /** How often the work store, or the disk of its worker, has refused it. */
+    int refusedWrites;
+
     /** The input file that it was last known to read. */
     @Nullable
     String file;

@@ -39,6 +39,8 @@ public final class Scheduler {
 
     private static final int LOSSES_TO_REFUSE = 5;
 
+    private static final int REFUSED_WRITES_TO_GIVE_UP = 30;
+
     private final Dispatcher dispatcher;
     private final Map<String, OpenTask> tasks = new LinkedHashMap<>();
     private final Set<OpenTask> stalled = new LinkedHashSet<>();
@@ -52,10 +54,17 @@ public final class Scheduler {
     private final WorkerFaults faults = new WorkerFaults(() -> (int) present().count());
 
     private long ticks;
+    private final boolean waitsForRoom;
     private long submitted;
     private int slots;
 
     public Scheduler(Executor loop) {
+        this(loop, true);
+    }
+
+    /** Under {@code --state} nobody makes room while the command holds the folder, so it does not wait for that. */
+    public Scheduler(Executor loop, boolean waitsForRoom) {
+        this.waitsForRoom = waitsForRoom;
         dispatcher = new Dispatcher(loop, () -> ticks, faults);
     }
 
@@ -330,6 +339,11 @@ public final class Scheduler {
 
     private void stalled(OpenTask task, KnownWorker worker, Result.Stalled stall) {
         Code workerFault = stall.workerFault();
+        boolean ownDisk = workerFault == null ? !stall.storeDown() : workerFault == Code.WORK_STORE;
+        if (!waitsForRoom && ownDisk && ++task.refusedWrites > REFUSED_WRITES_TO_GIVE_UP) {
+            fail(task, Result.Refused.of(new Refusal(Code.WORK_STORE, stall.cause())));
+            return;
+        }
         if (workerFault != null) {
             faults.setAside(worker, task.job(), stall.cause(), ticks);
             // A full disk is waited out, like a full work store.

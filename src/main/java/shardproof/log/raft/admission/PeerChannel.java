@@ -19,6 +19,7 @@ final class PeerChannel {
     private final Supplier<ManagedChannel> dial;
     private final Stopwatch silence = Stopwatch.createUnstarted();
     private Duration patience = SHORTEST_PATIENCE;
+    private Duration roundTrip = Duration.ZERO;
     private @Nullable ManagedChannel channel;
 
     PeerChannel(Supplier<ManagedChannel> dial) {
@@ -33,7 +34,13 @@ final class PeerChannel {
         return channel;
     }
 
-    synchronized void answered() {
+    /** A moving average over the requests that were answered. */
+    synchronized Duration roundTrip() {
+        return roundTrip;
+    }
+
+    synchronized void answered(Duration took) {
+        roundTrip = roundTrip.multipliedBy(3).plus(took).dividedBy(4);
         silence.reset().start();
         patience = SHORTEST_PATIENCE;
     }

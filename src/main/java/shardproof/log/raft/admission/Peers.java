@@ -3,6 +3,7 @@ package shardproof.log.raft.admission;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.ImmutableSortedMap;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
@@ -121,6 +122,16 @@ public final class Peers implements AutoCloseable {
                 .collect(joining());
     }
 
+    /** How long the quickest peers that make a majority with this node have lately taken to answer. */
+    public Duration roundTrip() {
+        return channels.values().stream()
+                .map(PeerChannel::roundTrip)
+                .filter(Duration::isPositive)
+                .sorted()
+                .limit(config.majority() - 1L)
+                .reduce(Duration.ZERO, (_, slower) -> slower);
+    }
+
     /** The states of those that answer in time. */
     public List<PeerState> askAll(PeerStateRequest.@Nullable CatchUp catchUp) {
         return ask(config.others(), catchUp);
@@ -144,10 +155,11 @@ public final class Peers implements AutoCloseable {
         PeerChannel peer = channels.computeIfAbsent(
                 name, _ -> new PeerChannel(() -> connect(requireNonNull(addresses.get(name)))));
         ManagedChannel channel = peer.get();
+        var took = Stopwatch.createStarted();
         return call(name, channel, catchUp, status -> {
                     note(name, status);
                     switch (status.getCode()) {
-                        case OK, FAILED_PRECONDITION -> peer.answered();
+                        case OK, FAILED_PRECONDITION -> peer.answered(took.elapsed());
                         case DEADLINE_EXCEEDED -> peer.timedOut(channel);
                         default -> peer.failed(channel);
                     }

@@ -2,17 +2,12 @@ package shardproof.log.raft.ratis;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
-import java.lang.reflect.Field;
-import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.AwaitToRun;
 
-/**
- * Closes a running Ratis server, around two places where that can hang. Ratis has no public way to either, so this
- * reaches for its private members, and {@code ClosingTest} fails if an upgrade moves them.
- */
+/** Closes a running Ratis server, around two places where that can hang. */
 final class RatisCloser {
     private static final Duration APPLY_WAIT = Duration.ofSeconds(2);
 
@@ -20,41 +15,21 @@ final class RatisCloser {
 
     static void close(RaftServer server, RaftServer.Division division) throws IOException {
         // The log would join its cache's evictor while it holds the lock that the evictor waits for.
-        ((AwaitToRun) field(division.getRaftLog(), "cacheEviction")).close();
+        ((AwaitToRun) RatisInternals.get(division.getRaftLog(), "cacheEviction")).close();
 
         // Ratis waits until all that is committed has been applied, even if its thread can apply nothing more. The next
         // run applies those entries anyway, and the close still waits for that thread to end.
-        Object applier = call(field(division, "state"), "getStateMachineUpdater");
+        Object applier = RatisInternals.call(RatisInternals.get(division, "state"), "getStateMachineUpdater");
         var closed = new CountDownLatch(1);
         Thread.ofPlatform().name("log-closer").daemon().start(() -> {
             while (!Uninterruptibles.awaitUninterruptibly(closed, APPLY_WAIT)) {
-                call(applier, "stop");
+                RatisInternals.call(applier, "stop");
             }
         });
         try {
             server.close();
         } finally {
             closed.countDown();
-        }
-    }
-
-    private static Object field(Object owner, String name) {
-        try {
-            Field field = owner.getClass().getDeclaredField(name);
-            field.setAccessible(true);
-            return field.get(owner);
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("Ratis has changed", e);
-        }
-    }
-
-    private static Object call(Object owner, String name) {
-        try {
-            Method method = owner.getClass().getDeclaredMethod(name);
-            method.setAccessible(true);
-            return method.invoke(owner);
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("Ratis has changed", e);
         }
     }
 }

@@ -67,6 +67,7 @@ public final class RatisServer implements AutoCloseable {
     private final RaftGroupId group;
     private final RaftServer server;
     private final RaftServer.Division division;
+    private final ElectionTimeouts timeouts;
     private final ShutdownConnectionFilter shutdownFilter = new ShutdownConnectionFilter();
     private final LeaderStallDetector stallDetector = new LeaderStallDetector(Ticker.systemTicker());
     private final ClientId client = ClientId.randomId();
@@ -114,6 +115,7 @@ public final class RatisServer implements AutoCloseable {
                 .setStateMachine(machine)
                 .build();
         this.division = server.getDivision(group);
+        this.timeouts = ElectionTimeouts.install(division);
     }
 
     /** Loads the disk and listens. */
@@ -143,6 +145,11 @@ public final class RatisServer implements AutoCloseable {
     /** Whether a failed write has emptied the {@link TermFile}. The next run refills it, once the disk has room. */
     public boolean hasLostItsTerm() throws IOException {
         return termFile.isEmptied();
+    }
+
+    /** Gives elections, and a leader's followers, that much more time than the settings do. */
+    public void extendTimeouts(Duration extra) {
+        timeouts.extendBy(extra);
     }
 
     /** Marks this run as failed, so that the supervisor stops it and starts another. */

@@ -20,6 +20,7 @@ import shardproof.log.raft.ReplicaConfig;
 final class ReplicaFolder implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaFolder.class);
     private static final String DAMAGED = "set-aside-damaged";
+    private static final String EMPTY = "set-aside-empty";
     private static final int PROBE_BYTES = 8 << 20;
 
     /** See {@link PeerState} for the fields. */
@@ -84,12 +85,27 @@ final class ReplicaFolder implements Closeable {
 
     /** Starts with an empty log in an epoch that another node began. */
     void adopt(Epoch epoch, boolean keepOldLog) throws IOException {
-        setAside(keepOldLog ? "set-aside-epoch-" + member.epoch().id() : "set-aside-empty", epoch);
+        setAside(keepOldLog ? "set-aside-epoch-" + member.epoch().id() : EMPTY, epoch);
     }
 
+    /** The cause may lie outside the files, so no earlier log that was set aside is given up for this one. */
     void setAsideDamaged(String fault) throws IOException {
-        LOG.warn("{} is damaged: {}. It is moved to {}, and this node starts empty.", root(), fault, DAMAGED);
-        setAside(DAMAGED, member.epoch());
+        String name = DAMAGED;
+        for (int number = 2; Files.exists(root().resolveSibling(name)); number++) {
+            name = DAMAGED + "-" + number;
+        }
+        LOG.warn("{} is damaged: {}. It is moved to {}, and this node starts empty.", root(), fault, name);
+        setAside(name, member.epoch());
+    }
+
+    /** A folder that has never caught up is not worth keeping each time that its load fails. */
+    void setAsideUnloadable(String fault) throws IOException {
+        if (member.joined()) {
+            setAsideDamaged(fault);
+        } else {
+            LOG.warn("{} cannot be loaded: {}. This node starts empty.", root(), fault);
+            setAside(EMPTY, member.epoch());
+        }
     }
 
     /** Tells a full or broken disk from damaged files. */

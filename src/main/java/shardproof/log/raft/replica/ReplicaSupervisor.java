@@ -59,6 +59,7 @@ final class ReplicaSupervisor {
     private final Stopwatch running = Stopwatch.createUnstarted();
     private final Stopwatch standing = Stopwatch.createStarted();
     private final FollowerLagDetector lag = new FollowerLagDetector(Ticker.systemTicker());
+    private final ElectionBackOff backOff = new ElectionBackOff(Ticker.systemTicker());
     private final AdmissionSeeker seeker;
     private final PeerConnections connections;
     private @Nullable RestartState restartState;
@@ -177,7 +178,7 @@ final class ReplicaSupervisor {
             throw new IOException(cause.toString(), failure);
         }
         if (failedToLoad) {
-            folder.setAsideDamaged(cause.toString());
+            folder.setAsideUnloadable(cause.toString());
             founding = false;
         }
         failedToLoad = !failedToLoad;
@@ -217,6 +218,7 @@ final class ReplicaSupervisor {
         }
         List<PeerState> states = peers.askAll(current.isOpen() || !seeker.mayAsk(isEarly()) ? null : catchUp(current));
         marks.meet(states);
+        ratis.extendTimeouts(backOff.next(ratis.leader().isPresent(), peers.roundTrip()));
         connections.renew(ratis, states);
         PeerState own = current.state();
         Optional<Epoch> newer = Admission.superseding(config.majority(), own, states);

@@ -7,6 +7,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -20,6 +21,7 @@ final class Link implements AutoCloseable {
     private final AtomicBoolean stalling = new AtomicBoolean();
     private volatile InetSocketAddress target;
     private volatile boolean frozen;
+    private volatile Duration delay = Duration.ZERO;
     private volatile RateLimiter bandwidth;
 
     Link() throws IOException {
@@ -42,6 +44,10 @@ final class Link implements AutoCloseable {
     /** That one connection carries nothing more, and stays open. */
     void stallNextLargeTransfer() {
         stalling.set(true);
+    }
+
+    void delay(Duration each) {
+        delay = each;
     }
 
     void limit(long bytesPerSecond) {
@@ -98,6 +104,12 @@ final class Link implements AutoCloseable {
                 if (bytes > LARGE_BYTES && stalling.getAndSet(false)) {
                     from.getInputStream().transferTo(OutputStream.nullOutputStream());
                     return;
+                }
+                if (delay.isPositive()) {
+                    Thread.sleep(delay);
+                    // What came meanwhile is not delayed twice.
+                    bytes += from.getInputStream()
+                            .read(buffer, bytes, Math.min(from.getInputStream().available(), buffer.length - bytes));
                 }
                 while (frozen) {
                     Thread.sleep(10);

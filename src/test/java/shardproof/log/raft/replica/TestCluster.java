@@ -344,6 +344,10 @@ public final class TestCluster implements AutoCloseable {
         }
     }
 
+    void delayLinks(Duration each) {
+        Arrays.stream(links).flatMap(Arrays::stream).forEach(link -> link.delay(each));
+    }
+
     void limitLinks(long bytesPerSecond) {
         Arrays.stream(links).flatMap(Arrays::stream).forEach(link -> link.limit(bytesPerSecond));
     }
