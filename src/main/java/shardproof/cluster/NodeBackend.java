@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -108,8 +109,11 @@ final class NodeBackend implements LeadershipListener, Backend, Closeable {
         if (!health.open()) {
             return waiting(health.detail(), health.needsRecovery());
         }
-        return running.leader()
-                .filter(leader -> !leader.equals(name))
+        Optional<String> known = running.leader();
+        if (known.isPresent() && running.isRejoining()) {
+            return waiting("This node is catching up.", false);
+        }
+        return known.filter(leader -> !leader.equals(name))
                 .map(leader -> new NodeHealth(name, NodeHealth.State.FOLLOWER, "follows " + leader, servers(), null))
                 .orElseGet(() -> waiting(health.detail().isEmpty() ? "knows no leader" : health.detail(), false));
     }

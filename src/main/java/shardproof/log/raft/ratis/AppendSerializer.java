@@ -39,6 +39,7 @@ final class AppendSerializer implements ServerInterceptor {
 
     private final Supplier<RaftServer.Division> division;
     private final RatisMachine machine;
+    private final Rejoining rejoining;
 
     /** Held from the check of a request's term until its entries are in the log's memory, where a vote sees them. */
     private final Lock turn = new ReentrantLock(true);
@@ -49,7 +50,8 @@ final class AppendSerializer implements ServerInterceptor {
     /** The term of the latest leader that was told of stored entries, and the highest index that it was told. */
     private volatile Position acknowledged = Position.EMPTY;
 
-    AppendSerializer(Supplier<RaftServer.Division> division, RatisMachine machine) {
+    AppendSerializer(Supplier<RaftServer.Division> division, RatisMachine machine, Rejoining rejoining) {
+        this.rejoining = rejoining;
         this.machine = machine;
         this.division = division;
     }
@@ -76,7 +78,9 @@ final class AppendSerializer implements ServerInterceptor {
                     inTurn(() -> super.onMessage(message));
                 } else if (!failed) {
                     try {
+                        rejoining.hear(append);
                         var reply = append.getEntriesCount() == 0 ? heartbeat(append) : store(append);
+                        rejoining.answer(append, reply);
                         if (reply.getResult() == AppendResult.INCONSISTENCY
                                 && append.hasPreviousLog()
                                 && append.getPreviousLog().getIndex() <= append.getLeaderCommit()) {

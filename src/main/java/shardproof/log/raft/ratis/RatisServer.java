@@ -68,6 +68,7 @@ public final class RatisServer implements AutoCloseable {
     private final RaftServer server;
     private final RaftServer.Division division;
     private final ElectionTimeouts timeouts;
+    private final Rejoining rejoining = new Rejoining();
     private final ShutdownConnectionFilter shutdownFilter = new ShutdownConnectionFilter();
     private final LeaderStallDetector stallDetector = new LeaderStallDetector(Ticker.systemTicker());
     private final ClientId client = ClientId.randomId();
@@ -98,7 +99,7 @@ public final class RatisServer implements AutoCloseable {
         GrpcConfigKeys.Server.setServicesCustomizer(
                 parameters,
                 (builder, _) -> front.apply(builder.addTransportFilter(shutdownFilter)
-                        .intercept(new AppendSerializer(this::division, machine))));
+                        .intercept(new AppendSerializer(this::division, machine, rejoining))));
         // Ratis dials the first address it is given for a name, so these win over older ones in the log.
         List<RaftPeer> peers = config.peers().entrySet().stream()
                 .map(peer -> RaftPeer.newBuilder()
@@ -131,6 +132,11 @@ public final class RatisServer implements AutoCloseable {
     /** The node that this one takes to lead, which may be out of date. */
     public Optional<String> leader() {
         return Optional.ofNullable(info().getLeaderId()).map(Object::toString);
+    }
+
+    /** See {@link Rejoining}. */
+    public boolean isRejoining() {
+        return rejoining.isBehind() && info().isFollower();
     }
 
     public Optional<String> failure() {

@@ -96,6 +96,12 @@ public final class ReplicatedLog implements AutoCloseable {
                 .flatMap(replica -> replica.ratis().leader());
     }
 
+    /** Whether this node follows a leader whose committed entries it has yet to fetch. */
+    public boolean isRejoining() {
+        Replica replica = supervisor.replica();
+        return replica != null && replica.ratis().isRejoining();
+    }
+
     /** Where each node's log is reached now, as {@code host:port} by name. */
     public Map<String, String> addresses() {
         return peers.addresses();

@@ -73,6 +73,27 @@ class CatchUpTest {
         }
     }
 
+    /** Heartbeats have a connection of their own, and so reach it before the entries do. */
+    @Test
+    @Execution(CONCURRENT)
+    void aFollowerThatWasCutOffIsRejoiningUntilItHasTheEntries() throws IOException {
+        try (var cluster = new TestCluster(root, 3).start()) {
+            cluster.agreed();
+            Node leader = cluster.write();
+            Node node = cluster.besides(leader).getFirst();
+            cluster.await("it to be in step", () -> !node.replica.isRejoining());
+            node.isolate(true);
+            cluster.write(padded("missed", 100_000));
+            TestCluster.sleep(1500);
+            cluster.limitLinks(20_000);
+            cluster.heal();
+            cluster.await("it to hear of the entry", node.replica::isRejoining);
+            cluster.await(
+                    "it to be in step again",
+                    () -> node.machine.entries().contains("missed") && !node.replica.isRejoining());
+        }
+    }
+
     /** Ratis deletes the newest of the segments that a snapshot covers first. */
     @Test
     @Execution(CONCURRENT)
