@@ -57,6 +57,7 @@ class WorkStoreFaultsTest {
                 node.start();
             }
             cluster.await("a decision", () -> away.isOpen() || says(away, LATER_ENTRY));
+            assertThat(away.isOpen()).isFalse();
             assertThat(cluster.start().agreed()).containsExactly("verdict", "early", "release");
         }
     }
