@@ -1,5 +1,7 @@
 # Confirming that a row is absent
 
+Since 0.6.0, [every scanned byte is confirmed](confirmed-reads.md), which replaces the confirming reads described here.
+
 ## The problem
 
 0.4.0 documented a false VERIFIED. In a file with no checksum, one wrong bit moves a row out of the range, or to another shard where the

@@ -1,5 +1,7 @@
 # Reading once
 
+Since 0.6.0, [every scanned byte is confirmed](confirmed-reads.md), which replaces the confirming reads described here.
+
 ## The problem
 
 A source in the order of time has rows of every bucket in every file, so one bad row had the shard's whole source read again. 0.3.0 read 1.64

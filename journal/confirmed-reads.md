@@ -1,0 +1,25 @@
+# Every scanned byte is confirmed
+
+This replaces the designs of [reading-once.md](reading-once.md) and [hidden-rows.md](hidden-rows.md), as far as they confirm reads.
+
+Three mechanisms read files again where a bad read could cause a false alarm: in the scan for faults and misplaced rows, before a key
+was called absent, and before released rows were called lost. None covered a bad read that makes a shard look clean, or a wrong SHA-256
+in a manifest, because nothing marks such a read.
+
+Now `InputReader` hands a scan only bytes that matched the store's checksum, or that two reads in a row agreed on by SHA-256. After four
+reads without that, the file is `file-unstable`. All three mechanisms are gone. The confirmation lies inside the scan, so a kept scan
+is confirmed, and no finished work is done again.
+
+- On Linux on x86-64, a local file is dropped from the page cache between the reads, or the second would only echo the first. That
+  also starts the write-back of mapped pages. Dirty pages, tmpfs, ZFS's own cache and a server's cache are not dropped.
+- A local file too large for memory is read twice for its SHA-256, and a third time for the parse. That read is held to 64 bits of
+  each block's SHA-256, since a CRC-32C always misses certain patterns.
+- The gate reads a shard's local source files once more, against the manifest, before they may be deleted.
+
+**Lost: a second pass after the scan.** It would be further from the first read in time, but needs a kept task of its own, and a way
+to take back a bad read's rows. **Lost: confirming only at the release,** which leaves a signed verdict wrong. **Not done: reading
+a local archive at the gate,** which would read files that mix shards once for every release. Audits do that.
+
+**Cost.** Files without a store's checksum are fetched and hashed twice, which doubles their requests and traffic. Local files come
+from the disk even if they were cached. `bytesRead` and `filesRead` leave the confirming read out. The time has not been measured: a trial
+on a busy machine varied more between runs than between the builds.
