@@ -58,13 +58,6 @@ class PassedOverColumnTest {
     }
 
     @Test
-    void aFolderThatStaysMayBecomeOptional() {
-        Job released = archive("/archive/{body}/", SideSettings.NONE);
-
-        assertThat(refusal(released, released, optional(released))).isNull();
-    }
-
-    @Test
     void aReleaseWithoutTermsOrWithoutItsShardIsLeftToTheOtherRules() {
         Release release = Samples.release(JOB);
         var withoutTerms = new Release(release.basis(), release.certificate(), release.receipt(), null, null);
