@@ -110,14 +110,19 @@ public record Clearance(Job job, Kind kind, List<Source> sources) {
 
     /** The archive's path today, and as it was when the sources were cleared. */
     public List<String> archivePaths() {
-        Stream<String> certified = kind.exact()
-                ? Stream.of()
-                : sources.stream()
-                        .flatMap(source -> certificate(source).stream())
-                        .map(Certificate::archivePath);
-        return Stream.concat(Stream.of(job.archivePath(), kind.terms().archivePath()), certified)
+        return Stream.concat(Stream.of(job.archivePath()), archivePathsThen().stream())
                 .distinct()
                 .toList();
+    }
+
+    /** Empty if neither the terms nor a certificate tell. */
+    List<String> archivePathsThen() {
+        return kind.exact()
+                ? List.of(kind.terms().archivePath())
+                : sources.stream()
+                        .flatMap(source -> certificate(source).stream())
+                        .map(Certificate::archivePath)
+                        .toList();
     }
 
     /** A time by which every source file had been made. {@code lastListing} serves where a certificate is unknown. */
@@ -149,7 +154,7 @@ public record Clearance(Job job, Kind kind, List<Source> sources) {
     private static Stream<Map.Entry<Kind, Source>> releases(ShardState state, Terms today) {
         Release last = state.release();
         if (last == null) {
-            return Stream.of();
+            return Stream.empty();
         }
         ShardState.Holding holding = state.holding();
         String archive = holding != null ? holding.archiveNode() : last.basis().archiveNode();
@@ -181,7 +186,7 @@ public record Clearance(Job job, Kind kind, List<Source> sources) {
         if (verified == null
                 || EarlierRows.onlyReleasedRows(state)
                 || permits.stream().anyMatch(permit -> permit.basis().manifest().equals(verified.manifest()))) {
-            return Stream.of();
+            return Stream.empty();
         }
         Decision decision = state.decision();
         if (decision == null || decision.verdict() != Verdict.VERIFIED) {
@@ -190,7 +195,7 @@ public record Clearance(Job job, Kind kind, List<Source> sources) {
         }
         Decision.Basis basis = Objects.requireNonNull(decision.basis());
         return state.hasReleased(basis.source())
-                ? Stream.of()
+                ? Stream.empty()
                 : Stream.of(Map.entry(kind, source(basis, List.of(basis.archiveNode()), decision.statement())));
     }
 

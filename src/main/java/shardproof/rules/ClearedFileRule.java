@@ -21,8 +21,7 @@ public record ClearedFileRule(Job job, Clearance earlier) {
     public boolean needsSearch() {
         Clearance.Kind kind = earlier.kind();
         return kind.grounds() != Clearance.Grounds.VERDICT
-                && !(kind.exact()
-                        && archive().startsWith(Locations.topFolder(kind.terms().archivePath())))
+                && !isOwnArchive()
                 && !Collections.disjoint(
                         namesHere(), ChainRule.knownNames(kind.terms().columns(), kind.settings()));
     }
@@ -68,8 +67,14 @@ public record ClearedFileRule(Job job, Clearance earlier) {
                                 + " the work store's evidence/. Or copy this archive to a new folder, and verify that");
     }
 
+    private boolean isOwnArchive() {
+        List<String> then = earlier.archivePathsThen();
+        return !then.isEmpty() && then.stream().map(Locations::topFolder).allMatch(archive()::startsWith);
+    }
+
     private boolean liesInArchive(Span span) {
-        return span.first().startsWith(archive()) || span.last().startsWith(archive()) || span.holds(archive());
+        // Otherwise the folder's own name lies within the span.
+        return span.first().startsWith(archive()) || span.mayOverlap(new Span("", 0, archive(), archive()));
     }
 
     private Set<String> namesHere() {

@@ -116,6 +116,10 @@ final class RandomOperator {
         int shard = step.shard() % job.job().shardCount();
         int pick = step.pick();
         switch (step.action()) {
+            case MIGRATE -> {
+                verify(List.of(shard));
+                count(new RandomOperatorMigration(files, data, service).run(job, shard, pick));
+            }
             case VERIFY -> verify(scope(shard, pick));
             case RELEASE -> release(scope(shard, pick), pick % 5 != 4);
             case DELETE_PRINTED -> deletePrinted(pick);

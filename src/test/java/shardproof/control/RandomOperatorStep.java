@@ -94,7 +94,8 @@ record RandomOperatorStep(Action action, int shard, int pick) {
         INTERRUPT(3),
         PAUSE(4),
         RELEASE_TWO_JOBS(2),
-        LOSE_WORK_STORE(2);
+        LOSE_WORK_STORE(2),
+        MIGRATE(3);
 
         static final Action FIRST_EDIT = SOURCE_PATH;
         static final Action LAST_EDIT = SNAPSHOT;

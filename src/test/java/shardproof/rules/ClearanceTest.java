@@ -120,6 +120,7 @@ class ClearanceTest {
         assertThat(only(Samples.released(old)).archivePaths()).containsExactly("/archive/", "/first/");
         assertThat(only(Samples.released(old.withTerms(Samples.terms(moved)))).archivePaths())
                 .containsExactly("/archive/", "/second/");
+        assertThat(only(Samples.released(old)).archivePathsThen()).containsExactly("/first/");
         assertThat(only(Samples.released(old)).madeBefore(listed)).isEqualTo(at);
         assertThat(only(VERIFIED_ONCE).madeBefore(listed)).isEqualTo(listed);
         assertThat(only(Samples.pending().withVerified("root", ROWS)).madeBefore(listed))

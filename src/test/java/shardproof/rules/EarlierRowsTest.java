@@ -26,6 +26,11 @@ class EarlierRowsTest {
     private static final ShardState VERIFIED = pending().withVerified("root", ROWS);
 
     @Test
+    void aRestoredLedgerMayLackTheReleaseOfAnAlteredRow() {
+        assertThat(EarlierRows.whyKeepAltered(Samples.JOB, 0, true, List.of())).contains("restored");
+    }
+
+    @Test
     void underTheSamePlacingAReleaseConcernsOnlyItsOwnShard() {
         assertThat(EarlierRows.releases(JOB, 1, releasing(JOB))).containsExactly(release(JOB));
         assertThat(EarlierRows.releases(JOB, 0, releasing(JOB))).isEmpty();
