@@ -248,9 +248,7 @@ public sealed interface Task<R extends Result> {
             /** The same path, or the same local file, whatever has been done to its name, mode or times. */
             SAME_FILE,
             /** The same name, content and time of writing, which a folder shares with an S3 gateway that serves it. */
-            SERVED_FILE,
-            /** The same path and version with another checksum, which shows that one of the two reads was bad. */
-            OTHER_CONTENT
+            SERVED_FILE
         }
     }
 

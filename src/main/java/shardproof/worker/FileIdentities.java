@@ -34,16 +34,11 @@ final class FileIdentities {
                     case SERVED_FILE ->
                         entry.path().substring(Layout.folderOf(entry.path()).length()) + " " + entry.sha256() + " "
                                 + writtenMillis(entry).map(String::valueOf).orElse(entry.path());
-                    case OTHER_CONTENT -> entry.file().toString();
                 });
     }
 
     static long path(FileEntry entry) {
         return hash(entry.path());
-    }
-
-    static long reading(FileEntry entry) {
-        return hash(entry.file() + " " + entry.sha256());
     }
 
     /** A hard link has its file's inode, but is a copy that outlasts the other name's deletion. */

@@ -84,7 +84,6 @@ record SameFiles(TaskContext context, Manifests manifests) {
                     case SAME_FILE ->
                         FileIdentities.madeBy(entry, Instant.EPOCH.plusNanos(earlier.changedNanos()[index]))
                                 && FileIdentities.hasOneName(entry);
-                    case OTHER_CONTENT -> entry.sha256() != null && earlier.indexOf(FileIdentities.reading(entry)) < 0;
                 };
     }
 
@@ -154,7 +153,6 @@ record SameFiles(TaskContext context, Manifests manifests) {
         long mark = FileIdentities.mark(entry, by);
         return switch (by) {
             case SAME_FILE -> LongStream.of(mark, FileIdentities.path(entry));
-            case OTHER_CONTENT -> LongStream.of(mark, FileIdentities.reading(entry));
             case CONTENT, LOCAL_VERSION, SERVED_FILE -> LongStream.of(mark);
         };
     }
