@@ -323,8 +323,10 @@ class ChangeTest extends OnSite {
 
         assertThat(verdicts(site.status())).containsExactly(VERIFIED, PENDING, VERIFIED);
         assertThat(verdicts(site.verify())).containsExactly(VERIFIED, REFUSED, VERIFIED);
-        assertThat(site.check(0, certificate).refusal()).isNull();
         assertThat(site.takeReads()).isEmpty();
+        assertThat(site.check(0, certificate).refusal()).isNull();
+        // The gate confirms the local files that the check permits to delete.
+        assertThat(site.takeReads()).containsExactly(source(0), source(3));
     }
 
     @Test

@@ -41,7 +41,7 @@ class JoinRuleTest {
 
     @Test
     void everyCountMustAgree() {
-        assertThat(JoinRule.explainsAll(SIDES, WHOLE, sums(new Digest(2, 7, 8))))
+        assertThat(JoinRule.explainsAll(SIDES, WHOLE, sums(new Digest(2, 8, 9))))
                 .isFalse();
         assertThat(JoinRule.explainsAll(SIDES, WHOLE, new Join.Sums(BUCKETS, MISSING, 1, 0, 3, 4)))
                 .isFalse();
