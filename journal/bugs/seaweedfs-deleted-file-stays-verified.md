@@ -10,6 +10,10 @@ its sample, and `verify` still exited with 0.
 **Fix.** On any store but Amazon and MinIO, the gate asks for every file of the shard. A file that is listed but lastingly absent is
 reported like a failed read, so its scan is dropped and the job is in doubt.
 
+The verdicts that were being checked are voided too.
+
+**Wrong turns.** The doubt alone stopped every release, but `verify` still showed VERIFIED for a shard whose file was known to be gone.
+
 **Cost.** One HEAD a file at each check. Until a check or an audit meets the file, the verdict stands, since the listing does not
 change.
 

@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import shardproof.reconcile.Verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.verdicts;
 import static shardproof.reconcile.Verdict.VERIFIED;
@@ -69,7 +70,7 @@ class LastingArchiveTest extends OnSite {
     }
 
     @Test
-    void aFileThatIsListedButGoneCountsAsAFailedRead() {
+    void aFileThatIsListedButGoneVoidsTheVerdictAndCountsAsAFailedRead() {
         site.verify();
         String path = site.path(Site.archive(0)).toString();
         for (Moment moment : List.of(Moment.BEFORE_STATUS, Moment.BEFORE_READ)) {
@@ -80,8 +81,9 @@ class LastingArchiveTest extends OnSite {
 
         assertThat(site.release(0, null).refusal()).contains(path);
         assertThat(site.status().doubt()).contains(path);
-        assertThat(site.verify().doubt()).contains(path);
+        assertThat(verdicts(site.status()).getFirst()).isEqualTo(Verdict.VOID);
         assertThat(site.check(1, null).code()).isEqualTo(Code.ARCHIVE_IN_DOUBT);
+        assertThat(verdicts(site.verify()).getFirst()).isEqualTo(Verdict.REFUSED);
 
         site.store.behave();
         assertThat(verdicts(site.verify())).containsOnly(VERIFIED);

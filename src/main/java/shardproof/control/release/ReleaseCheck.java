@@ -190,7 +190,7 @@ public final class ReleaseCheck {
         return Futures.each(
                 IntStream.range(0, parts).boxed().toList(),
                 part -> session.run(new Task.Expiry(basis.archiveNode(), shards, part, parts))
-                        .thenCompose(this::requirePresent)
+                        .thenCompose(found -> requirePresent(found, shards))
                         .thenAccept(found -> shards.forEach(shard -> Stream.of(shard, FileEntry.ANY_SHARD)
                                 .map(found.first()::get)
                                 .filter(Objects::nonNull)
@@ -201,14 +201,14 @@ public final class ReleaseCheck {
                                         BinaryOperator.minBy(Comparator.comparing(ReleaseRule.Expiring::day)))))));
     }
 
-    /** No listing will ever void the verdict for a file that is listed but gone, so it counts as a failed read. */
-    private CompletableFuture<Result.Expiries> requirePresent(Result.Expiries found) {
+    /** No listing will ever void the verdict for a file that is listed but gone. Its scan goes first, or the next run would pass on it again. */
+    private CompletableFuture<Result.Expiries> requirePresent(Result.Expiries found, List<Integer> shards) {
         String path = found.absent();
         if (path == null) {
             return CompletableFuture.completedFuture(found);
         }
         Refusal finding = new Refusal(Code.FILE_UNREADABLE, path + ": the store lists this file, but no longer has it");
-        return Findings.reportPath(session, path, finding).thenApply(done -> {
+        return Findings.reportPath(session, path, finding).thenCompose(done -> session.commit(new Command.Invalidate(session.job.name(), shards, finding.reason(), session.environment.stamp(caller)))).thenApply(done -> {
             throw new TaskFailedException(Result.Refused.finding(finding));
         });
     }
