@@ -1,6 +1,5 @@
 package shardproof.control;
 
-import shardproof.reconcile.Verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.verdicts;
 import static shardproof.reconcile.Verdict.VERIFIED;
@@ -15,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Reply;
 import shardproof.common.Code;
 import shardproof.control.WatchedStore.Moment;
+import shardproof.reconcile.Verdict;
 import shardproof.store.ListedButAbsentException;
 import shardproof.store.UnknownExpiryException;
 

@@ -208,9 +208,12 @@ public final class ReleaseCheck {
             return CompletableFuture.completedFuture(found);
         }
         Refusal finding = new Refusal(Code.FILE_UNREADABLE, path + ": the store lists this file, but no longer has it");
-        return Findings.reportPath(session, path, finding).thenCompose(done -> session.commit(new Command.Invalidate(session.job.name(), shards, finding.reason(), session.environment.stamp(caller)))).thenApply(done -> {
-            throw new TaskFailedException(Result.Refused.finding(finding));
-        });
+        return Findings.reportPath(session, path, finding)
+                .thenCompose(done -> session.commit(new Command.Invalidate(
+                        session.job.name(), shards, finding.reason(), session.environment.stamp(caller))))
+                .thenApply(done -> {
+                    throw new TaskFailedException(Result.Refused.finding(finding));
+                });
     }
 
     /** A fact that could not be had stops these shards. A void or a lost manifest is named first, as the likely cause. */

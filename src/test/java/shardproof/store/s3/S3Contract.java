@@ -27,7 +27,7 @@ import shardproof.store.WorkerFaultException;
 /** The contract on a real S3 server, with what only S3 has. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 abstract class S3Contract extends StoreContract {
-    private S3Server server;
+    S3Server server;
     private Store connected;
 
     abstract S3Server startServer() throws IOException;
