@@ -32,7 +32,6 @@ class NamesTest {
                         "extract extractTasks",
                         "decode decodeTasks",
                         "redigest redigestTasks",
-                        "confirm-placement confirmPlacementTasks",
                         "write-pages writePagesTasks",
                         "seal sealTasks");
     }
