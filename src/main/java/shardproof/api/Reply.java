@@ -17,15 +17,17 @@ public interface Reply {
     /**
      * An audit whose result is the status of {@code job} once its run has ended.
      *
-     * @param job the kept job if the findings are recorded, and else a copy under another name that soon disappears
+     * @param job the job as it is read, under a name that stands for this audit in a status or a cancel
      * @param shards the released shards that it covers
      * @param run null if the audit has not started, because of {@code obstacle}
+     * @param recorded whether the kept job records the findings
      */
     record Auditing(
             Job job,
             List<Integer> shards,
             @Nullable Long run,
-            @Nullable String obstacle) {}
+            @Nullable String obstacle,
+            boolean recorded) {}
 
     /** One outcome for each claim, in order. */
     record Checked(List<Outcome> outcomes) {}

@@ -18,8 +18,10 @@ import shardproof.reconcile.Verdict;
  * @param code the kind of cause, wherever the shard is REFUSED
  * @param released true if a release covers all of the source's files, and else null
  * @param releases how often the shard has been released, if ever; unlike {@code released}, this never falls
- * @param releasedFilesLeft how many released source files the last listing still showed
+ * @param releasedFilesLeft how many of the files that a release prints the last listing still showed, if that
+ *     is known
  * @param sourceFiles how many data files the last listing showed in the source
+ * @param mismatchedSinceRelease true from a MISMATCH of a released shard until its next VERIFIED, and else null
  * @param voided under VOID, the verdict that was voided; the counts, manifest and offenders are then its own
  */
 public record ShardStatus(
@@ -39,6 +41,7 @@ public record ShardStatus(
         @Nullable Integer releases,
         @Nullable Long releasedFilesLeft,
         @Nullable Long sourceFiles,
+        @Nullable Boolean mismatchedSinceRelease,
         @Nullable Verdict voided,
         long generation) {
 
@@ -61,6 +64,7 @@ public record ShardStatus(
                 other.releases,
                 other.releasedFilesLeft,
                 other.sourceFiles,
+                mismatchedSinceRelease,
                 voided,
                 generation);
     }
@@ -84,6 +88,7 @@ public record ShardStatus(
                 releases,
                 releasedFilesLeft,
                 sourceFiles,
+                mismatchedSinceRelease,
                 null,
                 generation);
     }

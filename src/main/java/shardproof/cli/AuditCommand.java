@@ -3,14 +3,12 @@ package shardproof.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import shardproof.api.JobStatus;
-import shardproof.api.Request;
 import shardproof.api.ShardStatus;
 import shardproof.cli.client.AuditRun;
 import shardproof.cli.client.Connection;
@@ -18,6 +16,7 @@ import shardproof.cli.output.AuditCoverage;
 import shardproof.cli.output.JsonOutput;
 import shardproof.cli.output.StatusReport;
 import shardproof.common.BadInputException;
+import shardproof.common.Code;
 import shardproof.common.TemporaryFolder;
 import shardproof.control.service.JobExport;
 import shardproof.evidence.Bundle;
@@ -56,7 +55,7 @@ final class AuditCommand extends Subcommand {
             throw new BadInputException("give either JOB with --state or --server, or [JOB] --bundle FILE [--key PEM]");
         }
         try (Connection service = where.open()) {
-            return audit(service, file, false);
+            return audit(service, file, null);
         }
     }
 
@@ -73,25 +72,33 @@ final class AuditCommand extends Subcommand {
             try (var state = TemporaryFolder.create(_ -> {});
                     var service = Connection.local(state.path())) {
                 bundle.restore(export, service);
-                return audit(service, file != null ? file : new JobFile(export.job(), null), true);
+                // A bundle knows nothing of the other shards, so its audit is never one of the whole job.
+                List<Integer> released =
+                        export.releases().keySet().stream().sorted().toList();
+                return audit(service, file != null ? file : new JobFile(export.job(), null), released);
             }
         }
     }
 
-    private int audit(Connection service, JobFile file, boolean ofBundle) throws IOException, InterruptedException {
+    /** {@code bundled} is null unless the releases come from a bundle. */
+    private int audit(Connection service, JobFile file, @Nullable List<Integer> bundled)
+            throws IOException, InterruptedException {
         Job asked = file.job();
-        AuditRun audit = AuditRun.complete(service, file, scope.given() ? scope.orAll(asked) : null, ofBundle, err());
+        List<Integer> shards = scope.given() ? scope.orAll(asked) : bundled;
+        AuditRun audit = AuditRun.complete(service, file, shards, bundled != null, err());
         Job job = audit.job();
         JobStatus status = audit.ended().status();
-        boolean allShards = !ofBundle && !scope.given();
         var coverage = new AuditCoverage(
                 job.archivePath(),
                 (int) status.shards().stream()
                         .filter(shard -> shard.verdict() == Verdict.VERIFIED || shard.verdict() == Verdict.MISMATCH)
                         .count(),
-                job.shardCount(),
-                job.name().equals(asked.name()),
-                allShards ? unaccounted(service, asked.name(), job) : List.of());
+                Math.max(job.shardCount(), asked.shardCount()),
+                audit.recorded(),
+                status.shards().stream()
+                        .filter(shard -> shard.code() == Code.UNACCOUNTED)
+                        .map(ShardStatus::shard)
+                        .toList());
         if (json) {
             JsonOutput.printWhole(out(), new AuditCoverage.Report(service.withAllOffenders(job, status), coverage));
             coverage.lines().forEach(this::remark);
@@ -99,18 +106,6 @@ final class AuditCommand extends Subcommand {
             new StatusReport(job, status).print(out());
             coverage.lines().forEach(this::say);
         }
-        int exitCode = ExitCode.of(audit.ended());
-        return exitCode == ExitCode.OK && !coverage.unaccounted().isEmpty() ? ExitCode.UNDECIDED : exitCode;
-    }
-
-    /** The shards whose release a restored state may have forgotten: those with neither a release nor a source file. */
-    private static List<Integer> unaccounted(Connection service, String keptJob, Job audited) {
-        if (!service.isRestored(keptJob)) {
-            return List.of();
-        }
-        return service.call(new Request.Status(audited.name(), null, null, false)).shards().stream()
-                .filter(shard -> shard.releases() == null && Objects.requireNonNullElse(shard.sourceFiles(), 0L) == 0)
-                .map(ShardStatus::shard)
-                .toList();
+        return ExitCode.of(status);
     }
 }

@@ -13,7 +13,7 @@ final class ExitCode {
     static final int FAILED = 1;
 
     static final int BAD_INPUT = 2;
-    /** No answer yet: a shard is PENDING, REFUSED or VOID, or the service is unavailable. */
+    /** No answer yet: a shard is PENDING, REFUSED or VOID, an archive file is in doubt, or the service is unavailable. */
     static final int UNDECIDED = 3;
 
     static final int CRASHED = 4;
@@ -26,7 +26,11 @@ final class ExitCode {
         if (verdicts.contains(Verdict.MISMATCH)) {
             return FAILED;
         }
-        return !verdicts.isEmpty() && verdicts.stream().allMatch(Verdict.VERIFIED::equals) ? OK : UNDECIDED;
+        return status.doubt() == null
+                        && !verdicts.isEmpty()
+                        && verdicts.stream().allMatch(Verdict.VERIFIED::equals)
+                ? OK
+                : UNDECIDED;
     }
 
     /** A run that ended early has not confirmed the older verdicts that it leaves, so those do not pass. */

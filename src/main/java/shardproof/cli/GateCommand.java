@@ -51,10 +51,20 @@ abstract class GateCommand extends Subcommand {
         }
         List<Request.Claim> claims = new ArrayList<>();
         for (int shard : shards) {
-            Path file = folder ? new EvidenceFolder(certificates).certificate(shard) : certificates;
-            claims.add(new Request.Claim(shard, EvidenceFolder.readText(file), liveRows(shard, shardCount)));
+            String certificate = folder ? fromFolder(shard) : EvidenceFolder.readText(certificates);
+            claims.add(new Request.Claim(shard, certificate, liveRows(shard, shardCount)));
         }
         return new Request.Check(job, claims, release);
+    }
+
+    /** A shard that got no certificate presents an empty one, so that it fails and the others are still checked. */
+    private String fromFolder(int shard) throws IOException {
+        Path file = new EvidenceFolder(certificates).certificate(shard);
+        if (Files.notExists(file)) {
+            remark("Shard " + shard + " has no certificate: " + file + " is absent.");
+            return "";
+        }
+        return EvidenceFolder.readText(file);
     }
 
     private @Nullable Long liveRows(int shard, int shardCount) {

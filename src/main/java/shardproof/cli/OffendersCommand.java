@@ -130,7 +130,7 @@ final class OffendersCommand extends JobCommand {
     /** Purging misplaced source rows is safe only for those that the archive holds alike. */
     private static String copies(ShardStatus shard) {
         long unsafe = StatusReport.offenders(shard).stream()
-                .filter(offender -> offender.archiveCopy() != null && offender.archiveCopy() != Offender.Copy.EQUAL)
+                .filter(StatusReport::mayBeOnlyCopy)
                 .count();
         return unsafe == 0 ? "" : "misplaced source rows WITHOUT an equal copy in the archive: " + Text.count(unsafe);
     }

@@ -5,7 +5,6 @@ import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import shardproof.api.JobStatus;
 import shardproof.cli.client.Connection;
 import shardproof.job.Job;
 
@@ -22,9 +21,7 @@ final class StatusCommand extends JobCommand {
         Job job = load().job();
         List<Integer> shards = scope.orAll(job);
         try (Connection service = where.read()) {
-            JobStatus status = service.status(job, shards);
-            service.report(job, status, json, out());
-            return ExitCode.of(status);
+            return ExitCode.of(service.report(job, service.status(job, shards), json, out()));
         }
     }
 }

@@ -59,8 +59,8 @@ final class VerifyCommand extends JobCommand {
                 released = release(service, file.job(), ended.status(), evidence);
                 ended = new RunWatcher.Ended(service.status(file.job(), shards), false);
             }
-            service.report(file.job(), ended.status(), json, out());
-            int exitCode = ExitCode.of(ended);
+            JobStatus shown = service.report(file.job(), ended.status(), json, out());
+            int exitCode = ExitCode.of(new RunWatcher.Ended(shown, ended.early()));
             return exitCode == ExitCode.OK && !released ? ExitCode.UNDECIDED : exitCode;
         }
     }

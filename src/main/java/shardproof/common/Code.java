@@ -41,6 +41,7 @@ public enum Code {
     RELEASED_ROWS_DIFFER("released-rows-differ"),
     RELEASED_TERMS_DIFFER("released-terms-differ"),
     RELEASED_FILE_IN_ARCHIVE("released-file-in-archive"),
+    UNACCOUNTED("unaccounted"),
 
     // The check before a deletion
     NO_SUCH_SHARD("no-such-shard"),

@@ -7,11 +7,13 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.common.BadInputException;
 import shardproof.common.Json;
+import shardproof.control.release.MapEdits;
 import shardproof.control.service.ColdObjects;
 import shardproof.control.session.Alarms;
 import shardproof.control.session.Environment;
@@ -22,13 +24,15 @@ import shardproof.ledger.Command;
 import shardproof.ledger.JobState;
 import shardproof.ledger.Ledger;
 import shardproof.ledger.Run;
-import shardproof.rules.EditRule;
+import shardproof.rules.AuditRule;
+import shardproof.rules.Placing;
 import shardproof.rules.Release;
 import shardproof.task.JobContext;
 
 /**
  * Starts audits, which change no job. An audit of a job's own archive is a run of that job, so that its findings are
- * recorded. Any other is a run of a temporary copy, which has the job's releases and the other archive.
+ * recorded. Any other is a run of a temporary copy, which has the job's releases and the other archive. The
+ * caller reads the result under an {@link AuditName}.
  */
 final class Audits {
     /** Long enough for whoever waits on an audit to read its result. */
@@ -52,16 +56,29 @@ final class Audits {
     CompletableFuture<Reply.Auditing> start(String caller, Request.Audit request) {
         JobState kept = Views.require(ledger, request.job().name());
         List<Integer> shards = releasedShards(kept, request.shards());
-        boolean own = !request.detached() && sameArchive(kept.job(), request.job());
+        boolean own = !request.detached() && AuditRule.answers(kept.job(), request.job());
         Job job = own ? kept.job() : copy(kept, request);
+        int accountFor = request.shards() != null
+                ? 0
+                : Math.max(kept.job().shardCount(), request.job().shardCount());
         Command.Stamp stamp = environment.stamp(caller);
-        return coldObjects(job)
+        return (own ? Futures.done() : requireReleasedTerms(kept, request, shards))
+                .thenCompose(agreed -> coldObjects(job))
                 .thenCompose(obstacle -> obstacle != null
-                        ? CompletableFuture.completedFuture(new Reply.Auditing(job, shards, null, obstacle))
+                        ? CompletableFuture.completedFuture(new Reply.Auditing(job, shards, null, obstacle, own))
                         : (own ? Futures.done() : keepCopy(kept, job, request.map(), stamp))
                                 .thenCompose(ready -> intake.append(
                                         new Command.Audit(job.name(), new Run(shards, true, false, stamp))))
-                                .thenApply(run -> new Reply.Auditing(job, shards, run, null)));
+                                .thenApply(run -> {
+                                    var name = AuditName.of(ledger.state(job.name()), job, run, accountFor);
+                                    return new Reply.Auditing(job.withName(name.toString()), shards, run, null, own);
+                                }));
+    }
+
+    /** The job that runs the audit of this name, or the name itself if it is a job's. */
+    String runner(String name) {
+        AuditName audit = AuditName.parse(ledger, name);
+        return audit == null ? name : audit.runnerAmong(ledger.states()).job().name();
     }
 
     /** Removes the copies that have been idle for long. */
@@ -72,9 +89,7 @@ final class Audits {
         if (alarms.ticks() % Environment.TICKS_PER_SECOND != 0) {
             return;
         }
-        List<String> idle = copies().stream()
-                .filter(name -> ledger.state(name).runs().isEmpty())
-                .toList();
+        List<String> idle = names(job -> job.temporary() && job.runs().isEmpty());
         idleTicksByCopy.keySet().retainAll(idle);
         for (String name : idle) {
             if (idleTicksByCopy.merge(name, Environment.TICKS_PER_SECOND, Integer::sum) >= COPY_IDLE_TICKS) {
@@ -85,16 +100,19 @@ final class Audits {
     }
 
     List<String> copies() {
-        return ledger.jobNames().stream()
-                .filter(name -> ledger.state(name).temporary())
-                .toList();
+        return names(JobState::temporary);
     }
 
     /** The job's name, and those of the copies that audit its releases elsewhere. */
     List<String> withCopies(String job) {
-        String hashKey = ledger.state(job).context().hashKey();
-        return ledger.jobNames().stream()
-                .filter(name -> ledger.state(name).context().hashKey().equals(hashKey))
+        String hashKey = ledger.state(runner(job)).context().hashKey();
+        return names(other -> other.context().hashKey().equals(hashKey));
+    }
+
+    private List<String> names(Predicate<JobState> which) {
+        return ledger.states().stream()
+                .filter(which)
+                .map(job -> job.job().name())
                 .toList();
     }
 
@@ -113,36 +131,46 @@ final class Audits {
         return chosen;
     }
 
-    /** A profile may name another endpoint, where the same path is another place. */
-    private static boolean sameArchive(Job kept, Job asked) {
-        return kept.archivePath().equals(asked.archivePath())
-                && Objects.equals(
-                        kept.archiveSettings().profile(),
-                        asked.archiveSettings().profile());
+    private CompletableFuture<Void> requireReleasedTerms(JobState kept, Request.Audit request, List<Integer> shards) {
+        Job asked = request.job();
+        return environment.onLoop(CompletableFuture.runAsync(
+                () -> {
+                    List<Placing.Move> moves = MapEdits.moves(kept, asked, request.map(), intake.evidence());
+                    for (int shard : shards) {
+                        Release release =
+                                Objects.requireNonNull(kept.shard(shard).release());
+                        String difference = AuditRule.difference(shard, release, kept.job(), asked, moves);
+                        if (difference != null) {
+                            throw new BadInputException(
+                                    "the job file differs from the release of shard " + shard + " in " + difference);
+                        }
+                    }
+                },
+                environment.readers()));
     }
 
     /** The copy is named after its content, so that equal audits share it and others leave it alone. */
     private static Job copy(JobState kept, Request.Audit request) {
         Job asked = request.job();
-        kept.lastReleases().forEach((shard, release) -> {
-            String difference =
-                    shard < asked.shardCount() ? EditRule.difference(release, asked) : "the number of shards";
-            if (difference != null
-                    && (request.shards() == null || request.shards().contains(shard))) {
-                throw new BadInputException(
-                        "the job file differs from the release of shard " + shard + " in " + difference);
-            }
-        });
-        // Only a ledger that may lack releases needs to know whether the other shards still have a source.
-        boolean listSources = kept.restored() && !request.detached();
+        // An audit of the whole job has to see that the sources without a release are still there.
+        boolean listSources = request.shards() == null && !request.detached();
         List<Job.Source> sources = asked.shards().stream()
-                .map(shard -> listSources && !kept.lastReleases().containsKey(shard)
+                .map(shard -> listSources
+                                && hasUnreleasedSource(
+                                        kept, shard, asked.sources().get(shard))
                         ? asked.sources().get(shard)
                         : new Job.Source(null, null, null))
                 .toList();
         String content = Json.sha256(
                 asked, sources, kept.context().id(), Maps.transformValues(kept.lastReleases(), Release::receipt));
         return asked.withSources(sources).withName("audit-" + content.substring(0, 16));
+    }
+
+    private static boolean hasUnreleasedSource(JobState kept, int shard, Job.Source asked) {
+        return shard < kept.job().shardCount()
+                && kept.shard(shard).release() == null
+                && Objects.requireNonNullElse(kept.shard(shard).dataFiles(), 0L) > 0
+                && Objects.equals(kept.job().sources().get(shard).path(), asked.path());
     }
 
     private CompletableFuture<?> keepCopy(JobState kept, Job copy, byte @Nullable [] map, Command.Stamp stamp) {

@@ -143,7 +143,7 @@ final class Coordinator implements Service {
     private CompletableFuture<Reply.Auditing> audit(String caller, Request.Audit request) {
         return audits.start(caller, request).thenApply(audit -> {
             if (audit.run() != null) {
-                drivers.current(audit.job().name()).resume();
+                drivers.current(audits.runner(audit.job().name())).resume();
             }
             return audit;
         });

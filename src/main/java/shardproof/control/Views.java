@@ -25,6 +25,7 @@ import shardproof.rules.Bindings;
 import shardproof.rules.Decision;
 import shardproof.rules.Release;
 import shardproof.rules.ShardState;
+import shardproof.rules.Trail;
 import shardproof.workstore.EvidenceStore;
 import shardproof.workstore.LostObjectException;
 
@@ -85,7 +86,16 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
     }
 
     private JobStatus status(Request.Status request) {
+        AuditName audit = AuditName.parse(ledger, request.name());
+        if (audit != null) {
+            return new AuditResult(this, audit).status(request);
+        }
         JobState state = request.job() == null ? ledger.state(request.name()) : ledger.find(request.name());
+        return ShardViews.ofJob(recorded(request, state));
+    }
+
+    /** The verdicts as the ledger has them. */
+    JobStatus recorded(Request.Status request, @Nullable JobState state) {
         Job job = request.job() != null
                 ? request.job()
                 : Objects.requireNonNull(state).job();
@@ -93,7 +103,7 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
         requireShards(job, shards);
         if (state == null) {
             List<ShardStatus> pending = shards.stream()
-                    .map(shard -> ShardViews.of(shard, ShardState.initial(0), null))
+                    .map(shard -> ShardViews.of(shard, ShardState.initial(0), Trail.NONE, null))
                     .toList();
             return new JobStatus(
                     job.name(), pending, null, 0, 0, null, null, null, null, null, List.of(), List.of(), 0, Map.of());
@@ -110,10 +120,15 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
                 job.name(),
                 shards.stream()
                         .map(shard -> sameJob || Bindings.agree(job, state.job(), shard)
-                                ? ShardViews.of(shard, state.shown(shard), request.offenders() ? limit : null)
+                                ? ShardViews.of(
+                                        shard,
+                                        state.shown(shard),
+                                        state.trails().of(shard),
+                                        request.offenders() ? limit : null)
                                 : ShardViews.ofOtherJob(
                                         shard,
-                                        shard < state.shards().size() ? state.shard(shard) : ShardState.initial(0)))
+                                        shard < state.shards().size() ? state.shard(shard) : ShardState.initial(0),
+                                        state.trails().of(shard)))
                         .toList(),
                 state.comparedAt(),
                 state.finishedRun(),

@@ -19,6 +19,7 @@ import shardproof.api.Api;
 import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.ShardStatus;
+import shardproof.api.UnavailableException;
 import shardproof.common.BadInputException;
 import shardproof.common.FileTrees;
 import shardproof.common.PrivateFiles;
@@ -95,8 +96,18 @@ public final class EvidenceExport {
             Reply.Signed documents = api.call(new Request.Documents(job, shard.shard(), release, false));
             copy(shard.shard(), release == releases && shard.released() != null ? null : release, documents);
         }
-        if (releases == 0 || (shard.released() == null && shard.verdict() == Verdict.VERIFIED)) {
-            copy(shard.shard(), null, api.call(new Request.Documents(job, shard.shard(), null, true)));
+        if (releases == 0 && shard.verdict() != Verdict.VERIFIED) {
+            throw new BadInputException("shard " + shard.shard() + " is " + shard.verdict()
+                    + " under this job file, and so has no certificate and no evidence");
+        }
+        if (shard.released() == null && shard.verdict() == Verdict.VERIFIED) {
+            Reply.Signed standing = api.call(new Request.Documents(job, shard.shard(), null, true));
+            if (standing.certificate() == null
+                    || !(Manifest.PREFIX + service.certificate(standing).manifestSha256()).equals(shard.manifest())) {
+                throw new UnavailableException(
+                        "the verdict of shard " + shard.shard() + " changed during the export; try again");
+            }
+            copy(shard.shard(), null, standing);
         }
     }
 

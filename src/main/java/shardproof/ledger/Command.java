@@ -12,6 +12,7 @@ import shardproof.reconcile.Digest;
 import shardproof.rules.Decision;
 import shardproof.rules.Placing;
 import shardproof.rules.Release;
+import shardproof.rules.Trail;
 import shardproof.task.Chunk;
 import shardproof.task.JobContext;
 
@@ -183,6 +184,10 @@ public sealed interface Command {
     /** Remembers the shard column's values of source rows that were reported as misplaced, and as archived. */
     @JsonTypeName("Misplaced")
     record NoteMisplaced(String job, Set<String> values, Stamp stamp) implements OfJob {}
+
+    /** Records, by shard, how many listed files a release would print. */
+    @JsonTypeName("CountDeletable")
+    record CountDeletable(String job, Map<Integer, Trail.Deletable> counts) implements OfJob {}
 
     /**
      * Records that a reader has borne out the verdicts of these generations, given by shard.

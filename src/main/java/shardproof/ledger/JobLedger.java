@@ -80,6 +80,7 @@ final class JobLedger {
     private long doubts;
     private @Nullable Refusal unread;
     private boolean rowsCompared;
+    private Trails trails;
     private Set<String> misplacedValues;
     private Strays strays;
     private boolean checked;
@@ -129,6 +130,7 @@ final class JobLedger {
         doubts = state.doubts();
         unread = state.unread();
         rowsCompared = state.rowsCompared();
+        trails = state.trails();
         misplacedValues = state.misplacedValues();
         strays = state.strays();
         checked = state.checked();
@@ -168,7 +170,8 @@ final class JobLedger {
                 restored,
                 accounted,
                 lostVerdicts,
-                temporary);
+                temporary,
+                trails);
     }
 
     Stored stored() {
@@ -372,7 +375,11 @@ final class JobLedger {
             case Command.Audit command -> {
                 return Outcome.numbered(enqueue(context.job(), command.run()));
             }
+            case Command.CountDeletable command -> trails = trails.counted(command.counts());
             case Command.Finish command -> {
+                if (version >= Entry.FENCED) {
+                    trails = trails.finished(command, runs.waiting);
+                }
                 runs.finish(command.run(), command.note(), command.faults());
                 if (current && runs.startsAudit()) {
                     archiveReads++;
@@ -398,17 +405,24 @@ final class JobLedger {
                 if (!command.revision().equals(revision)) {
                     return Outcome.STALE;
                 }
+                if (version >= Entry.FENCED) {
+                    trails = trails.observed(command, context.job(), shards, runs.auditedRun);
+                }
                 observe(command);
             }
             case Command.Unlisted command -> unlisted = command.cause();
             case Command.Invalidate command ->
                 command.shards().forEach(shard -> raise(shard, command.cause(), command.stamp()));
             case Command.Decide command -> {
+                List<ShardState> before = List.copyOf(shards);
                 List<Integer> decided = new ArrayList<>();
                 for (Decision decision : command.decisions()) {
                     if (decide(decision, command.stamp(), version)) {
                         decided.add(decision.shard());
                     }
+                }
+                if (version >= Entry.FENCED) {
+                    trails = trails.decided(decided, before, shards, runs.auditedRun);
                 }
                 account(decided, version);
                 return Outcome.of(decided, command.decisions().size());

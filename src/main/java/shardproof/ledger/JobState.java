@@ -43,6 +43,7 @@ import shardproof.task.JobContext;
  * @param accounted in a restored ledger, the shards that have been VERIFIED since
  * @param lostVerdicts why rows may have been VERIFIED that no shard of any job remembers, if they may
  * @param temporary see {@link Command.Restore}
+ * @param trails what earlier runs and listings have shown of each shard
  */
 public record JobState(
         JobContext context,
@@ -72,9 +73,11 @@ public record JobState(
         boolean restored,
         Set<Integer> accounted,
         @Nullable String lostVerdicts,
-        boolean temporary) {
+        boolean temporary,
+        Trails trails) {
 
     public JobState {
+        trails = Objects.requireNonNullElse(trails, Trails.NONE);
         misplacedValues = ImmutableSortedSet.copyOf(Objects.requireNonNullElse(misplacedValues, Set.<String>of()));
         permits = List.copyOf(Objects.requireNonNullElse(permits, List.of()));
         accounted = ImmutableSortedSet.copyOf(Objects.requireNonNullElse(accounted, Set.<Integer>of()));
@@ -110,7 +113,8 @@ public record JobState(
                 restored,
                 Set.of(),
                 null,
-                temporary);
+                temporary,
+                Trails.NONE);
     }
 
     public Job job() {

@@ -133,6 +133,9 @@ public sealed interface Result {
     @JsonTypeName("counted")
     record Counted(long collisions) implements Result {}
 
+    @JsonTypeName("file-count")
+    record FileCount(long files) implements Result {}
+
     /** {@code files} has, for a live archive, the digest of the files that hold each shard's rows. */
     @JsonTypeName("merged")
     record Merged(Ref summary, long rows, Map<Integer, Digest> files) implements Result {

@@ -222,6 +222,10 @@ public sealed interface Task<R extends Result> {
     @JsonTypeName("covered")
     record Covered(List<Page> pages, List<Files> now, boolean deletable) implements Task<Result.Named> {}
 
+    /** Counts the files that a {@link Covered} would call deletable, and writes nothing. */
+    @JsonTypeName("count-deletable")
+    record CountDeletable(List<Page> pages, List<Files> now) implements Task<Result.FileCount> {}
+
     /**
      * Looks in {@code now}, under any path, for the files with rows that {@code pages} and {@code nodes} list.
      *

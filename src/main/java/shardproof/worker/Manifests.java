@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import shardproof.job.FileRole;
 import shardproof.manifest.Changes;
@@ -87,13 +88,45 @@ record Manifests(TaskContext context, Scratch scratch) {
                         : names.stream().limit(Changes.MAX_NAMES).toList());
     }
 
-    private List<String> covered(Page page, Task.Covered task) throws IOException {
+    Result.FileCount countDeletable(Task.CountDeletable task) throws IOException {
+        LongAdder files = new LongAdder();
+        context.evidence
+                .readAhead()
+                .forEach(
+                        task.pages(),
+                        page -> page.span().files() * ENTRY_BYTES,
+                        page -> {
+                            Set<StoredFile> listed = listed(page, task.now());
+                            return listed.isEmpty()
+                                    ? 0
+                                    : deletable(page(page.sha256()), listed).stream()
+                                            .filter(entry -> entry.sha256() != null)
+                                            .count();
+                        },
+                        (_, count) -> files.add(count));
+        return new Result.FileCount(files.sum());
+    }
+
+    /** The files of the chunks that may overlap the page. */
+    private Set<StoredFile> listed(Page page, List<Task.Files> now) throws IOException {
         Set<StoredFile> listed = new HashSet<>();
-        for (Task.Files files : task.now()) {
+        for (Task.Files files : now) {
             if (files.chunk().span().mayOverlap(page.span())) {
                 part(files).source().read().forEach(entry -> listed.add(entry.file()));
             }
         }
+        return listed;
+    }
+
+    private List<FileEntry> deletable(List<FileEntry> entries, Set<StoredFile> listed) {
+        return entries.stream()
+                .filter(entry ->
+                        ReleaseRule.mayDelete(listed.contains(entry.file()), isCompared(entry), entry.outside()))
+                .toList();
+    }
+
+    private List<String> covered(Page page, Task.Covered task) throws IOException {
+        Set<StoredFile> listed = listed(page, task.now());
         if (listed.isEmpty()) {
             return List.of();
         }
@@ -105,10 +138,7 @@ record Manifests(TaskContext context, Scratch scratch) {
                     .map(FileEntry::path)
                     .toList();
         }
-        List<FileEntry> deletable = entries.stream()
-                .filter(entry ->
-                        ReleaseRule.mayDelete(listed.contains(entry.file()), isCompared(entry), entry.outside()))
-                .toList();
+        List<FileEntry> deletable = deletable(entries, listed);
         if (deletable.isEmpty()) {
             return List.of();
         }

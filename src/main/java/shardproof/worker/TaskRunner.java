@@ -92,6 +92,7 @@ public final class TaskRunner {
             case Task.Diff task -> manifests.diff(task);
             case Task.FingerprintFiles task -> manifests.fingerprintFiles(task);
             case Task.Match task -> manifests.match(task);
+            case Task.CountDeletable task -> manifests.countDeletable(task);
             case Task.Covered task -> manifests.covered(task);
             case Task.Recognize task -> new SameFiles(context, manifests).recognize(task);
             case Task.CrossCheck task -> new CrossCheck(context, manifests).run(task);

@@ -12,14 +12,24 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import shardproof.api.Api;
+import shardproof.api.Request;
 import shardproof.certificate.Sealed;
+import shardproof.cli.client.CancelSignal;
 import shardproof.common.Json;
+import shardproof.control.LocalService;
+import shardproof.job.Job;
+import shardproof.job.JobFile;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -167,6 +177,32 @@ class AuditCommandTest {
     }
 
     @Test
+    @Timeout(120)
+    void cancelReachesAnAuditOfACopyUnderTheJobsName() throws Exception {
+        releaseAndDelete();
+        List<Request<?>> seen = new ArrayList<>();
+        CompletableFuture<Result> cancel;
+        try (LocalService holder = LocalService.open(site.state())) {
+            var poller = new CancelSignal(site.state(), new Api() {
+                @Override
+                public <R> R call(Request<R> request) {
+                    seen.add(request);
+                    return holder.call(request);
+                }
+            });
+            Job job = JobFile.load(site.job()).job();
+            Job polled = poller.call(new Request.Audit(job, null, null, true)).job();
+            cancel = CompletableFuture.supplyAsync(() -> site.onJob("cancel"));
+            while (!seen.contains(new Request.Cancel(job.name()))) {
+                assertThat(cancel).isNotDone();
+                poller.call(new Request.Status(polled.name(), null, List.of(), false));
+                Thread.sleep(10);
+            }
+        }
+        cancel.get().expect(0);
+    }
+
+    @Test
     void lastWavesJobFileLeavesTheNextWaveAlone() throws IOException {
         releaseAndDelete();
         Path lastWave = Files.copy(site.job(), site.data().resolve("last-wave.yaml"));
@@ -224,6 +260,8 @@ class AuditCommandTest {
         site.onJob("bundle", "--out", newer, "--passphrase-file", passphrase).expect(0);
         remove(site.state());
         restore(site.state()).expect(0);
+        site.onJob("audit").expect(3);
+        site.onJob("verify", "--shard", 3).expect(0);
         site.onJob("audit").expect(0);
 
         remove(site.data().resolve("source"));
@@ -240,12 +278,45 @@ class AuditCommandTest {
     }
 
     @Test
+    void aRestoredStateKnowsNothingOfShardsThatWereAddedSinceItsBundle() throws IOException {
+        Files.writeString(site.data().resolve("map.csv"), mapEntries());
+        Files.writeString(
+                site.job(), Files.readString(site.job()).replace("rule: modulo", "rule: map\n  map: map.csv"));
+        site.onJob("verify", "--shards", "0-3", "--release").expect(0);
+        site.onJob("bundle", "--out", bundle, "--passphrase-file", passphrase).expect(0);
+        Files.writeString(site.data().resolve("map.csv"), mapEntries() + "99,4\n");
+        Files.writeString(site.job(), Files.readString(site.job()).replace("count: 4", "count: 5"));
+        assertThat(site.onJob("audit").expect(0).out()).contains("4 of the job's 5 shards");
+
+        remove(site.state());
+        restore(site.state()).expect(0);
+        assertThat(site.onJob("audit").expect(3).out()).contains("NOT AUDITED: the shards 4 ");
+    }
+
+    @Test
+    void aVerdictOnALateSourceIsNotReportedOnceThatSourceCannotBeListed() throws IOException {
+        site.onJob("verify", "--shards", "0-3", "--release").expect(0);
+        Files.copy(
+                Site.dataFiles(site.sourceFolder(1)).getFirst(),
+                site.sourceFolder(1).resolve("late.parquet"));
+        site.onJob("verify").expect(1);
+        remove(site.data().resolve("source"));
+        Files.createSymbolicLink(site.data().resolve("source"), Path.of("source"));
+        // The link fails every listing of the kept job's source, and any job file that names it.
+        Files.writeString(site.job(), Files.readString(site.job()).replace("source/", "elsewhere/"));
+        site.onJob("audit").expect(0);
+        loseAFile();
+        site.onJob("audit").expect(1);
+    }
+
+    @Test
     void aJobGivesWayToABundleOnlyIfItHasNoRelease() throws IOException {
         saveBundle();
         Path unreleased = root.resolve("unreleased");
         Result.run("verify", site.job(), "--shard", 3, "--state", unreleased).expect(0);
         restore(unreleased).expect(0);
-        Result.run("audit", site.job(), "--state", unreleased).expect(0);
+        Result.run("audit", site.job(), "--shards", "0-2", "--state", unreleased)
+                .expect(0);
 
         Path released = root.resolve("released");
         Result.run("verify", site.job(), "--shard", 3, "--release", "--state", released)
@@ -283,9 +354,7 @@ class AuditCommandTest {
 
     @Test
     void aBundleCarriesTheMapsUnderWhichItsShardsWereReleased() throws IOException {
-        String entries = IntStream.rangeClosed(1, 12)
-                .mapToObj(workspace -> workspace + "," + workspace % 4 + "\n")
-                .collect(joining("", "value,shard\n", ""));
+        String entries = mapEntries();
         Path map = Files.writeString(site.data().resolve("map.csv"), entries);
         Files.writeString(
                 site.job(), Files.readString(site.job()).replace("rule: modulo", "rule: map\n  map: map.csv"));
@@ -311,6 +380,12 @@ class AuditCommandTest {
         site.onJob("verify", "--shards", "0-1", "--release").expect(0);
         site.onJob("bundle", "--out", bundle, "--passphrase-file", passphrase).expect(0);
         assertThat(auditBundle().expect(0).out()).contains("2 VERIFIED");
+    }
+
+    private static String mapEntries() {
+        return IntStream.rangeClosed(1, 12)
+                .mapToObj(workspace -> workspace + "," + workspace % 4 + "\n")
+                .collect(joining("", "value,shard\n", ""));
     }
 
     private void saveBundle() throws IOException {

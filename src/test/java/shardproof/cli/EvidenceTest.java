@@ -68,7 +68,8 @@ class EvidenceTest {
         List<Path> before = tree();
 
         for (Path folder : List.of(root.resolve("new/evidence"), empty)) {
-            assertThat(site.onJob("manifest", "--out", folder).expect(2).err()).contains("shard 2 has no certificate");
+            assertThat(site.onJob("manifest", "--out", folder).expect(2).err())
+                    .contains("shard 2 is PENDING", "has no certificate");
         }
 
         assertThat(tree()).isEqualTo(before);

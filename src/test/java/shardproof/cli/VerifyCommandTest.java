@@ -44,7 +44,7 @@ class VerifyCommandTest {
                     .join();
         }
 
-        assertThat(site.onJob("status").expect(0).out().lines().toList().getLast())
+        assertThat(site.onJob("status").expect(3).out().lines().toList().getLast())
                 .startsWith("NO CERTIFICATE PASSES")
                 .endsWith("a.parquet: connection reset");
         assertThat(site.onJob("status", "--json").json().get("doubt").asString())

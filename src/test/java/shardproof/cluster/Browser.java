@@ -87,11 +87,15 @@ final class Browser implements AutoCloseable {
     }
 
     void awaitText(String selector, String part) {
+        awaitText(selector, part, PATIENCE);
+    }
+
+    void awaitText(String selector, String part, Duration patience) {
         var waited = Stopwatch.createStarted();
         while (!text(selector).contains(part)) {
             assertThat(waited.elapsed())
                     .as("waiting for '%s' in: %s", part, text("body"))
-                    .isLessThan(PATIENCE);
+                    .isLessThan(patience);
             pause(50);
         }
     }

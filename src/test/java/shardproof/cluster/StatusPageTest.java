@@ -96,7 +96,7 @@ class StatusPageTest {
                 .isEqualTo(3);
         assertThat(browser.find("#grid .MISMATCH").getCssValue("background-color"))
                 .isNotEqualTo(browser.find("#grid .VERIFIED").getCssValue("background-color"));
-        assertThat(browser.find("#findings .alarm").getText()).contains("now MISMATCH: shard 1.");
+        assertThat(browser.find("#findings .alarm").getText()).contains("not VERIFIED since: shard 1.");
         assertThat(browser.find("#findings").getText()).contains("must stay: shard 2.");
         assertThat(browser.open(2)).contains("files that no release covers");
         assertThat(browser.open(3)).contains("Released files not yet deleted\n7");

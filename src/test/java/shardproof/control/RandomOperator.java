@@ -26,6 +26,7 @@ import shardproof.certificate.BadEvidenceException;
 import shardproof.cli.client.AuditRun;
 import shardproof.cli.client.Connection;
 import shardproof.common.BadInputException;
+import shardproof.common.Code;
 import shardproof.control.RandomOperatorFiles.File;
 import shardproof.control.RandomOperatorFiles.Row;
 import shardproof.control.RandomOperatorModel.Release;
@@ -426,24 +427,21 @@ final class RandomOperator {
         shards.forEach(shard -> note(ofBundle ? "audit of a bundle" : "audit", shard));
         if (!audit.ended().early()) {
             model.audited(asked.name(), meaning(audit.job()), releases, shards);
-            if (restored && !ofBundle && shards.stream().allMatch(shard -> shard.verdict() == Verdict.VERIFIED)) {
-                requireGapsNamed(asked.name(), meaning(audit.job()));
+            if (restored && !ofBundle) {
+                requireGapsNamed(asked.name(), meaning(audit.job()), shards);
             }
         }
     }
 
-    /** {@code audit} exits with 3 if a restored job's status has a shard with neither a release nor a source file. */
-    private void requireGapsNamed(String name, RandomOperatorJob audited) {
-        boolean flagged =
-                service.call(new Request.Status(name, null, List.of(), false)).restored() != null;
-        for (ShardStatus shard : service.call(new Request.Status(audited.name(), null, null, false))
-                .shards()) {
-            if (model.releasesOf(name, shard.shard()).isEmpty()
-                    && model.source(audited, shard.shard()).isEmpty()) {
+    /** After a restore, an audit names each shard with neither a release nor a source file. */
+    private void requireGapsNamed(String name, RandomOperatorJob audited, List<ShardStatus> result) {
+        for (int shard : audited.job().shards()) {
+            if (model.releasesOf(name, shard).isEmpty()
+                    && model.source(audited, shard).isEmpty()) {
                 require(
-                        flagged && shard.releases() == null && Objects.requireNonNullElse(shard.sourceFiles(), 0L) == 0,
+                        result.stream().anyMatch(each -> each.shard() == shard && each.code() == Code.UNACCOUNTED),
                         AUDIT,
-                        "a release of %s may be forgotten",
+                        "a release of shard %d may be forgotten",
                         shard);
                 count("audit names a shard without release or source");
             }

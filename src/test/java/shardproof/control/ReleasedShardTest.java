@@ -29,6 +29,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Event;
 import shardproof.api.JobStatus;
+import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.ShardStatus;
 import shardproof.common.BadInputException;
@@ -571,7 +572,10 @@ class ReleasedShardTest extends OnSite {
         assertThat(Site.code(status, 1)).isEqualTo(Code.RELEASED_TERMS_DIFFER);
 
         // An audit asks only about the release.
-        assertThat(verdicts(site.audit())).containsOnly(VERIFIED);
+        Reply.Auditing audit = site.call(new Request.Audit(site.job(), null, null, false));
+        assertThat(verdicts(site.finish(audit.run()))).containsExactly(VERIFIED, REFUSED, VERIFIED);
+        assertThat(verdicts(site.call(new Request.Status(audit.job().name(), null, null, false))))
+                .containsOnly(VERIFIED);
         assertThat(site.check(1, null).code()).isEqualTo(Code.RELEASED_TERMS_DIFFER);
         assertThat(verdicts(site.verify())).containsExactly(VERIFIED, REFUSED, VERIFIED);
         site.write(archive(1), Row.altered(1));

@@ -686,6 +686,12 @@ final class SimulationPromises {
 
     private static boolean shows(ShardStatus status, ShardState state) {
         Decision decision = state.decision();
+        // An audit's pass of a release is no verdict on the other export that the job names.
+        if (state.verdict() == Verdict.VERIFIED && onlyAudited(state)) {
+            return status.verdict() == Verdict.REFUSED
+                    && status.code() == Code.RELEASED_TERMS_DIFFER
+                    && status.generation() == state.generation();
+        }
         Decision.Basis basis = decision == null ? null : decision.basis();
         Decision.Offences offences = decision == null ? null : decision.offences();
         return status.verdict() == state.verdict()

@@ -90,6 +90,7 @@ final class FilesAnswer {
                 null,
                 null,
                 null,
+                null,
                 0);
     }
 

@@ -79,6 +79,7 @@ class LedgerGuardsTest {
                         "Observe[job, revision, archive, sources, dataFiles, causes, emptied, live, strays, stamp]",
                         "Raise[job, shards, cause, stamp]",
                         "Decide[job, decisions, stamp, earlierRows]",
+                        "CountDeletable[job, counts]",
                         "Confirm[job, generations, reader]",
                         "Doubt[job, cause]",
                         "Resolve[job, doubts]",

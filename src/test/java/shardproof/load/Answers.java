@@ -90,6 +90,7 @@ record Answers(Estate estate, Set<Integer> damaged) {
             case Task.Inspect _, Task.Delete _ -> new Result.Done();
             case Task.Diff _ -> new Result.Differences(List.of(), List.of(), List.of(), 0);
             case Task.FingerprintFiles task -> fingerprints(task);
+            case Task.CountDeletable _ -> new Result.FileCount(0);
             case Task.Covered task ->
                 new Result.Named(task.pages().stream()
                         .filter(_ -> task.deletable())

@@ -68,7 +68,7 @@ record Costs(Answers answers, double compression) {
                         .chunks().stream().filter(chunk -> chunk.list() != null).count();
                 yield new Cost((pages(files) + 1) * REQUEST_SECONDS, (double) files * LISTED_FILE_CORE_SECONDS, lists);
             }
-            case Task.Covered _, Task.Expiry _, Task.Identify _ -> onObjects(1, 0);
+            case Task.Covered _, Task.CountDeletable _, Task.Expiry _, Task.Identify _ -> onObjects(1, 0);
             case Task.Split _ -> onObjects(2L + ((Result.Parts) result).chunks().size(), 0);
             case Task.Scan task ->
                 onRows(answers.rows(task.chunk()), 2 + result.objects().count());

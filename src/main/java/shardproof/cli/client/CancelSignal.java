@@ -8,7 +8,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import shardproof.api.Api;
+import shardproof.api.Reply;
 import shardproof.api.Request;
 
 /**
@@ -16,7 +19,18 @@ import shardproof.api.Request;
  * and that process tests the lock whenever it polls its run. The lock ends with its holder, so a {@code cancel} that was
  * killed cancels nothing later.
  */
-public record CancelSignal(Path state, Api service) implements Api {
+public final class CancelSignal implements Api {
+    private final Path state;
+    private final Api service;
+
+    /** An audit is polled under a name of its own, and cancelled under its job's. */
+    private final Map<String, String> jobsByAudit = new ConcurrentHashMap<>();
+
+    public CancelSignal(Path state, Api service) {
+        this.state = state;
+        this.service = service;
+    }
+
     /** Returns once the job has no run, and no other process has the folder. */
     public static void send(Path state, String job) throws IOException {
         Path draft = Files.createTempFile(state, "cancel", ".draft");
@@ -34,12 +48,17 @@ public record CancelSignal(Path state, Api service) implements Api {
     @Override
     public <R> R call(Request<R> request) {
         if (request instanceof Request.Status poll) {
-            Path file = file(state, poll.name());
+            String job = jobsByAudit.getOrDefault(poll.name(), poll.name());
+            Path file = file(state, job);
             if (isLocked(file) && file.toFile().delete()) {
-                service.call(new Request.Cancel(poll.name()));
+                service.call(new Request.Cancel(job));
             }
         }
-        return service.call(request);
+        R reply = service.call(request);
+        if (request instanceof Request.Audit audit && reply instanceof Reply.Auditing started) {
+            jobsByAudit.put(started.job().name(), audit.job().name());
+        }
+        return reply;
     }
 
     private static boolean isLocked(Path file) {

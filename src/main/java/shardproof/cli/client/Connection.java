@@ -13,6 +13,7 @@ import shardproof.api.JobStatus;
 import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.ShardStatus;
+import shardproof.api.UnavailableException;
 import shardproof.cli.output.JsonOutput;
 import shardproof.cli.output.StatusReport;
 import shardproof.cluster.ClusterClient;
@@ -21,6 +22,8 @@ import shardproof.job.Job;
 
 /** A command's connection to the service, with the requests that several commands make. */
 public record Connection(Api api, Closeable onClose) implements Api, AutoCloseable {
+    private static final int MAX_REPORTS = 3;
+
     public static Connection local(Path state) throws IOException {
         LocalService service = LocalService.open(state);
         return new Connection(new CancelSignal(state, service), service::close);
@@ -44,12 +47,21 @@ public record Connection(Api api, Closeable onClose) implements Api, AutoCloseab
         return call(new Request.Status(job.name(), job, shards, true));
     }
 
-    /** Fetches the keys that {@link #status} left out. A shard that has changed meanwhile is returned as it is now. */
+    /**
+     * Fetches the keys that {@link #status} left out.
+     *
+     * @throws UnavailableException if the shard's verdict has changed since, so that no answer mixes two moments
+     */
     public ShardStatus withAllOffenders(Job job, ShardStatus shard) {
         if (!Boolean.TRUE.equals(shard.truncated())) {
             return shard;
         }
-        return status(job, List.of(shard.shard())).shards().getFirst();
+        ShardStatus whole = status(job, List.of(shard.shard())).shards().getFirst();
+        if (whole.generation() != shard.generation() || whole.verdict() != shard.verdict()) {
+            throw new UnavailableException("the verdict of shard " + shard.shard()
+                    + " changed while its keys were being fetched, so this answer is incomplete; try again");
+        }
+        return whole;
     }
 
     /** The same for every shard, each fetched only when it is read, so that one shard's keys are in memory at a time. */
@@ -57,12 +69,28 @@ public record Connection(Api api, Closeable onClose) implements Api, AutoCloseab
         return status.withShards(Lists.transform(status.shards(), shard -> withAllOffenders(job, shard)));
     }
 
-    /** Prints verdicts as a table, or as JSON with every listed key. */
-    public void report(Job job, JobStatus status, boolean json, PrintWriter out) throws IOException {
-        if (json) {
-            JsonOutput.printWhole(out, withAllOffenders(job, status));
-        } else {
+    /**
+     * Prints verdicts as a table, or as JSON with every listed key. It starts again if one changes meanwhile.
+     *
+     * @return the verdicts that it printed, which the exit status must follow
+     */
+    public JobStatus report(Job job, JobStatus status, boolean json, PrintWriter out) throws IOException {
+        if (!json) {
             new StatusReport(job, status).print(out);
+            return status;
+        }
+        JobStatus shown = status;
+        for (int attempt = 1; ; attempt++) {
+            try {
+                JsonOutput.printWhole(out, withAllOffenders(job, shown));
+                return shown;
+            } catch (UnavailableException e) {
+                if (attempt == MAX_REPORTS) {
+                    throw e;
+                }
+                shown = status(
+                        job, status.shards().stream().map(ShardStatus::shard).toList());
+            }
         }
     }
 

@@ -12,7 +12,7 @@ import shardproof.job.ShardSet;
  * @param archive the path that was read
  * @param covered how many of the job's {@code shardCount} shards were compared
  * @param recorded whether the kept job has recorded the findings
- * @param unaccounted after a restore or a recovery, the shards that have neither a release nor a source file
+ * @param unaccounted the shards without a release whose source may have been deleted
  */
 public record AuditCoverage(String archive, int covered, int shardCount, boolean recorded, List<Integer> unaccounted) {
     /** What {@code audit --json} prints. */
@@ -24,8 +24,7 @@ public record AuditCoverage(String archive, int covered, int shardCount, boolean
                 + (recorded ? "" : " Its findings are not recorded."));
         if (!unaccounted.isEmpty()) {
             lines.add("NOT AUDITED: the shards " + ShardSet.format(unaccounted)
-                    + " have no source file and no release here."
-                    + " This state was restored, and may have forgotten their releases. Restore a newer bundle.");
+                    + " have no release here, and may have had one that this state has forgotten.");
         }
         return lines;
     }

@@ -61,6 +61,9 @@ public record StatusReport(Job job, JobStatus status) {
 
     /** What is known of a key besides its kind; empty if nothing is. */
     public static String detail(Offender offender) {
+        if (offender.archiveCopy() == null && mayBeOnlyCopy(offender)) {
+            return "no copy in the archive is known: keep this row";
+        }
         if (offender.archiveCopy() == null) {
             return offender.columns() == null || offender.columns().isEmpty()
                     ? ""
@@ -71,6 +74,13 @@ public record StatusReport(Job job, JobStatus status) {
             case DIFFERENT -> "the archive's copy is different: keep this row";
             case ABSENT -> "absent from the archive: keep this row";
         };
+    }
+
+    /** Whether this is a misplaced source row that the archive is not known to hold alike. */
+    public static boolean mayBeOnlyCopy(Offender offender) {
+        return offender.kind() == Offender.Kind.MISPLACED
+                && !offender.sourceFiles().isEmpty()
+                && offender.archiveCopy() != Offender.Copy.EQUAL;
     }
 
     public static List<Offender> offenders(ShardStatus shard) {
@@ -116,6 +126,10 @@ public record StatusReport(Job job, JobStatus status) {
         parts.add(releaseState(shard));
         parts.add(shard.voided() == null ? totals(shard) : "was " + shard.voided());
         parts.add(shard.voided() == null ? totalsByColumn(shard) : "");
+        parts.add(
+                shard.mismatchedSinceRelease() != null && shard.verdict() != Verdict.MISMATCH
+                        ? "MISMATCH since its release, so released rows may be LOST"
+                        : "");
         parts.add(Objects.requireNonNullElse(shard.reason(), ""));
         return parts.stream().filter(part -> !part.isEmpty()).collect(joining("; "));
     }
@@ -152,8 +166,16 @@ public record StatusReport(Job job, JobStatus status) {
                 .toList();
         if (!filesLeft.isEmpty()) {
             lines.add("Released source files that remained at the last listing: "
+                    + (filesLeft.size()
+                                    < status.shards().stream()
+                                            .filter(StatusReport::released)
+                                            .count()
+                            ? "at least "
+                            : "")
                     + Text.count(filesLeft.stream().mapToLong(Long::longValue).sum())
-                    + (job.range() == null ? "." : ", including those that also hold rows outside the range."));
+                    + (job.range() == null
+                            ? "."
+                            : ". Files with rows outside the range are not counted, and must stay."));
         }
         lines.add(
                 status.comparedAt() == null

@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
+import shardproof.control.release.DeletableCounts;
 import shardproof.control.release.ReleasedShard;
 import shardproof.control.session.Futures;
 import shardproof.control.session.Session;
@@ -194,8 +195,9 @@ public final class ChangeDetector {
                                 stamp));
         return observed.thenCompose(session::commit)
                 .thenCompose(recorded -> voidRefused(listing, stamp))
-                .thenCompose(
-                        voided -> archive.join().map(Command.LiveArchive::files).isPresent()
+                .thenCompose(voided -> DeletableCounts.record(session, listing))
+                .thenCompose(counted ->
+                        archive.join().map(Command.LiveArchive::files).isPresent()
                                 ? Findings.resolve(session, listing.state())
                                 : Futures.done())
                 .thenApply(committed -> listing.recorded(

@@ -1,38 +1,57 @@
 package shardproof.control.service;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import shardproof.api.JobStatus;
 import shardproof.api.ShardStatus;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
 import shardproof.manifest.Manifest;
 import shardproof.reconcile.Offender;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.Decision;
 import shardproof.rules.ShardState;
+import shardproof.rules.Trail;
 
 /** Shows a shard's state as its status. */
 public final class ShardViews {
+    /** A list may be voided because a repair by it has become unsafe, so this is said whatever its verdict said. */
+    private static final String OUTDATED_KEYS =
+            "; the voided verdict's keys are out of date, so keep every row until verify has run again";
+
     private ShardViews() {}
 
     /** How much of a shard's list a status may hold. */
     public record Limit(int offenders, long bytes) {}
 
     /** A shard's status, with no list of keys if {@code limit} is null. */
-    public static ShardStatus of(int shard, ShardState state, @Nullable Limit limit) {
-        return view(shard, state, state.verdict(), state.reason(), limit);
+    public static ShardStatus of(int shard, ShardState state, Trail trail, @Nullable Limit limit) {
+        return view(shard, state, trail, state.verdict(), state.reason(), limit);
     }
 
     /** A shard that the caller's job file defines otherwise than the ledger does. */
-    public static ShardStatus ofOtherJob(int shard, ShardState state) {
+    public static ShardStatus ofOtherJob(int shard, ShardState state, Trail trail) {
         return view(
                 shard,
                 state,
+                trail,
                 Verdict.PENDING,
                 "the job file, its map or its counts differ from those that were verified",
                 null);
     }
 
+    /** An audit passes a release although the job asks about another export. That is no verdict on the job. */
+    public static JobStatus ofJob(JobStatus recorded) {
+        return recorded.withShards(recorded.shards().stream()
+                .map(shard -> shard.verdict() == Verdict.VERIFIED && shard.code() == Code.RELEASED_TERMS_DIFFER
+                        ? shard.refused(new Refusal(Code.RELEASED_TERMS_DIFFER, Objects.requireNonNull(shard.reason())))
+                        : shard)
+                .toList());
+    }
+
     private static ShardStatus view(
-            int shard, ShardState state, Verdict verdict, @Nullable String reason, @Nullable Limit limit) {
+            int shard, ShardState state, Trail trail, Verdict verdict, @Nullable String reason, @Nullable Limit limit) {
         Decision decision = verdict == Verdict.PENDING ? null : state.decision();
         Decision.Basis basis = decision == null ? null : decision.basis();
         Decision.Offences offences = decision == null ? null : decision.offences();
@@ -56,11 +75,17 @@ public final class ShardViews {
                 offences == null ? null : offences.exact(),
                 offences == null ? null : offences.totalsByColumn(),
                 decision == null || verdict == Verdict.VOID ? null : decision.code(),
-                reason,
+                verdict == Verdict.VOID && offences != null && offences.listed().size() > 0
+                        ? reason + OUTDATED_KEYS
+                        : reason,
                 released ? true : null,
                 state.releases().isEmpty() ? null : state.releases().size(),
-                released ? state.dataFiles() : null,
+                released
+                        ? trail.deletableFiles(
+                                Objects.requireNonNull(state.release()).source(), state.dataFiles())
+                        : null,
                 state.dataFiles(),
+                trail.isMismatchedSinceRelease(state) ? true : null,
                 decision != null && verdict == Verdict.VOID ? decision.verdict() : null,
                 state.generation());
     }

@@ -186,9 +186,10 @@ final class CompareStage {
     /** A released shard is compared whatever else is wrong, so what would have refused it is only named. */
     private List<Refusal> objections(int shard, ScanStage.Archive archived, ReleasedShard.@Nullable StandIn standIn) {
         return Streams.concat(
+                        // The first gives its code to the verdict, and only this one would have had verify refuse.
+                        Stream.ofNullable(standIn == null ? null : standIn.objection()),
                         Stream.ofNullable(listing.refusals().get(FileRole.ARCHIVE)),
-                        archived.readBack(shard).stream(),
-                        Stream.ofNullable(standIn == null ? null : standIn.objection()))
+                        archived.readBack(shard).stream())
                 .toList();
     }
 

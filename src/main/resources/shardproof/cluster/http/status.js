@@ -8,17 +8,26 @@ const MAX_ROWS = 1000;
 const MAX_CAUSES = 5;
 const MAX_NAMED_SHARDS = 20;
 const MAX_FILES_OF_A_KEY = 8;
+const WAITING = "Waiting for an answer";
 
 // The kinds of cell. Each has a mark beside its colour, for those who cannot tell the colours apart.
 const KINDS = {
   released: { mark: "✓✓", name: "VERIFIED, released", advice: "Delete only the source files that release prints." },
   VERIFIED: { mark: "✓", name: "VERIFIED", advice: "Delete nothing until release has passed." },
   doubt: { mark: "?", name: "VERIFIED, in doubt", advice: "Delete nothing until verify has read the archive again." },
+  objected: { mark: "✓!", name: "VERIFIED, with an objection", advice: "Delete nothing. The rows are there, but release refuses." },
   MISMATCH: { mark: "≠", name: "MISMATCH", advice: "Delete nothing. The archive differs from the source." },
   REFUSED: { mark: "!", name: "REFUSED", advice: "Delete nothing. The input allows no verdict." },
-  VOID: { mark: "∅", name: "VOID", advice: "Delete nothing. The input changed after the verdict." },
+  VOID: { mark: "∅", name: "VOID", advice: "Delete nothing. The verdict no longer stands." },
   PENDING: { mark: "·", name: "PENDING", advice: "Delete nothing. Work remains." },
   "ever-released": { mark: "R", name: "released before", advice: "Its source files may be gone already." },
+};
+
+// What became of a misplaced source row in the archive.
+const COPIES = {
+  equal: "the archive has an equal copy",
+  different: "the archive's copy is different: keep this row",
+  absent: "absent from the archive: keep this row",
 };
 
 const byId = (id) => document.getElementById(id);
@@ -160,7 +169,7 @@ function showRun({ progress, comparedAt, note, doubt, restored, warnings, faults
     progress?.stalled && warning(`Stalled: ${progress.stalled}`),
     warnings?.map((text) => warning(text)),
     note && warning(note),
-    restored && warning("This job was restored from a bundle or a backup, so later releases may be missing here."),
+    restored && warning("This cluster's ledger has been restored or recovered, so it may lack releases of any job."),
     doubt && warning(`No certificate passes until verify has read the archive again: ${doubt}`),
     files("Refused files", faults.length, faults),
     files("Source files of no shard", strayCount, strays));
@@ -168,13 +177,15 @@ function showRun({ progress, comparedAt, note, doubt, restored, warnings, faults
 
 /** A released shard whose verdict has since changed shows that verdict, and its release as a second mark. */
 function kindsOf(shard, doubt) {
-  if (shard.verdict === "VERIFIED" && shard.released && !doubt) return ["released"];
-  const kind = shard.verdict === "VERIFIED" && doubt ? "doubt" : shard.verdict;
+  const kind = shard.verdict === "VERIFIED" && doubt ? "doubt" : isObjected(shard) ? "objected" : shard.verdict;
+  if (kind === "VERIFIED" && shard.released) return ["released"];
   return wasReleased(shard) ? [kind, "ever-released"] : [kind];
 }
 
 const wasReleased = (shard) => shard.released || shard.releases > 0;
-const hasLostRelease = (shard) => wasReleased(shard) && shard.verdict === "MISMATCH";
+const hasLostRelease = (shard) => shard.mismatchedSinceRelease || (wasReleased(shard) && shard.verdict === "MISMATCH");
+const isObjected = (shard) => shard.verdict === "VERIFIED" && shard.code !== undefined;
+const mustStay = (key) => key.kind === "misplaced" && key.sourceFiles.length > 0 && key.archiveCopy !== "equal";
 const hasLateFiles = (shard) => wasReleased(shard) && !shard.released;
 
 function totals(shards) {
@@ -198,10 +209,10 @@ function showFindings(shards) {
   const late = shards.filter(hasLateFiles);
   const offending = totals(shards.filter((shard) => shard.verdict === "MISMATCH"));
   const causes = [...Map.groupBy(
-    shards.filter((shard) => shard.reason && ["VOID", "REFUSED"].includes(shard.verdict)),
+    shards.filter((shard) => shard.reason && (isObjected(shard) || ["VOID", "REFUSED"].includes(shard.verdict))),
     (shard) => `${shard.verdict}: ${shard.reason}`)].toSorted((a, b) => b[1].length - a[1].length);
   fill("findings",
-    lost.length > 0 && alarm(`Released, and now MISMATCH: ${named(lost)}. Stop deleting, and remove nothing from the archive.`),
+    lost.length > 0 && alarm(`MISMATCH after a release, and not VERIFIED since: ${named(lost)}. Stop deleting, and remove nothing from the archive.`),
     late.length > 0 && warning(`Source files came after the release, and must stay: ${named(late)}.`),
     offending && element("p", {}, `Offending keys: ${offending}.`),
     causes.slice(0, MAX_CAUSES).map(([cause, group]) => element("p", { className: "cause" }, `${count(group.length)} ${cause}`)),
@@ -223,7 +234,7 @@ function showGrid({ job, shards, doubt }) {
   const cells = byId("grid").children;
   if (cells.length !== shards.length) {
     fill("grid", shards.map(({ shard }) => element("button", {
-      type: "button", tabIndex: shard === 0 ? 0 : -1, onclick: () => choose(link(job, shard)),
+      type: "button", tabIndex: shard === 0 ? 0 : -1, onclick: () => choose(link(chosen().job, shard)),
     }, shard)));
   }
   shards.forEach(({ shard }, index) => {
@@ -269,17 +280,23 @@ function offender({ kind, key, sourceFiles, archiveFiles, archiveCopy, columns }
   ];
   return [kind, [
     code(Object.entries(key).map(([column, value]) => `${column}=${JSON.stringify(value)}`).join(" ")),
+    mustStay({ kind, sourceFiles, archiveCopy })
+      ? alarm(COPIES[archiveCopy] ?? "no copy in the archive is known: keep this row")
+      : archiveCopy && quiet(COPIES[archiveCopy]),
     element("div", { className: "quiet" },
       columns?.length > 0 && code(`differs in: ${columns.join(", ")}`),
-      archiveCopy && code(`the archive's copy: ${archiveCopy}`),
       files("source", sourceFiles), files("archive", archiveFiles)),
   ]];
 }
 
+/** A voided list is not shown: what voided it may have made a repair by it unsafe. */
 function offenders(shard) {
+  if (shard.verdict !== "MISMATCH") return [];
   const keys = shard.offenders ?? [];
   const sums = totals([shard]);
+  const unarchived = keys.filter(mustStay).length;
   return [
+    unarchived > 0 && alarm(`Misplaced source rows without an equal copy in the archive: ${count(unarchived)}. Keep them.`),
     (sums || keys.length > 0) && element("h3", {}, `Offending keys: ${sums || count(keys.length)}`),
     keys.length > 0 && table(["Kind", "Key, and the files that hold it"], keys, offender),
     shard.truncated && quiet(`More keys offend than the ${count(keys.length)} that the job's offenderCap allows to list.`),
@@ -308,17 +325,19 @@ function showShard({ name, doubt, shard, events, envelope }) {
   fill("shard",
     element("h2", {}, `Shard ${shard.shard}`, badge(kinds[0]), kinds[1] && !hasLostRelease(shard) && badge(kinds[1])),
     hasLostRelease(shard)
-      ? alarm("This shard was released, so its source may be gone, and now it is MISMATCH. Remove nothing from the archive.")
+      ? alarm("This shard was released, so its source may be gone, and its last comparison gave MISMATCH. Remove nothing from the archive.")
       : element("p", {}, KINDS[kinds[0]].advice),
     hasLateFiles(shard) && warning("Its source has taken files that no release covers."),
     shard.reason && warning(shard.code && [code(shard.code), ": "], shard.reason),
-    shard.voided && quiet(`What follows is of the voided verdict, which was ${shard.voided}.`),
     element("dl", { className: "figures" }, figures({
-      "Source rows": shard.sourceRows?.toLocaleString("en-US"),
-      "Archive rows": shard.archiveRows?.toLocaleString("en-US"),
       "Source files": shard.sourceFiles?.toLocaleString("en-US"),
       Releases: shard.releases?.toLocaleString("en-US"),
       "Released files not yet deleted": shard.releasedFilesLeft?.toLocaleString("en-US"),
+    })),
+    shard.manifest && element("h3", {}, shard.voided ? `The voided verdict, which was ${shard.voided}` : "The verdict"),
+    element("dl", { className: "figures" }, figures({
+      "Source rows": shard.sourceRows?.toLocaleString("en-US"),
+      "Archive rows": shard.archiveRows?.toLocaleString("en-US"),
       Manifest: shard.manifest && code(shard.manifest),
     })),
     offenders(shard),
@@ -417,7 +436,7 @@ async function refresh() {
     showDeployment(deployment, name);
     if (status) {
       history.replaceState(null, "", link(name, chosen().shard));
-      hasChanged("job", name);
+      if (hasChanged("job", name)) clearJob(WAITING);
       byId("shards").hidden = byId("shard").hidden = false;
       showRun(status);
       showGrid(status);
@@ -440,7 +459,7 @@ async function refresh() {
 function followChoice() {
   if (!sessionStorage.token) return;
   const { job, shard } = chosen();
-  if (hasChanged("job", job)) clearJob("Waiting for an answer");
+  if (hasChanged("job", job)) clearJob(WAITING);
   if (job !== null) byId("job").value = job;
   shown.delete("shard");
   fill("shard", shard !== null && quiet(`Waiting for the details of shard ${shard}.`));

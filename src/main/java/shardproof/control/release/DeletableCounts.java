@@ -1,0 +1,65 @@
+package shardproof.control.release;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import shardproof.control.listing.ListingSnapshot;
+import shardproof.control.session.Futures;
+import shardproof.control.session.Session;
+import shardproof.control.session.TaskFailures;
+import shardproof.ledger.Command;
+import shardproof.ledger.JobState;
+import shardproof.reconcile.Verdict;
+import shardproof.rules.Decision;
+import shardproof.rules.Release;
+import shardproof.rules.ShardState;
+import shardproof.rules.Trail;
+import shardproof.task.Task;
+
+/**
+ * Counts the listed files that {@code release} prints, where a range makes those fewer than the source's files. A
+ * VERIFIED shard is counted too, since the listing of its release comes before that release.
+ */
+public final class DeletableCounts {
+    private DeletableCounts() {}
+
+    /** Call it once the listing is recorded. A count that cannot be made stays unknown. */
+    public static CompletableFuture<Void> record(Session session, ListingSnapshot listing) {
+        if (!listing.sourcesListed() || session.job.range() == null) {
+            return Futures.done();
+        }
+        JobState job = session.state();
+        Map<Integer, Trail.Deletable> counts = new TreeMap<>();
+        return Futures.each(session.job.shards(), shard -> {
+                    Decision.Source source = provenSource(job.shard(shard));
+                    Long dataFiles = job.shard(shard).dataFiles();
+                    if (source == null
+                            || dataFiles == null
+                            || job.trails().of(shard).deletableFiles(source, dataFiles) != null) {
+                        return Futures.done();
+                    }
+                    var task = new Task.CountDeletable(
+                            source.pages(), List.copyOf(listing.chunks().get(shard)));
+                    return TaskFailures.succeeds(session.run(task)
+                                    .thenAccept(counted -> counts.put(
+                                            shard,
+                                            new Trail.Deletable(
+                                                    source.files(), source.rows(), dataFiles, counted.files()))))
+                            .thenRun(() -> {});
+                })
+                .thenCompose(counted -> counts.isEmpty()
+                        ? Futures.done()
+                        : session.commit(new Command.CountDeletable(session.job.name(), counts)));
+    }
+
+    private static Decision.@Nullable Source provenSource(ShardState state) {
+        Release release = state.release();
+        if (release != null && state.sourceIsReleased()) {
+            return release.source();
+        }
+        Decision.Basis standing = state.standing();
+        return standing != null && state.verdict() == Verdict.VERIFIED ? standing.source() : null;
+    }
+}

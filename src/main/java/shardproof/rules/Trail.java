@@ -1,0 +1,83 @@
+package shardproof.rules;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import shardproof.reconcile.Digest;
+import shardproof.reconcile.Verdict;
+
+/**
+ * What earlier runs and listings have shown of a shard, and its current verdict no longer does.
+ *
+ * @param auditedRun the last audit since whose start the shard's rows have been read and compared
+ * @param sourcePath the source's path at its last listing, empty if the job gave none; null before the first
+ * @param mostFiles the most data files that a listing has shown under that path since the last VERIFIED
+ * @param mismatched whether the shard has been MISMATCH since a release, and not VERIFIED since
+ */
+public record Trail(
+        long auditedRun,
+        @Nullable String sourcePath,
+        long mostFiles,
+        boolean mismatched,
+        @Nullable Deletable deletable) {
+    public static final Trail NONE = new Trail(0, null, 0, false, null);
+
+    /**
+     * How many files a release of one source would print, at a listing of {@code dataFiles} files.
+     *
+     * @param files with {@code rows}, the source's digests, which name it and its range
+     */
+    public record Deletable(Digest files, Digest rows, long dataFiles, long count) {}
+
+    public Trail audited(long run) {
+        return new Trail(Math.max(auditedRun, run), sourcePath, mostFiles, mismatched, deletable);
+    }
+
+    /** After a listing that showed {@code dataFiles}, of a shard that was as {@code before}. */
+    public Trail listed(@Nullable String path, ShardState before, long dataFiles) {
+        String listedPath = Objects.requireNonNullElse(path, "");
+        long earlier = sourcePath == null || sourcePath.equals(listedPath) ? mostFiles(before) : 0;
+        return new Trail(auditedRun, listedPath, Math.max(earlier, dataFiles), mismatched, deletable);
+    }
+
+    /** After a verdict on a shard that was as {@code before}. A finding counts even if its audit ends early. */
+    public Trail decided(Verdict verdict, ShardState before, long lastAudit) {
+        return switch (verdict) {
+            case VERIFIED -> new Trail(auditedRun, sourcePath, lastCount(before), false, deletable);
+            case MISMATCH -> new Trail(lastAudit, sourcePath, mostFiles, before.release() != null, deletable);
+            default -> new Trail(auditedRun, sourcePath, mostFiles, isMismatchedSinceRelease(before), deletable);
+        };
+    }
+
+    public Trail counted(Deletable count) {
+        return new Trail(auditedRun, sourcePath, mostFiles, mismatched, count);
+    }
+
+    /** Like {@link #mostFiles()}, also for a state of an earlier format, which has only its last listing. */
+    long mostFiles(ShardState state) {
+        return Math.max(mostFiles, lastCount(state));
+    }
+
+    /** Like {@link #mismatched()}, also for a state of an earlier format, which has only its last verdict. */
+    public boolean isMismatchedSinceRelease(ShardState state) {
+        Decision last = state.decision();
+        return mismatched || (state.release() != null && last != null && last.verdict() == Verdict.MISMATCH);
+    }
+
+    /**
+     * How many of the source's files may be deleted once it is released; null if that is not known. Files with rows
+     * outside the range never count, since they must stay.
+     */
+    public @Nullable Long deletableFiles(Decision.Source source, @Nullable Long dataFiles) {
+        if (dataFiles == null || dataFiles == 0 || source.outsideRows() == 0) {
+            return dataFiles;
+        }
+        return deletable != null
+                        && deletable.equals(new Deletable(source.files(), source.rows(), dataFiles, deletable.count()))
+                ? deletable.count()
+                : null;
+    }
+
+    private static long lastCount(ShardState state) {
+        return Objects.requireNonNullElse(state.dataFiles(), 0L);
+    }
+}
