@@ -47,13 +47,14 @@ final class Simulation {
     /** {@code trace} is a hash of all that happened. */
     record Outcome(String trace, Map<String, Long> counts) {}
 
-    /** Defects planted between the coordinator and its log, to show that the invariants notice them. */
+    /** Defects planted around the coordinator, to show that the invariants notice them. */
     enum Bug {
         NONE,
         NO_BARRIER,
         ELECTION_LOSES_ENTRIES,
         NO_GENERATION_CHECK,
         CHANGES_NOT_RECORDED,
+        STALE_LISTINGS,
         RESULTS_FORGOTTEN,
         ROSTERS_FORGOTTEN;
 
@@ -124,6 +125,7 @@ final class Simulation {
         controls = new SimulationControls(events, log, store, promises::assigned);
         operators = new SimulationOperators(events, controls, files, promises);
         store.hook = this::onAccess;
+        store.staleListings = bug == Bug.STALE_LISTINGS;
     }
 
     /** Throws an {@link AssertionError} that names the first invariant to break. */

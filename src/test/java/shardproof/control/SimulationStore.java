@@ -33,6 +33,10 @@ final class SimulationStore implements Store {
     /** Told of each read of an input file that fails or gives wrong bytes. */
     volatile Consumer<StoredFile> onBadRead = file -> {};
 
+    /** Whether listings go on showing an overwritten input file as it was last read, as from a cache. */
+    volatile boolean staleListings;
+
+    private final NavigableMap<String, Held> lastRead = new ConcurrentSkipListMap<>();
     private final NavigableMap<String, Held> files = new ConcurrentSkipListMap<>();
     private final AtomicLong versions = new AtomicLong();
 
@@ -88,6 +92,9 @@ final class SimulationStore implements Store {
             if (held == null || !held.file().equals(file)) {
                 throw new FileChangedException(file.path());
             }
+            if (staleListings) {
+                lastRead.put(file.path(), held);
+            }
             byte[] wrong = misread.apply(file);
             if (wrong != null) {
                 onBadRead.accept(file);
@@ -138,7 +145,9 @@ final class SimulationStore implements Store {
                 return;
             }
             last = next.getKey();
-            if (range.mayHold(last) && !visitor.test(next.getValue().file())) {
+            if (range.mayHold(last)
+                    && !visitor.test(
+                            lastRead.getOrDefault(last, next.getValue()).file())) {
                 return;
             }
         }

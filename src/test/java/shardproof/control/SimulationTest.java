@@ -100,12 +100,21 @@ class SimulationTest {
                 .isTrue();
     }
 
+    @Test
+    void theGateHoldsWhileNoListingIsRecorded() {
+        assertThat(LongStream.range(0, LEAST_SEEDS)
+                        .parallel()
+                        .mapToObj(seed -> failure(seed, Bug.CHANGES_NOT_RECORDED, outcome -> {})))
+                .anyMatch(failure -> failure != null)
+                .noneMatch(failure -> failure != null && failure.contains(SimulationPromises.GATE));
+    }
+
     static Stream<Arguments> aPlantedBugIsCaught() {
         return Stream.of(
                 arguments(Bug.NO_BARRIER, SimulationPromises.READS),
                 arguments(Bug.ELECTION_LOSES_ENTRIES, SimulationPromises.VOID_FOR_GOOD),
                 arguments(Bug.NO_GENERATION_CHECK, SimulationPromises.BOUND),
-                arguments(Bug.CHANGES_NOT_RECORDED, SimulationPromises.GATE),
+                arguments(Bug.STALE_LISTINGS, SimulationPromises.GATE),
                 arguments(Bug.RESULTS_FORGOTTEN, SimulationPromises.ONCE),
                 arguments(Bug.ROSTERS_FORGOTTEN, SimulationPromises.KEPT));
     }
