@@ -247,16 +247,7 @@ final class SimulationPromises {
             if (released != null && !left.containsAll(released.source())) {
                 right = !released.source().containsAll(left)
                         ? onRemainingSource(released, left, answer, job)
-                        : Set.of(
-                                asksForOtherSnapshot(job, shard.shard())
-                                        ? Verdict.REFUSED
-                                        : SimulationAnswer.of(
-                                                        shard.shard(),
-                                                        files.shards,
-                                                        released.source(),
-                                                        archive,
-                                                        counted)
-                                                .verdict());
+                        : Set.of(onRelease(released, shard, archive, job));
                 if (released.source().containsAll(left) && !left.isEmpty() && beyondRepair(shard.shard())) {
                     events.note("half deleted without a manifest", shard.shard());
                 }
@@ -274,6 +265,16 @@ final class SimulationPromises {
                 }
             }
         }
+    }
+
+    /** The verdict on a source of which only released files are left, if any. */
+    private Verdict onRelease(Covered released, ShardStatus shard, List<Version> archive, Job job) {
+        Long counted = job.sources().get(shard.shard()).rows();
+        Verdict ofRelease = SimulationAnswer.of(shard.shard(), files.shards, released.source(), archive, counted)
+                .verdict();
+        // A loss that an audit has found stands, whichever export the job names.
+        boolean loss = ofRelease == Verdict.MISMATCH && shard.code() == Code.RELEASED_ROWS_DIFFER;
+        return asksForOtherSnapshot(job, shard.shard()) && !loss ? Verdict.REFUSED : ofRelease;
     }
 
     /** The verdicts that a source may get which lacks a released version and has another. */
