@@ -37,4 +37,5 @@ delivered in its place. An end is confirmed from a later marker. Only an empty p
 which guards against a passing fault alone.
 
 `RandomTreeListingTest` puts about 20,000 keys with such names on both servers, with and without versioning, deletes some, and compares
-the listing as a whole, by split ranges and by random bounds. The old cursor failed three of its four cases. MinIO ran on one drive.
+the listing as a whole, by split ranges and by random bounds. The old cursor failed three of its four cases. The new one also
+passed four further seeds, and one run on a MinIO of two pools with four drives each.
