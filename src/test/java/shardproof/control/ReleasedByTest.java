@@ -10,30 +10,31 @@ import org.junit.jupiter.api.Test;
 import shardproof.api.Api;
 import shardproof.api.Request;
 import shardproof.common.Json;
+import shardproof.common.KnownBug;
 import shardproof.worker.Worker;
 
 /** Whom a receipt names. No worker runs until all requests are made, so they wait behind the first. */
 class ReleasedByTest extends OnSite {
     @Test
-    void aReceiptNamesWhoAskedForTheRelease() throws IOException {
-        assertThat(releasedByAfter("operator")).isEqualTo("ana");
+    void aReceiptNamesNobodyWhoOnlyVerified() throws IOException {
+        assertThat(releasedBy(false)).isEqualTo("ana");
     }
 
     @Test
-    void aReceiptNamesNoBystander() throws IOException {
-        assertThat(releasedByAfter("operator", "bob")).isEqualTo("ana");
+    @KnownBug("a receipt also names a caller whose release of another shard waited in the same queue")
+    void aReceiptNamesNobodyWhoReleasedAnotherShard() throws IOException {
+        assertThat(releasedBy(true)).isEqualTo("ana");
     }
 
-    /** Each of the others verifies shard 1, and then ana releases shard 0. */
-    private String releasedByAfter(String... others) throws IOException {
+    /** Behind a first run, bob asks about shard 1, and ana releases shard 0. */
+    private String releasedBy(boolean bobReleases) throws IOException {
         try (var leader = new LoneLeader(site)) {
             Api api = new DirectApi(leader.control, request -> request);
             site.use(api);
-            for (String other : others) {
-                leader.control
-                        .handle(other, new Request.Verify(site.job(), null, List.of(1), false, false))
-                        .join();
-            }
+            site.start(List.of(2), false, false);
+            leader.control
+                    .handle("bob", new Request.Verify(site.job(), null, List.of(1), false, bobReleases))
+                    .join();
             long run = leader.control
                     .handle("ana", new Request.Verify(site.job(), null, List.of(0), false, true))
                     .join()
