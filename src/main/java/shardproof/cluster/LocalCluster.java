@@ -179,9 +179,8 @@ public final class LocalCluster {
     /** The cluster would never be seen to be ready. */
     private void refuseRevoked(Role role, ClusterFile plan) {
         String name = credentials.of(role).token(role).name();
-        var revoked = new RevocationList(
-                credentials.of(LocalLayout.members(plan.servers()).getFirst()));
-        if (revoked.contains(name)) {
+        if (LocalLayout.members(plan.servers()).stream()
+                .anyMatch(control -> new RevocationList(credentials.of(control)).contains(name))) {
             throw new BadInputException(
                     "the credential " + name + " is revoked. Make another with 'credentials add --role "
                             + Token.label(role) + "', and put its folder in the place of "
