@@ -1,6 +1,7 @@
-"""Known bugs of manifests and bundles."""
+"""Known bugs of saved evidence."""
 
 import os
+import resource
 import shutil
 from pathlib import Path
 from zipfile import ZipFile
@@ -61,6 +62,45 @@ def manifests_stay_after_restore(trigger: bool) -> None:
     require(_nodes() <= before, f"{len(_nodes() - before)} manifest nodes of the forgotten job stay")
 
 
+def full_output_disk_exits_3(trigger: bool) -> None:
+    """Output that cannot be written exits above 3. A limit on the size of files stands for a full disk."""
+    equal_sides()
+    job()
+    expect(0, verify())
+    if trigger:
+        resource.setrlimit(resource.RLIMIT_FSIZE, (100, 100))
+    manifest = ("manifest", "job.yaml", "--shard", 0, *STATE)
+    expect(0, run(*manifest))
+    reply = run(*manifest, "--out", "saved")
+    require(reply.returncode != 3, f"the exit status is 3, which means no answer yet: {reply.stderr}")
+    assert reply.returncode > 3 if trigger else reply.returncode == 0, reply
+
+
+def rollback_with_witness_forgets_release(trigger: bool) -> None:
+    """After a rollback of the state, `audit` does not pass while a forgotten release's rows are lost."""
+    equal_sides()
+    job()
+    os.rename("src/shard=1", "later")
+    expect(0, run("verify", "job.yaml", "--shard", 0, *STATE))
+    release_and_delete(0)
+    folders = ["state", "state-home"] if trigger else ["state"]
+    for folder in folders:
+        shutil.copytree(folder, f"snapshot/{folder}")
+    # A file system's snapshot keeps each file's identity, by which the mark is told from a copy.
+    os.remove("snapshot/state/ledger/mark")
+    os.link("state/ledger/mark", "snapshot/state/ledger/mark")
+    os.rename("later", "src/shard=1")
+    expect(0, verify())
+    release_and_delete(1)
+    for folder in folders:
+        shutil.rmtree(folder)
+        os.rename(f"snapshot/{folder}", folder)
+    shutil.rmtree("arc/ws=1")
+    reply = run("audit", "job.yaml", *STATE)
+    require(reply.returncode != 0, "the released rows of shard 1 are gone, and audit exits with 0")
+    assert reply.returncode in (1, 3), reply
+
+
 def _nodes() -> set[str]:
     return {file.name for file in Path("state/work/evidence").rglob("*") if file.is_file()}
 
@@ -69,4 +109,6 @@ STORIES = [
     wipe_mid_deletion,
     inspect_passes_bundle_without_manifests,
     manifests_stay_after_restore,
+    full_output_disk_exits_3,
+    rollback_with_witness_forgets_release,
 ]

@@ -45,7 +45,7 @@ def main() -> int:
     subprocess.run([LAUNCHER, "--home"], check=True, stdout=subprocess.DEVNULL)
     at_once = max(1, len(os.sched_getaffinity(0)) // CORES_A_STORY)
     passed = True
-    # A story changes its process's folder and cores, so each gets a new process.
+    # A story changes its process's folder, cores and limits, so each gets a new process.
     with ProcessPoolExecutor(at_once, get_context("spawn"), max_tasks_per_child=1) as pool:
         for expected, line in pool.map(play, options.names or STORIES, repeat(not options.control)):
             print(line, flush=True)
