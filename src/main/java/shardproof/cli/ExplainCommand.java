@@ -79,7 +79,7 @@ final class ExplainCommand extends JobCommand {
         Map<String, String> key = new HashMap<>();
         typedKey.forEach((column, text) -> {
             try {
-                key.put(column, Values.text(job.typeOf(column), Values.parse(job.typeOf(column), text)));
+                key.put(column, Values.respell(job.typeOf(column), text));
             } catch (InvalidValueException e) {
                 throw new BadInputException(column + "=" + text + ": " + e.getMessage());
             }

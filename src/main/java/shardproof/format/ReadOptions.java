@@ -16,13 +16,15 @@ import shardproof.job.SideSettings;
  *     change a row, and what an earlier release accepted is still read, with a deferred fault.
  * @param formerMeanings whether a stored infinity and Hive's old dates are read as 0.3.0 read them, to compare
  *     the archive with a digest that a release kept then
+ * @param ignoresOthers whether the files may hold any further columns
  */
 public record ReadOptions(
         Map<String, String> names,
         Set<String> uncompared,
         Set<String> optional,
         boolean archive,
-        boolean formerMeanings) {
+        boolean formerMeanings,
+        boolean ignoresOthers) {
     /** The files hold exactly the job's columns. */
     public static final ReadOptions PLAIN = new ReadOptions(Map.of(), Set.of(), Set.of(), false);
 
@@ -33,7 +35,7 @@ public record ReadOptions(
     }
 
     public ReadOptions(Map<String, String> names, Set<String> uncompared, Set<String> optional, boolean archive) {
-        this(names, uncompared, optional, archive, false);
+        this(names, uncompared, optional, archive, false, false);
     }
 
     /** For the files of one {@link FileRole#owner}. */
@@ -44,6 +46,11 @@ public record ReadOptions(
     }
 
     public ReadOptions withFormerMeanings() {
-        return new ReadOptions(names, uncompared, optional, archive, true);
+        return new ReadOptions(names, uncompared, optional, archive, true, ignoresOthers);
+    }
+
+    /** For a look at only some of the job's columns. */
+    public ReadOptions ignoringOthers() {
+        return new ReadOptions(names, uncompared, optional, archive, formerMeanings, true);
     }
 }

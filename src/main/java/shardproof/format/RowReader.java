@@ -37,6 +37,12 @@ public interface RowReader extends AutoCloseable {
             return values(index);
         }
 
+        /**
+         * Marks the rows whose values nobody needs. In a flat column that is asked for afterwards, those rows may be
+         * NULL, so that a value that cannot be read there is no fault.
+         */
+        default void leaveOut(boolean[] rows) {}
+
         /** Whether the file holds the column. If not, its values come from the path, or are NULL. */
         boolean isStored(int index);
     }

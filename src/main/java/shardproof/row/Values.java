@@ -21,12 +21,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Json;
 
 /** Canonical values to and from the text that operators write and read. */
 public final class Values {
     private static final int QUOTED_CHARACTERS = 63;
+
+    private static final String FAR_SECONDS = " seconds from 1970";
+    private static final Pattern LIKE_AN_ESCAPE = Pattern.compile("\\\\(?=x(?:5c|[89a-f][0-9a-f]))");
 
     private Values() {}
 
@@ -59,7 +63,22 @@ public final class Values {
         }
     }
 
-    /** The value as text, or {@code NULL}. A byte of a string that is not UTF-8 is shown as {@code \xNN}. */
+    /**
+     * The one spelling of a key's value that an operator gives, as {@link #keyText} shows it.
+     *
+     * @throws InvalidValueException if the text is not a value of the type
+     */
+    public static String respell(ColumnType type, String text) {
+        boolean shownOnly = type == ColumnType.STRING
+                || type == ColumnType.JSON
+                || (type == ColumnType.TIMESTAMP && text.endsWith(FAR_SECONDS));
+        return shownOnly ? text : text(type, parse(type, text));
+    }
+
+    /**
+     * The value as text, or {@code NULL}. A byte of a string that is not UTF-8 is shown as {@code \xNN}, and so is a
+     * backslash that would otherwise be taken for the start of such an escape.
+     */
     public static String text(ColumnType type, byte[] encoded) {
         return text(type, encoded, 0);
     }
@@ -120,9 +139,7 @@ public final class Values {
             case BYTES -> HexFormat.of().formatHex(encoded, at, at + length);
             case UUID -> new UUID(longAt(encoded, at), longAt(encoded, at + Long.BYTES)).toString();
             case DATE -> LocalDate.ofEpochDay(longAt(encoded, at)).toString();
-            case TIMESTAMP ->
-                Instant.ofEpochSecond(longAt(encoded, at), intAt(encoded, at + Long.BYTES))
-                        .toString();
+            case TIMESTAMP -> timestampText(longAt(encoded, at), intAt(encoded, at + Long.BYTES));
             case TIME ->
                 longAt(encoded, at) == ValueWriter.NANOS_PER_DAY
                         ? "24:00:00"
@@ -166,6 +183,18 @@ public final class Values {
         }
     }
 
+    /** A count of seconds can lie beyond the calendar, which ends after a billion years. */
+    private static String timestampText(long second, int nanos) {
+        if (second < Instant.MIN.getEpochSecond() || second > Instant.MAX.getEpochSecond()) {
+            return BigDecimal.valueOf(second)
+                            .add(BigDecimal.valueOf(nanos, 9))
+                            .stripTrailingZeros()
+                            .toPlainString()
+                    + FAR_SECONDS;
+        }
+        return Instant.ofEpochSecond(second, nanos).toString();
+    }
+
     private static String floatText(double value) {
         return Double.isFinite(value) && value != 0
                 ? BigDecimal.valueOf(value).toPlainString()
@@ -175,10 +204,15 @@ public final class Values {
     /** Keeps keys apart that a decoder would show alike, with U+FFFD. */
     private static String stringText(ByteBuffer bytes) {
         CharsetDecoder decoder = UTF_8.newDecoder();
-        CharBuffer text = CharBuffer.allocate(bytes.remaining() * "\\xNN".length());
-        while (decoder.decode(bytes, text, true).isError()) {
-            text.put("\\x").put(HexFormat.of().toHexDigits(bytes.get()));
+        CharBuffer valid = CharBuffer.allocate(bytes.remaining());
+        StringBuilder text = new StringBuilder();
+        while (bytes.hasRemaining()) {
+            boolean broken = decoder.decode(bytes, valid.clear(), true).isError();
+            text.append(LIKE_AN_ESCAPE.matcher(valid.flip()).replaceAll("\\\\x5c"));
+            if (broken) {
+                text.append("\\x").append(HexFormat.of().toHexDigits(bytes.get()));
+            }
         }
-        return text.flip().toString();
+        return text.toString();
     }
 }

@@ -155,6 +155,45 @@ public final class RowScanner implements AutoCloseable {
         PathValues path = filter == null
                 ? new PathValues(role.pathValues(), role.folderValues(), role.pathFault())
                 : new PathValues(role.pathValues(), Map.of());
+        try {
+            Result result = scan(file, role, options, path, groups, filter, sink);
+            Result excused = result.outsideRows == result.rows
+                    ? excuse(result.deferredFault, file, options, path, groups)
+                    : null;
+            return excused != null ? excused : result;
+        } catch (FileFault e) {
+            Result excused = excuse(e, file, options, path, groups);
+            if (excused == null) {
+                throw e;
+            }
+            return excused;
+        }
+    }
+
+    /** The result for an archive file that does not fit the job, if none of its rows is compared. */
+    private @Nullable Result excuse(
+            @Nullable FileFault fault,
+            FileContent file,
+            ReadOptions options,
+            PathValues path,
+            RowReader.RowGroups groups)
+            throws FileFault {
+        if (range == null || !options.archive() || !RangeProbe.mayExcuse(fault)) {
+            return null;
+        }
+        RowReader.Result read = new RangeProbe(job, range).whollyOutside(file, options, path, groups);
+        return read == null ? null : new Result(read.rows(), read.rows(), Map.of(), read.deferredFault());
+    }
+
+    private Result scan(
+            FileContent file,
+            FileRole.Data role,
+            ReadOptions options,
+            PathValues path,
+            RowReader.RowGroups groups,
+            @Nullable RowFilter filter,
+            Consumer<RowBatch> sink)
+            throws FileFault {
         RowReader.BatchSink batches = batch -> scan(batch, role, sink);
         try {
             RowReader.Result read = filter == null
@@ -217,6 +256,9 @@ public final class RowScanner implements AutoCloseable {
             int outside = range.markOutside(batch.column(range.column()), leftOut);
             anyLeftOut = outside > 0;
             outsideRows += outside;
+            if (anyLeftOut && role.owner() == FileRole.ARCHIVE) {
+                batch.leaveOut(leftOut);
+            }
         }
         assignShards(batch.values(shardColumn), role);
         for (int i = 0; i < laterKeys.length; i++) {

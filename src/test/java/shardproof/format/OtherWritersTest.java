@@ -14,6 +14,8 @@ import java.sql.ResultSet;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,7 +51,19 @@ class OtherWritersTest {
             statement.execute("COPY (%s) TO '%s' (COMPRESSION %s, PARQUET_VERSION %s, ROW_GROUP_SIZE 2048)"
                     .formatted(EVERY_TYPE, path, codec, version));
             MemorySegment file = Tables.load(path);
-            assertThat(Tables.readAsArchive(file).deferred()).isNull();
+            ReadOptions withoutWord = new ReadOptions(Map.of(), Set.of("word"), Set.of(), true);
+            List<Column> others = Tables.columns(file).stream()
+                    .filter(column -> !column.name().equals("word"))
+                    .toList();
+            assertThat(Tables.read(file, others, withoutWord, PathValues.NONE).deferred())
+                    .isNull();
+            if (version.equals("V1")) {
+                assertThat(Tables.readAsArchive(file).deferred()).isNull();
+            } else {
+                // DuckDB packs the deltas of these 32-bit numbers in 33 bits. The format forbids that, and pyarrow
+                // fails.
+                assertThat(Tables.readAsArchive(file).deferred()).hasMessageContainingAll("'word'", "encoding");
+            }
             assertThat(Tables.read(file))
                     .hasSize(3000)
                     .isEqualTo(DuckDbReader.read(duckDb, path, Tables.columns(file)));

@@ -32,6 +32,8 @@ public final class Codecs implements AutoCloseable {
     /** A gzip member's first four bytes, little-endian, when its header has no optional part. */
     private static final int BARE_GZIP = 0x0008_8b1f;
 
+    private static final int ZSTD_WINDOW_OF_128_MIB = 17 << 3;
+
     private static final int GZIP_HEADER_BYTES = 10;
     private static final int GZIP_TRAILER_BYTES = 8;
 
@@ -48,8 +50,7 @@ public final class Codecs implements AutoCloseable {
             return switch (codec) {
                 case UNCOMPRESSED -> copy(in, out);
                 case ZSTD -> zstd(in, output, offset, length) == length;
-                case GZIP ->
-                    gzipMember(in, out) || drain(new GZIPInputStream(stream(in), 1 << 16), output, offset, length);
+                case GZIP -> gzipMember(in, out) || gzip(in, output, offset, length);
                 case SNAPPY -> snappy(length).decompress(in, output, offset, length);
                 case LZ4_RAW -> lz4().decompress(in, out) == length;
                 // This codec is Hadoop's framing to parquet-java, and a bare block to old versions of Arrow.
@@ -59,6 +60,20 @@ public final class Codecs implements AutoCloseable {
             };
         } catch (IOException | RuntimeException e) {
             // Each library reports damage with exceptions of its own.
+            return false;
+        }
+    }
+
+    /** As {@link #decompress}, but it also refuses what only the decoders of query engines do. */
+    public boolean decompressStrictly(CompressionCodec codec, MemorySegment in, byte[] output, int offset, int length) {
+        try {
+            return switch (codec) {
+                // libdeflate takes codes that zlib does not.
+                case GZIP -> in.get(LITTLE_INT, 0) == BARE_GZIP && gzip(in, output, offset, length);
+                case ZSTD -> hasUsualWindow(in) && decompress(codec, in, output, offset, length);
+                default -> decompress(codec, in, output, offset, length);
+            };
+        } catch (IOException | RuntimeException e) {
             return false;
         }
     }
@@ -73,6 +88,16 @@ public final class Codecs implements AutoCloseable {
     private static boolean copy(MemorySegment in, MemorySegment out) {
         out.copyFrom(in);
         return in.byteSize() == out.byteSize();
+    }
+
+    private static boolean gzip(MemorySegment in, byte[] output, int offset, int length) throws IOException {
+        return drain(new GZIPInputStream(stream(in), (int) Math.min(in.byteSize(), 1 << 16)), output, offset, length);
+    }
+
+    /** A streaming decoder refuses a frame that asks for a window of over 128 MiB. */
+    private static boolean hasUsualWindow(MemorySegment frame) {
+        boolean singleSegment = (frame.get(JAVA_BYTE, Integer.BYTES) & 0x20) != 0;
+        return singleSegment || Byte.toUnsignedInt(frame.get(JAVA_BYTE, Integer.BYTES + 1)) <= ZSTD_WINDOW_OF_128_MIB;
     }
 
     private int zstd(MemorySegment in, byte[] output, int offset, int length) {

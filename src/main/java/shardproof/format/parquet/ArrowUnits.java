@@ -39,7 +39,7 @@ final class ArrowUnits {
         this.leaves = new ArrayList<>(leaves);
     }
 
-    /** The schema's leaves with their units. What cannot be decoded says nothing, as it does to Arrow's own readers. */
+    /** The schema's leaves with their units. What cannot be decoded says nothing. */
     static List<StoredColumn> apply(Schema schema, Cursor base64) {
         ArrowUnits units = new ArrowUnits(schema.leaves());
         try {
@@ -57,6 +57,10 @@ final class ArrowUnits {
             // The library reports damage with several kinds of exception.
         }
         return units.leaves.equals(schema.leaves()) ? schema.leaves() : units.leaves;
+    }
+
+    static int perSecond(int unit) {
+        return PER_SECOND[unit];
     }
 
     private void applyToColumn(Schema schema, int position, org.apache.arrow.flatbuf.Field arrow) {

@@ -36,6 +36,7 @@ final class BloomFilter {
         }
         int most = (int) Math.min(file.size() - start, HEADER_BYTES);
         Thrift in = new Thrift(file.read(start, most, WHAT));
+        Grammar.BLOOM_FILTER_HEADER.check(in.copy());
         int length = 0;
         boolean known = column.physical() != Type.BOOLEAN && column.physical() != Type.INT96;
         for (int id = in.first(); id != STOP; id = in.next(id)) {

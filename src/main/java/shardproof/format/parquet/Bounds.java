@@ -23,8 +23,11 @@ sealed interface Bounds {
     /** Returns null where readers draw no conclusion. Either bound may be absent. */
     static @Nullable Bounds of(StoredColumn column, boolean totalOrder, @Nullable Cursor min, @Nullable Cursor max)
             throws FileFault {
-        if ((min == null && max == null) || column.physical() == Type.INT96 || column.meaning() == Meaning.OTHER) {
+        if ((min == null && max == null) || column.meaning() == Meaning.OTHER) {
             return null;
+        }
+        if (column.physical() == Type.INT96) {
+            return new Instants(ofWidth(min, column.width()), ofWidth(max, column.width()));
         }
         if (column.meaning() == Meaning.FLOAT) {
             return Floats.of(column.parameter(), totalOrder, min, max);
@@ -53,11 +56,19 @@ sealed interface Bounds {
         return most.bitLength() < Long.SIZE ? new Integers(-most.longValue(), most.longValue(), 0) : null;
     }
 
-    /** As {@link StoredValues#numbers} holds it. Readers ignore any bytes after it. */
-    private static long number(Cursor bound, int width) throws FileFault {
-        bound.require(bound.remaining() >= width);
+    /** As {@link StoredValues#numbers} holds it. */
+    static long number(Cursor bound, int width) throws FileFault {
+        ofWidth(bound, width);
         int spareBits = Long.SIZE - Byte.SIZE * width;
         return LittleEndian.longAt(bound.bytes, bound.position) << spareBits >> spareBits;
+    }
+
+    /** DuckDB and Polars fail on a bound of another width. */
+    private static @Nullable Cursor ofWidth(@Nullable Cursor bound, int width) throws FileFault {
+        if (bound != null) {
+            bound.require(bound.remaining() == width);
+        }
+        return bound;
     }
 
     private static @Nullable BigInteger decimal(@Nullable Cursor bound) throws FileFault {
@@ -98,7 +109,7 @@ sealed interface Bounds {
 
     /**
      * Bounds say nothing of values that are NaN. In the type's own order the two zeros are equal, and readers ignore
-     * bounds that are NaN. In the total order, those claim that there is no other value.
+     * a bound that is NaN. In the total order, two of those claim that there is no other value.
      */
     record Floats(int width, boolean totalOrder, double min, double max) implements Bounds {
         static @Nullable Floats of(int width, boolean totalOrder, @Nullable Cursor low, @Nullable Cursor high)
@@ -106,9 +117,11 @@ sealed interface Bounds {
             int bytes = width / Byte.SIZE;
             double min = low == null ? Double.NEGATIVE_INFINITY : Conversion.floatOf(number(low, bytes), width);
             double max = high == null ? Double.POSITIVE_INFINITY : Conversion.floatOf(number(high, bytes), width);
-            if (Double.isNaN(min) || Double.isNaN(max)) {
-                return totalOrder && Double.isNaN(min) && Double.isNaN(max) ? new Floats(width, true, min, max) : null;
+            if (Double.isNaN(min) && Double.isNaN(max)) {
+                return totalOrder ? new Floats(width, true, min, max) : null;
             }
+            min = Double.isNaN(min) ? Double.NEGATIVE_INFINITY : min;
+            max = Double.isNaN(max) ? Double.POSITIVE_INFINITY : max;
             return totalOrder
                     ? new Floats(width, true, min, max)
                     : new Floats(width, false, min == 0 ? -0.0 : min, max == 0 ? 0.0 : max);
@@ -138,6 +151,38 @@ sealed interface Bounds {
         public int compare(Bounds other, boolean minimums) {
             Floats that = (Floats) other;
             return minimums ? Double.compare(min, that.min) : Double.compare(max, that.max);
+        }
+    }
+
+    /** INT96 has no order by the format, but DuckDB takes its bounds in the order of time. */
+    record Instants(@Nullable Cursor min, @Nullable Cursor max) implements Bounds {
+        /** The nanoseconds come first, and then the day. */
+        static int compare(byte[] left, int leftAt, byte[] right, int rightAt) {
+            int days = Integer.compare(
+                    LittleEndian.intAt(left, leftAt + Long.BYTES), LittleEndian.intAt(right, rightAt + Long.BYTES));
+            return days != 0
+                    ? days
+                    : Long.compare(LittleEndian.longAt(left, leftAt), LittleEndian.longAt(right, rightAt));
+        }
+
+        @Override
+        public boolean contains(StoredValues values, int count) {
+            for (int i = 0; i < count; i++) {
+                if ((min != null && compare(min.bytes, min.position, values.data, values.offsets[i]) > 0)
+                        || (max != null && compare(max.bytes, max.position, values.data, values.offsets[i]) < 0)) {
+                    return false;
+                }
+            }
+            return true;
+        }
+
+        @Override
+        public int compare(Bounds other, boolean minimums) {
+            Cursor left = minimums ? min : max;
+            Cursor right = minimums ? ((Instants) other).min : ((Instants) other).max;
+            return left == null || right == null
+                    ? compareAbsent(left, right, minimums)
+                    : compare(left.bytes, left.position, right.bytes, right.position);
         }
     }
 

@@ -2,6 +2,7 @@ package shardproof.format.parquet;
 
 import static shardproof.format.RowReader.BATCH_ROWS;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import shardproof.format.FileFault;
 import shardproof.format.RowReader;
@@ -26,6 +27,9 @@ final class ChosenRows implements RowReader.Batch {
     private final int[] keyRows;
     private final int[] otherRows;
 
+    /** The rows of the other reader's batch that lie between the chosen ones. */
+    private final boolean[] between;
+
     private final BitSet gathered = new BitSet();
     private int size;
 
@@ -46,6 +50,7 @@ final class ChosenRows implements RowReader.Batch {
         this.sink = sink;
         wanted = new int[(int) Math.min(place.group().rows(), BATCH_ROWS)];
         keyRows = new int[wanted.length];
+        between = new boolean[wanted.length];
         otherRows = new int[wanted.length];
     }
 
@@ -65,6 +70,11 @@ final class ChosenRows implements RowReader.Batch {
                 keyRows[size] = last;
                 otherRows[size] = last - first;
             }
+            Arrays.fill(between, 0, last + 1 - first, true);
+            for (int i = 0; i < size; i++) {
+                between[otherRows[i]] = false;
+            }
+            others.leaveOut(between);
             gathered.clear();
             others.handOver(last + 1 - first, this, sink);
             othersRow = keysRow + last + 1;

@@ -10,8 +10,8 @@ import shardproof.format.FileFault;
 import shardproof.format.parquet.StoredColumn.Meaning;
 
 /**
- * Holds a chunk's values, as they are decoded, to all by which a query engine would skip, refuse or change them. It only
- * ever notes a read-back fault: no statistic decides what is read.
+ * Holds a chunk's values, as they are decoded, to all by which a query engine would skip, refuse or change them. It notes
+ * read-back faults, and no statistic decides what is read.
  */
 final class ChunkCheck {
     private static final String MISSES = ", so query engines miss rows";
@@ -22,6 +22,7 @@ final class ChunkCheck {
     private enum Check {
         PRECISION("a decimal has more digits than its precision, so query engines fail on it or change it"),
         UTF8("it is annotated as text and holds invalid UTF-8, which query engines refuse or change"),
+        JSON("it is annotated as JSON and holds a value that is none, which DuckDB refuses"),
         STATISTICS("its statistics give a minimum or maximum that leaves out a value" + MISSES),
         BLOOM_FILTER("its Bloom filter lacks a value" + MISSES),
         PAGE_INDEX("its page index gives a minimum or maximum that leaves out a value" + MISSES);
@@ -35,11 +36,12 @@ final class ChunkCheck {
 
     private static final List<Check> ALL = List.of(Check.values());
     private static final List<Check> OF_CHUNK =
-            List.of(Check.PRECISION, Check.UTF8, Check.STATISTICS, Check.BLOOM_FILTER);
+            List.of(Check.PRECISION, Check.UTF8, Check.JSON, Check.STATISTICS, Check.BLOOM_FILTER);
     private static final List<Check> OF_PAGE = List.of(Check.PAGE_INDEX);
 
     private final ReadContext context;
     private final Dictionary dictionary;
+    private final boolean flat;
     private final Memory.Buffer bloomBuffer;
     private final Memory.Buffer offsetIndexBuffer;
     private final Memory.Buffer columnIndexBuffer;
@@ -57,6 +59,12 @@ final class ChunkCheck {
     private @Nullable Claims statistics;
     private @Nullable BloomFilter bloomFilter;
     private @Nullable PageIndex pageIndex;
+    private @Nullable SortOrder sortOrder;
+
+    /** The exact bounds that no value has reached yet. */
+    private final List<HeldValue> unreached = new ArrayList<>();
+
+    private long entriesSeen;
 
     /** The first page, until the indexes are loaded. */
     private @Nullable StoredPage firstPage;
@@ -70,7 +78,8 @@ final class ChunkCheck {
     private @Nullable List<Check> chunkChecks;
     private @Nullable List<Check> pageChecks;
 
-    ChunkCheck(ReadContext context, Dictionary dictionary) {
+    ChunkCheck(ReadContext context, Dictionary dictionary, boolean flat) {
+        this.flat = flat;
         this.context = context;
         this.dictionary = dictionary;
         bloomBuffer = context.memory.new Buffer();
@@ -86,8 +95,9 @@ final class ChunkCheck {
             precision = Bounds.ofPrecision(stored);
         }
         totalOrder = inTotalOrder;
-        text = (stored.meaning() == Meaning.TEXT || stored.meaning() == Meaning.JSON) && conversion.passesBytesOn();
+        text = stored.isText() && conversion.passesBytesOn();
         rows = 0;
+        entriesSeen = 0;
         context.memory.expect(chunk == null ? 0 : Math.clamp(newChunk.bloomFilterBytes, 0, Limits.PAGE_BYTES));
     }
 
@@ -98,8 +108,17 @@ final class ChunkCheck {
         statistics = null;
         bloomFilter = null;
         pageIndex = null;
+        sortOrder = null;
+        unreached.clear();
         pageClaims = null;
         pageChecks = chunkChecks = null;
+    }
+
+    /** Takes each page, a dictionary too. */
+    void header(StoredPage page) throws FileFault {
+        if (chunk != null && context.checksReadBack() && !page.isRegular(context.file)) {
+            note(FileFault.damaged("a page's header breaks the format's rules, so query engines cannot read it"));
+        }
     }
 
     /** Takes each data page, whether or not it will be decoded. */
@@ -124,11 +143,15 @@ final class ChunkCheck {
             try {
                 load();
                 checkLevels(entries, count, decoded);
+                if (page.nulls == 0 && count < entries && flat) {
+                    throw FileFault.damaged("a page's header wrongly counts no NULLs, so Polars shifts its values");
+                }
                 if (count > 0 && page.isIndexed()) {
                     checkIndexes(page, decoded.indexes, count);
                 } else if (count > 0) {
                     check(ALL, decoded, count);
                 }
+                checkSequence(page, entries, count, decoded);
             } catch (FileFault e) {
                 note(e);
             }
@@ -136,9 +159,15 @@ final class ChunkCheck {
     }
 
     void finish() throws FileFault {
-        if (pageIndex != null && context.checksReadBack()) {
+        if (chunk != null && context.checksReadBack()) {
             try {
-                pageIndex.requireEnd();
+                if (pageIndex != null) {
+                    pageIndex.requireEnd();
+                }
+                if (entriesSeen == chunk.values && !unreached.isEmpty()) {
+                    throw FileFault.damaged(
+                            "its statistics give an exact minimum or maximum that no row holds, and DuckDB answers with it");
+                }
             } catch (FileFault e) {
                 note(e);
             }
@@ -160,9 +189,16 @@ final class ChunkCheck {
         loaded = true;
         StoredChunk pages = requireNonNull(chunk);
         StoredColumn stored = requireNonNull(column);
+        if (pages.dictionaryStart != 0 && pages.dictionaryStart != pages.start) {
+            throw FileFault.damaged("the footer puts its dictionary where it is not, and query engines start there");
+        }
+        if (pages.sortingColumns != null && flat) {
+            sortOrder = SortOrder.read(pages.sortingColumns.copy(), pages.leaf, stored);
+        }
         if (pages.statistics != null) {
             try {
                 statistics = Claims.read(pages.statistics, stored, totalOrder, pages.values);
+                unreached.addAll(statistics.exactBounds);
             } catch (FileFault e) {
                 throw FileFault.damaged("its statistics are damaged");
             }
@@ -207,6 +243,24 @@ final class ChunkCheck {
             rows += starts;
         }
         atPageStart = false;
+    }
+
+    /** The claims that no single value can break. */
+    private void checkSequence(StoredPage page, int entries, int count, StoredValues decoded) throws FileFault {
+        entriesSeen += entries;
+        if (sortOrder == null && unreached.isEmpty()) {
+            return;
+        }
+        StoredValues values = page.isIndexed() ? context.entries : decoded;
+        if (count > 0 && page.isIndexed()) {
+            dictionary.gather(decoded.indexes, count, values);
+        }
+        unreached.removeIf(bound -> bound.isAmong(values, count));
+        if (sortOrder != null
+                && !(sortOrder.placesNulls(entries, count, decoded.presentRows)
+                        && sortOrder.continuesWith(values, count))) {
+            throw FileFault.damaged("the footer says that the rows are sorted by it, and they are not" + MISSES);
+        }
     }
 
     /** An entry that no row uses may fail, so a check that the dictionary fails is repeated on the rows. */
@@ -257,6 +311,7 @@ final class ChunkCheck {
         return switch (check) {
             case PRECISION -> precision == null || precision.contains(values, count);
             case UTF8 -> !text || Utf8.isValid(values, count);
+            case JSON -> !text || requireNonNull(column).meaning() != Meaning.JSON || JsonSyntax.isValid(values, count);
             case STATISTICS -> statistics == null || statistics.holdFor(values, count);
             case BLOOM_FILTER -> bloomFilter == null || bloomFilter.containsAll(values, count);
             case PAGE_INDEX -> pageClaims == null || pageClaims.holdFor(values, count);

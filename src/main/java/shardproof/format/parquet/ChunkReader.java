@@ -50,7 +50,7 @@ final class ChunkReader {
         pageBuffer = context.memory.new Buffer();
         assemblyBuffer = context.memory.new Buffer();
         dictionary = new Dictionary(context.memory);
-        check = new ChunkCheck(context, dictionary);
+        check = new ChunkCheck(context, dictionary, flat);
     }
 
     /** Goes to the chunk's first page, and tells the reader's memory what it will take. It takes none yet. */
@@ -157,6 +157,11 @@ final class ChunkReader {
         entriesLeft -= entries;
         if (entriesLeft == 0) {
             open.requireEnd();
+            if (context.checksReadBack() && open.isIrregular()) {
+                context.deferReadBack(
+                        requireNonNull(column).name(),
+                        "a page breaks the rules of its encoding, so query engines cannot read it");
+            }
         }
         return count;
     }
@@ -183,6 +188,7 @@ final class ChunkReader {
     private void nextPage() throws FileFault {
         StoredChunk pages = requireNonNull(chunk);
         StoredPage next = StoredPage.read(context.file, nextPageOffset, pages.end);
+        check.header(next);
         if (!next.is(PageType.DICTIONARY_PAGE)) {
             entriesInPages += next.values;
             if (entriesInPages > pages.values) {
@@ -219,8 +225,7 @@ final class ChunkReader {
     private DataPage content() throws FileFault {
         if (content == null) {
             StoredPage header = requireNonNull(page);
-            Cursor bytes = header.content(
-                    context.file, context.codecs, requireNonNull(chunk).codec(), pageBuffer);
+            Cursor bytes = header.content(context, requireNonNull(chunk).codec(), pageBuffer);
             content = new DataPage(header, bytes, requireNonNull(column), assemblyBuffer);
         }
         return content;

@@ -2,13 +2,20 @@ package shardproof.format.parquet;
 
 import static shardproof.format.parquet.Thrift.STOP;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import shardproof.format.FileFault;
 import shardproof.format.parquet.StoredColumn.Meaning;
 
 /** What statistics claim of a chunk or a page. A negative count is unknown. */
 final class Claims {
-    private final @Nullable Bounds bounds;
+    /** The bounds that are marked as exact, by which DuckDB answers {@code min} and {@code max}. */
+    final List<HeldValue> exactBounds = new ArrayList<>(0);
+
+    private final List<Bounds> bounds = new ArrayList<>(1);
+
     private final StoredColumn column;
     private final long entries;
     private final long nulls;
@@ -16,7 +23,7 @@ final class Claims {
 
     Claims(StoredColumn column, @Nullable Bounds bounds, long entries, long nulls, long nans) {
         this.column = column;
-        this.bounds = bounds;
+        add(bounds);
         this.entries = entries;
         this.nulls = nulls;
         noNaN = nans == 0 && column.meaning() == Meaning.FLOAT;
@@ -28,6 +35,8 @@ final class Claims {
         Cursor max = null;
         Cursor oldMin = null;
         Cursor oldMax = null;
+        boolean exactMin = false;
+        boolean exactMax = false;
         long nulls = -1;
         long nans = -1;
         for (int id = in.first(); id != STOP; id = in.next(id)) {
@@ -37,6 +46,8 @@ final class Claims {
                 case 3 -> nulls = in.i64();
                 case 5 -> max = in.binary();
                 case 6 -> min = in.binary();
+                case 7 -> exactMax = in.bool();
+                case 8 -> exactMin = in.bool();
                 case 9 -> nans = in.i64();
                 default -> in.skip();
             }
@@ -45,9 +56,47 @@ final class Claims {
         // to ignore them, but DuckDB skips rows by them all the same.
         min = min == null ? oldMin : min;
         max = max == null ? oldMax : max;
+        Claims claims = new Claims(column, null, entries, nulls, nans);
         // Writers leave anything in the bounds of a chunk without values.
-        Bounds bounds = nulls == entries ? null : Bounds.of(column, totalOrder, min, max);
-        return new Claims(column, bounds, entries, nulls, nans);
+        if (nulls == entries) {
+            return claims;
+        }
+        claims.add(Bounds.of(column, totalOrder, min, max));
+        // Without column orders pyarrow prefers the deprecated fields, if their order is the type's or they are equal.
+        boolean signed = column.isArray() ? column.meaning() == Meaning.DECIMAL : column.meaning() != Meaning.UNSIGNED;
+        if ((signed || isSame(oldMin, oldMax)) && !(isSame(min, oldMin) && isSame(max, oldMax))) {
+            claims.add(Bounds.of(column, false, oldMin, oldMax));
+        }
+        claims.addBound(min, exactMin);
+        claims.addBound(max, exactMax);
+        return claims;
+    }
+
+    private static boolean isSame(@Nullable Cursor left, @Nullable Cursor right) {
+        return left != null
+                && right != null
+                && Arrays.equals(left.bytes, left.position, left.end, right.bytes, right.position, right.end);
+    }
+
+    private void add(@Nullable Bounds claimed) {
+        if (claimed != null) {
+            bounds.add(claimed);
+        }
+    }
+
+    private void addBound(@Nullable Cursor bound, boolean exact) throws FileFault {
+        if (bound == null || bounds.isEmpty()) {
+            return;
+        }
+        // Polars fails on text that is cut within a character.
+        bound.require(!column.isText() || bound.isUtf8());
+        // Only bytes may be cut short.
+        boolean whole = exact || column.meaning() == Meaning.DECIMAL;
+        bound.require(column.length() == 0
+                || (whole ? bound.remaining() == column.length() : bound.remaining() <= column.length()));
+        if (exact && column.repetition() == 0) {
+            exactBounds.add(HeldValue.of(column, bound));
+        }
     }
 
     /**
@@ -61,7 +110,12 @@ final class Claims {
 
     /** Whether every value for which these claims hold also meets the others. */
     boolean implies(Claims others) {
-        return (noNaN || !others.noNaN) && (others.bounds == null || (bounds != null && others.bounds.covers(bounds)));
+        for (Bounds outer : others.bounds) {
+            if (bounds.isEmpty() || !outer.covers(bounds.getFirst())) {
+                return false;
+            }
+        }
+        return noNaN || !others.noNaN;
     }
 
     boolean holdFor(StoredValues values, int count) {
@@ -70,6 +124,11 @@ final class Claims {
                 return false;
             }
         }
-        return bounds == null || bounds.contains(values, count);
+        for (Bounds claimed : bounds) {
+            if (!claimed.contains(values, count)) {
+                return false;
+            }
+        }
+        return true;
     }
 }

@@ -36,7 +36,7 @@ final class ColumnMatch {
                 lacking.add(stored);
             }
         }
-        unlisted.removeAll(options.uncompared());
+        unlisted.removeAll(options.ignoresOthers() ? inFile : options.uncompared());
         if (!unlisted.isEmpty() || !lacking.isEmpty()) {
             throw new FileFault(Code.COLUMNS_DIFFER, describe(unlisted, lacking));
         }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
 import shardproof.format.ReadOptions;
@@ -19,9 +20,18 @@ import shardproof.row.ColumnType;
 record ColumnPlanner(Schema schema, Writer writer, ReadOptions options, Set<String> inPath) {
     private static final NestedNode[] NO_CHILDREN = {};
 
+    /** What in an archive file's schema would mislead a query engine. */
+    @Nullable
+    FileFault readBackFault(List<Column> columns) throws FileFault {
+        List<Field> compared = Arrays.stream(positions(columns))
+                .filter(position -> position != ColumnMatch.ABSENT)
+                .mapToObj(schema.columns()::get)
+                .toList();
+        return SchemaCheck.fault(schema, writer, compared);
+    }
+
     List<ColumnPlan> plan(List<Column> columns) throws FileFault {
-        int[] positions = ColumnMatch.positions(
-                columns, schema.columns().stream().map(Field::name).toList(), options, inPath);
+        int[] positions = positions(columns);
         List<ColumnPlan> plans = new ArrayList<>();
         List<String> differences = new ArrayList<>();
         for (int index = 0; index < positions.length; index++) {
@@ -36,6 +46,11 @@ record ColumnPlanner(Schema schema, Writer writer, ReadOptions options, Set<Stri
                     String.join("; ", differences) + " (a struct's type in `columns` lists exactly its fields)");
         }
         return plans;
+    }
+
+    private int[] positions(List<Column> columns) throws FileFault {
+        return ColumnMatch.positions(
+                columns, schema.columns().stream().map(Field::name).toList(), options, inPath);
     }
 
     private ColumnPlan plan(Field field, Column column, List<String> differences) throws FileFault {

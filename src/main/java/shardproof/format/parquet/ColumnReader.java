@@ -1,5 +1,6 @@
 package shardproof.format.parquet;
 
+import org.jspecify.annotations.Nullable;
 import shardproof.format.ColumnValues;
 import shardproof.format.FileFault;
 import shardproof.row.ColumnVector;
@@ -28,4 +29,9 @@ sealed interface ColumnReader permits FlatColumnReader, NestedColumnReader {
 
     /** Lets go of the row group's arrays, before the reader's memory stops counting them. */
     void release();
+
+    /** As {@link #values(int, ColumnVector)}, and may give NULL for the rows that are {@code leftOut}. */
+    default ColumnValues values(int rows, ColumnVector out, boolean @Nullable [] leftOut) throws FileFault {
+        return values(rows, out);
+    }
 }

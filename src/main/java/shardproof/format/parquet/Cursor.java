@@ -37,6 +37,10 @@ final class Cursor {
         return new String(bytes, position, Math.min(remaining(), maxBytes), UTF_8);
     }
 
+    boolean isUtf8() {
+        return com.google.common.base.Utf8.isWellFormed(bytes, position, remaining());
+    }
+
     boolean isRest(byte[] other) {
         return Arrays.equals(bytes, position, end, other, 0, other.length);
     }

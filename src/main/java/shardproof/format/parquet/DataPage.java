@@ -96,6 +96,14 @@ final class DataPage {
         }
     }
 
+    /** Whether what was read breaks a rule of its encoding that only query engines need. */
+    boolean isIrregular() {
+        return (repetitions != null && repetitions.isIrregular())
+                || (definitions != null && definitions.isIrregular())
+                || (indexes != null && indexes.isIrregular())
+                || (decoder != null && decoder.isIrregular());
+    }
+
     private @Nullable HybridDecoder version1Levels(int encodingNumber, int greatest) throws FileFault {
         if (greatest == 0) {
             return null;

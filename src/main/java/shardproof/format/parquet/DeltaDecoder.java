@@ -13,6 +13,7 @@ final class DeltaDecoder {
     private final boolean narrow;
     private long left;
     private long value;
+    private boolean irregular;
     private boolean started;
     private long leastDelta;
     private int widthPosition;
@@ -31,9 +32,15 @@ final class DeltaDecoder {
         this.narrow = narrow;
         miniblocks = (int) parts;
         miniblockValues = (int) (blockValues / parts);
+        irregular = blockValues % 128 != 0 || miniblockValues % 32 != 0;
         left = cursor.varint();
         cursor.require(left >= 0 && left <= Integer.MAX_VALUE);
         value = cursor.zigzag();
+    }
+
+    /** Whether the blocks so far have sizes or widths that the format forbids, and query engines refuse. */
+    boolean isIrregular() {
+        return irregular;
     }
 
     /** How many numbers are still to come. */
@@ -107,6 +114,7 @@ final class DeltaDecoder {
         miniblocksLeft--;
         width = cursor.bytes[widthPosition++] & 0xff;
         cursor.require(width <= Long.SIZE);
+        irregular |= narrow && width > Integer.SIZE;
         bitPosition = (long) cursor.take((long) miniblockValues * width / Byte.SIZE) * Byte.SIZE;
         leftInMiniblock = miniblockValues;
     }

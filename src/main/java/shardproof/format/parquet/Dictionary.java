@@ -35,7 +35,7 @@ final class Dictionary {
     }
 
     void load(StoredPage header, StoredColumn column, StoredChunk chunk, ReadContext context) throws FileFault {
-        Cursor cursor = header.content(context.file, context.codecs, chunk.codec(), pageBuffer);
+        Cursor cursor = header.content(context, chunk.codec(), pageBuffer);
         cursor.require(header.encoding() == Encoding.PLAIN || header.encoding() == Encoding.PLAIN_DICTIONARY);
         page = cursor.bytes;
         type = column.physical();

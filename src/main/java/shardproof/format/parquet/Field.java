@@ -17,6 +17,11 @@ record Field(SchemaElement element, int definition, int repetition, int firstLea
         return element.name;
     }
 
+    /** Whether it is the same one of a group's fields. */
+    boolean isAt(Field sibling) {
+        return name().equals(sibling.name());
+    }
+
     boolean isLeaf() {
         return children.isEmpty() && endLeaf > firstLeaf;
     }

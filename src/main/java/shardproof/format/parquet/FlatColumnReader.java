@@ -107,6 +107,11 @@ final class FlatColumnReader implements ColumnReader {
 
     @Override
     public ColumnValues values(int rows, ColumnVector out) throws FileFault {
+        return values(rows, out, null);
+    }
+
+    @Override
+    public ColumnValues values(int rows, ColumnVector out, boolean @Nullable [] leftOut) throws FileFault {
         StoredValues values = context.values;
         out.clear();
         int count;
@@ -119,7 +124,17 @@ final class FlatColumnReader implements ColumnReader {
         }
         int[] present = count < rows ? values.presentRows : ColumnValues.IN_ORDER;
         if (way == Lookup.STORED && count > 0) {
-            convert(values, count, present, out);
+            if (leftOut == null) {
+                convert(values, count, present, out);
+            } else if (!tryConvert(values, count, out)) {
+                count = dropLeftOut(values, count, present, leftOut);
+                present = values.presentRows;
+                out.clear();
+                if (count > 0) {
+                    convert(values, count, present, out);
+                }
+            }
+            copies.resize(2L * out.copiedBytes());
         }
         row += rows;
         return way == Lookup.SHARED
@@ -216,7 +231,29 @@ final class FlatColumnReader implements ColumnReader {
             }
             context.defer(fault);
         }
-        copies.resize(2L * out.copiedBytes());
+    }
+
+    private boolean tryConvert(StoredValues values, int count, ColumnVector out) {
+        try {
+            requireNonNull(plan).conversion().convert(values, count, out);
+            return true;
+        } catch (InvalidValueException e) {
+            return false;
+        }
+    }
+
+    /** Keeps the values of the other rows, lists those in {@link StoredValues#presentRows}, and returns how many. */
+    private static int dropLeftOut(StoredValues values, int count, int[] present, boolean[] leftOut) {
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+            if (!leftOut[present[i]]) {
+                values.numbers[kept] = values.numbers[i];
+                values.offsets[kept] = values.offsets[i];
+                values.lengths[kept] = values.lengths[i];
+                values.presentRows[kept++] = present[i];
+            }
+        }
+        return kept;
     }
 
     private String name() {

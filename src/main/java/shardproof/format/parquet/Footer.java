@@ -14,9 +14,18 @@ import shardproof.format.FileFault;
  * are the field ids of parquet.thrift.
  *
  * @param start its offset in the file
+ * @param bytes the footer as it is stored, valid until the next file is opened
  * @param totalOrders the leaves whose statistics follow IEEE 754's total order, and not their type's
  */
-record Footer(Schema schema, long rows, List<RowGroup> rowGroups, Writer writer, BitSet totalOrders, long start) {
+record Footer(
+        Schema schema,
+        long rows,
+        List<RowGroup> rowGroups,
+        Writer writer,
+        BitSet totalOrders,
+        long start,
+        Cursor bytes,
+        @Nullable Thrift columnOrders) {
     static final int MAGIC_BYTES = 4;
     static final int PAR1 = 0x3152_4150;
 
@@ -30,12 +39,14 @@ record Footer(Schema schema, long rows, List<RowGroup> rowGroups, Writer writer,
     static Footer read(FileWindow file, Schemas schemas) throws FileFault {
         Cursor cursor = locate(file);
         long start = file.size() - TAIL_BYTES - cursor.remaining();
+        Cursor bytes = cursor.copy();
         Thrift in = new Thrift(cursor);
         Schema schema = null;
         long rows = -1;
         List<RowGroup> groups = null;
         Thrift keyValues = null;
         Thrift createdBy = null;
+        Thrift columnOrders = null;
         BitSet totalOrders = new BitSet(0);
         for (int id = in.first(); id != STOP; id = in.next(id)) {
             switch (id) {
@@ -50,7 +61,10 @@ record Footer(Schema schema, long rows, List<RowGroup> rowGroups, Writer writer,
                 }
                 case 5 -> keyValues = in.later();
                 case 6 -> createdBy = in.later();
-                case 7 -> readOrders(in, totalOrders);
+                case 7 -> {
+                    columnOrders = in.later();
+                    readOrders(columnOrders.copy(), totalOrders);
+                }
                 case 8 -> throw new FileFault(Code.FILE_UNSUPPORTED, StoredChunk.ENCRYPTED);
                 default -> in.skip();
             }
@@ -66,7 +80,15 @@ record Footer(Schema schema, long rows, List<RowGroup> rowGroups, Writer writer,
         if (held != rows) {
             throw FileFault.damaged("counts disagree: the footer says %d rows and its row groups hold %d", rows, held);
         }
-        return new Footer(schema, rows, groups, schemas.writer(schema, keyValues, createdBy), totalOrders, start);
+        return new Footer(
+                schema,
+                rows,
+                groups,
+                schemas.writer(schema, keyValues, createdBy),
+                totalOrders,
+                start,
+                bytes,
+                columnOrders);
     }
 
     private static Cursor locate(FileWindow file) throws FileFault {
@@ -106,6 +128,7 @@ record Footer(Schema schema, long rows, List<RowGroup> rowGroups, Writer writer,
         List<StoredColumn> leaves = schema.leaves();
         List<StoredChunk> chunks = List.of();
         long rows = -1;
+        Thrift sorting = null;
         for (int id = in.first(); id != STOP; id = in.next(id)) {
             switch (id) {
                 case 1 -> {
@@ -113,11 +136,13 @@ record Footer(Schema schema, long rows, List<RowGroup> rowGroups, Writer writer,
                     chunks = chunks(in, schema, pagesEnd);
                 }
                 case 3 -> rows = in.i64();
+                case 4 -> sorting = in.later();
                 default -> in.skip();
             }
         }
         in.cursor.require(rows >= 0 && !chunks.isEmpty());
         for (int leaf = 0; leaf < leaves.size(); leaf++) {
+            chunks.get(leaf).sortingColumns = sorting;
             long values = chunks.get(leaf).values;
             if (leaves.get(leaf).repetition() == 0 ? values != rows : values < rows) {
                 throw FileFault.damaged("counts disagree: %d values in a row group of %d rows", values, rows)

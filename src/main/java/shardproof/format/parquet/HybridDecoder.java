@@ -21,6 +21,7 @@ final class HybridDecoder {
     private long left;
     private int repeated;
     private long bitPosition;
+    private boolean overruns;
 
     HybridDecoder(Cursor cursor, int width) throws FileFault {
         cursor.require(width <= Integer.SIZE);
@@ -66,6 +67,11 @@ final class HybridDecoder {
             }
         }
         return ones;
+    }
+
+    /** Whether a run so far counts a group of which no byte is there. pyarrow refuses that. */
+    boolean isIrregular() {
+        return overruns;
     }
 
     /** A packed run may end in padding, but a repeated one is exact. */
@@ -163,6 +169,7 @@ final class HybridDecoder {
             long length = count * width;
             if (length > cursor.remaining()) {
                 // Some writers leave out the last group's padding.
+                overruns |= length - cursor.remaining() >= width;
                 length = cursor.remaining();
                 left = length * Byte.SIZE / width;
             }

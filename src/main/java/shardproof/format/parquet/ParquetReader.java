@@ -25,7 +25,10 @@ public final class ParquetReader implements RowReader {
     private final Schemas schemas = new Schemas();
     private final Deque<Planned> recent = new ArrayDeque<>();
 
-    private record Planned(ColumnPlanner planner, List<ColumnPlan> plans) {}
+    private record Planned(
+            ColumnPlanner planner,
+            List<ColumnPlan> plans,
+            @Nullable FileFault readBackFault) {}
 
     public ParquetReader(List<Column> columns) {
         this(columns, -1);
@@ -100,13 +103,17 @@ public final class ParquetReader implements RowReader {
                         ? null
                         : new FileFault(path.fault().code(), path.fault().reason()),
                 options);
-        List<ColumnPlan> plan;
+        Planned planned;
         try {
-            plan = plan(new ColumnPlanner(
+            planned = plan(new ColumnPlanner(
                     footer.schema(), footer.writer(), options, path.bound().keySet()));
         } catch (FileFault e) {
             // A table format adds and renames columns, and no setting would help.
             throw tableFormat != null ? tableFormat : e;
+        }
+        if (context.checksReadBack()) {
+            refuseOrDefer(FooterCheck.fault(footer), options);
+            refuseOrDefer(planned.readBackFault, options);
         }
         long rows = 0;
         long firstRow = 0;
@@ -115,7 +122,7 @@ public final class ParquetReader implements RowReader {
             for (int index = 0; index < count; index++) {
                 long rowsInGroup = footer.rowGroups().get(index).rows();
                 if (chosen.includes(index, count)) {
-                    rowGroup.read(new RowGroupReader.Place(footer, index, firstRow, plan, path), choice, sink);
+                    rowGroup.read(new RowGroupReader.Place(footer, index, firstRow, planned.plans, path), choice, sink);
                     rows += rowsInGroup;
                 }
                 firstRow += rowsInGroup;
@@ -141,17 +148,18 @@ public final class ParquetReader implements RowReader {
         }
     }
 
-    private List<ColumnPlan> plan(ColumnPlanner planner) throws FileFault {
+    private Planned plan(ColumnPlanner planner) throws FileFault {
         for (Planned known : recent) {
             if (known.planner.equals(planner)) {
-                return known.plans;
+                return known;
             }
         }
         if (recent.size() == REMEMBERED_PLANS) {
             recent.removeLast();
         }
-        recent.addFirst(new Planned(planner, planner.plan(columns)));
-        return recent.getFirst().plans;
+        recent.addFirst(new Planned(
+                planner, planner.plan(columns), planner.options().archive() ? planner.readBackFault(columns) : null));
+        return recent.getFirst();
     }
 
     private static FileDescription.FileColumn describe(Field field, List<StoredColumn> leaves) {

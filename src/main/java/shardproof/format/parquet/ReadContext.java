@@ -52,9 +52,13 @@ final class ReadContext implements AutoCloseable {
     }
 
     void deferReadBack(String column, String cause) {
+        defer(readBack(cause).inColumn(column));
+    }
+
+    static FileFault readBack(String cause) {
         String advice = ". Write the file anew, and keep the original until verify or audit passes: an engine that"
                 + " misreads it would lose rows in the rewrite";
-        defer(new FileFault(Code.READ_BACK, cause + advice).inColumn(column));
+        return new FileFault(Code.READ_BACK, cause + advice);
     }
 
     @Nullable

@@ -41,6 +41,7 @@ final class RowGroupReader implements RowReader.Batch {
     private @Nullable Place place;
     private PathValues path = PathValues.NONE;
     private int size;
+    private boolean @Nullable [] leftOut;
 
     /** A row group of a file, by its own number and that of its first row. */
     record Place(Footer footer, int index, long firstRow, List<ColumnPlan> plans, PathValues path) {
@@ -94,6 +95,11 @@ final class RowGroupReader implements RowReader.Batch {
     }
 
     @Override
+    public void leaveOut(boolean[] rows) {
+        leftOut = rows;
+    }
+
+    @Override
     public ColumnVector column(int index) throws FileFault {
         values(index);
         return batchColumns[index].expanded();
@@ -106,7 +112,7 @@ final class RowGroupReader implements RowReader.Batch {
             column.isRead = true;
             ColumnReader reader = readers[index];
             if (reader != null) {
-                column.keep(reader.values(size, column.entries()));
+                column.keep(reader.values(size, column.entries(), leftOut));
             } else {
                 checkState(!isStored(index), "a column is asked for that was not opened");
                 column.repeat(pathValue(columns.get(index)), size);
@@ -125,7 +131,7 @@ final class RowGroupReader implements RowReader.Batch {
             return values(index);
         }
         batchColumns[index].isRead = true;
-        return reader.values(size, shared.computeIfAbsent(columns.get(index).type(), BatchColumn::newVector));
+        return reader.values(size, shared.computeIfAbsent(columns.get(index).type(), BatchColumn::newVector), leftOut);
     }
 
     /** The vector that {@link #column} may fill. */
@@ -169,6 +175,7 @@ final class RowGroupReader implements RowReader.Batch {
             column.nextBatch();
         }
         sink.accept(view);
+        leftOut = null;
         for (int index = 0; index < readers.length; index++) {
             ColumnReader reader = readers[index];
             if (reader != null && !batchColumns[index].isRead) {
@@ -192,6 +199,7 @@ final class RowGroupReader implements RowReader.Batch {
             others.release();
         }
         place = null;
+        leftOut = null;
     }
 
     private void readBatches(Place rowGroup, IntPredicate opened, IntPredicate doneWith, RowReader.BatchSink sink)

@@ -1,6 +1,5 @@
 package shardproof.format.parquet;
 
-import java.io.ByteArrayInputStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -8,9 +7,6 @@ import java.util.Deque;
 import java.util.List;
 import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
-import shaded.parquet.org.apache.thrift.TException;
-import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
-import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
 
@@ -77,7 +73,7 @@ final class Schemas {
             // This also checks each length and the depth, before the library believes them.
             in.skip();
             Limits.check("the schema", cursor.position - start, MAX_BYTES);
-            elements.add(element(cursor, from));
+            elements.add(Grammar.parse(cursor.since(from), new SchemaElement()));
         }
         Schema schema = new Schema(elements);
         if (recent.size() == REMEMBERED) {
@@ -85,17 +81,5 @@ final class Schemas {
         }
         recent.addFirst(new Known(Arrays.copyOfRange(cursor.bytes, start, cursor.position), schema));
         return schema;
-    }
-
-    private static SchemaElement element(Cursor cursor, int from) throws FileFault {
-        int length = cursor.position - from;
-        SchemaElement element = new SchemaElement();
-        try {
-            TIOStreamTransport bytes = new TIOStreamTransport(new ByteArrayInputStream(cursor.bytes, from, length));
-            element.read(new TCompactProtocol(bytes, length, length));
-        } catch (TException e) {
-            throw cursor.damaged();
-        }
-        return element;
     }
 }

@@ -16,6 +16,7 @@ import shardproof.format.FileFault;
 final class StoredChunk {
     static final String ENCRYPTED = "the file is encrypted, and Parquet encryption is not supported";
 
+    final int leaf;
     long start = -1;
     long end;
 
@@ -26,6 +27,13 @@ final class StoredChunk {
     @Nullable
     Thrift statistics;
 
+    @Nullable
+    Thrift sortingColumns;
+
+    @Nullable
+    Thrift sizeStatistics;
+
+    long dictionaryStart;
     long bloomFilterStart;
     int bloomFilterBytes;
     long columnIndexStart;
@@ -37,10 +45,12 @@ final class StoredChunk {
     private @Nullable Thrift encodingStats;
     private int codecNumber = -1;
 
-    private StoredChunk() {}
+    private StoredChunk(int leaf) {
+        this.leaf = leaf;
+    }
 
     static StoredChunk read(Thrift in, Schema schema, int leaf, long pagesEnd) throws FileFault {
-        StoredChunk chunk = new StoredChunk();
+        StoredChunk chunk = new StoredChunk(leaf);
         for (int id = in.first(); id != STOP; id = in.next(id)) {
             switch (id) {
                 case 1 -> {
@@ -48,7 +58,7 @@ final class StoredChunk {
                         throw new FileFault(Code.FILE_UNSUPPORTED, "its values lie in another file");
                     }
                 }
-                case 3 -> chunk.readMetadata(in, schema, leaf, pagesEnd);
+                case 3 -> chunk.readMetadata(in, schema, pagesEnd);
                 case 4 -> chunk.offsetIndexStart = in.numberOrZero();
                 case 5 -> chunk.offsetIndexBytes = (int) in.numberOrZero();
                 case 6 -> chunk.columnIndexStart = in.numberOrZero();
@@ -70,6 +80,10 @@ final class StoredChunk {
                     codec == null ? "number " + codecNumber : codec);
         }
         return codec;
+    }
+
+    boolean isCompressedWith(CompressionCodec codec) {
+        return codecNumber == codec.getValue();
     }
 
     /** The bytes of the file that the footer accounts for by this chunk. */
@@ -112,12 +126,11 @@ final class StoredChunk {
         return indexed && !other;
     }
 
-    private void readMetadata(Thrift in, Schema schema, int leaf, long pagesEnd) throws FileFault {
+    private void readMetadata(Thrift in, Schema schema, long pagesEnd) throws FileFault {
         int type = -1;
         boolean named = false;
         long length = -1;
         long dataStart = -1;
-        long dictionaryStart = 0;
         for (int id = in.first(); id != STOP; id = in.next(id)) {
             switch (id) {
                 case 1 -> type = in.i32();
@@ -132,6 +145,7 @@ final class StoredChunk {
                 case 13 -> encodingStats = in.later();
                 case 14 -> bloomFilterStart = in.numberOrZero();
                 case 15 -> bloomFilterBytes = (int) in.numberOrZero();
+                case 16 -> sizeStatistics = in.later();
                 default -> in.skip();
             }
         }

@@ -87,6 +87,10 @@ record StoredColumn(
         return annotation.parameter;
     }
 
+    boolean isText() {
+        return meaning() == Meaning.TEXT || meaning() == Meaning.JSON;
+    }
+
     /** Whether values are read as arrays of bytes, and not as numbers. */
     boolean isArray() {
         return physical == Type.BYTE_ARRAY || length > 0;
@@ -104,6 +108,11 @@ record StoredColumn(
     /** The same values with a meaning that the file gives outside its schema. */
     StoredColumn meaning(Annotation other, String words) {
         return new StoredColumn(name, physical, length, definition, repetition, other, storedAs + " " + words);
+    }
+
+    /** The digits that a signed number of so many bytes always holds. */
+    static int digitsIn(int bytes) {
+        return (int) ((Byte.SIZE * (double) bytes - 1) * Math.log10(2));
     }
 
     static String unit(int perSecond) {
@@ -133,7 +142,7 @@ record StoredColumn(
         };
     }
 
-    private static Annotation logical(LogicalType type) {
+    static Annotation logical(LogicalType type) {
         return switch (type.getSetField()) {
             case STRING, ENUM -> new Annotation(Meaning.TEXT);
             case JSON -> new Annotation(Meaning.JSON);
@@ -162,7 +171,7 @@ record StoredColumn(
         };
     }
 
-    private static Annotation converted(SchemaElement element) {
+    static Annotation converted(SchemaElement element) {
         return switch (element.converted_type) {
             case UTF8, ENUM -> new Annotation(Meaning.TEXT);
             case JSON -> new Annotation(Meaning.JSON);

@@ -7,10 +7,10 @@ import java.lang.foreign.ValueLayout;
 import java.util.zip.CRC32;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
-import shardproof.format.codec.Codecs;
 
 /** A page's header, and the way to its content. The numbers in the switches are the field ids of parquet.thrift. */
 final class StoredPage {
@@ -38,7 +38,8 @@ final class StoredPage {
     int definitionEncodingNumber = -1;
     int repetitionEncodingNumber = -1;
 
-    // Only a version 2 page has these. Its count of NULLs is not read: writers get it wrong, and the levels settle it.
+    // Only a version 2 page has these. Writers get its count of NULLs wrong, so the levels settle what is read.
+    long nulls = -1;
     int rows;
     int repetitionBytes;
     int definitionBytes;
@@ -65,6 +66,18 @@ final class StoredPage {
             page.start = offset + length - cursor.remaining();
             page.check(cursor, end);
             return page;
+        }
+    }
+
+    /** Whether the header has all that query engines demand. Throws if not even the generated readers can parse it. */
+    boolean isRegular(FileWindow file) throws FileFault {
+        Cursor header = file.read(offset, (int) (start - offset), "a page's header");
+        try {
+            Grammar.PAGE_HEADER.check(new Thrift(header.copy()));
+            return true;
+        } catch (FileFault e) {
+            Grammar.parse(header, new PageHeader());
+            return false;
         }
     }
 
@@ -96,8 +109,8 @@ final class StoredPage {
     }
 
     /** Checks the CRC, if the page has one, and decompresses the page into {@code buffer}. */
-    Cursor content(FileWindow file, Codecs codecs, CompressionCodec codec, Memory.Buffer buffer) throws FileFault {
-        MemorySegment stored = file.slice(start, storedBytes);
+    Cursor content(ReadContext context, CompressionCodec codec, Memory.Buffer buffer) throws FileFault {
+        MemorySegment stored = context.file.slice(start, storedBytes);
         if (hasCrc) {
             CRC32 actual = new CRC32();
             actual.update(stored.asByteBuffer());
@@ -113,9 +126,17 @@ final class StoredPage {
         }
         // A version 2 page of NULLs may store nothing at all, which no codec accepts.
         CompressionCodec used = compressed && storedBytes > levelBytes ? codec : CompressionCodec.UNCOMPRESSED;
-        if (!codecs.decompress(used, stored, content, levelBytes, contentBytes - levelBytes)) {
-            throw FileFault.damaged(
-                    "a page is damaged: it does not give %d bytes under the codec %s", contentBytes - levelBytes, used);
+        int length = contentBytes - levelBytes;
+        boolean strict = context.checksReadBack();
+        if (!strict || !context.codecs.decompressStrictly(used, stored, content, levelBytes, length)) {
+            if (!context.codecs.decompress(used, stored, content, levelBytes, length)) {
+                throw FileFault.damaged(
+                        "a page is damaged: it does not give %d bytes under the codec %s", length, used);
+            }
+            if (strict) {
+                context.defer(ReadContext.readBack(
+                        "a page breaks the rules of the codec " + used + ", so query engines cannot read it"));
+            }
         }
         return new Cursor(content, 0, contentBytes, WHAT);
     }
@@ -164,6 +185,7 @@ final class StoredPage {
         for (int id = in.first(); id != STOP; id = in.next(id)) {
             switch (id) {
                 case 1 -> values = in.i32();
+                case 2 -> nulls = in.numberOrZero();
                 case 3 -> rows = in.i32();
                 case 4 -> encodingNumber = in.i32();
                 case 5 -> definitionBytes = in.i32();

@@ -11,16 +11,16 @@ import shardproof.format.FileFault;
  */
 final class Thrift {
     static final int STOP = 0;
+    static final int BYTE = 3;
     static final int I32 = 5;
     static final int I64 = 6;
+    static final int DOUBLE = 7;
     static final int BINARY = 8;
     static final int STRUCT = 12;
 
     private static final int TRUE = 1;
     private static final int FALSE = 2;
-    private static final int BYTE = 3;
     private static final int I16 = 4;
-    private static final int DOUBLE = 7;
     private static final int LIST = 9;
     private static final int SET = 10;
     private static final int MAP = 11;
@@ -58,10 +58,38 @@ final class Thrift {
 
     /** Enters a list, and returns its size. */
     int list(int elementType) throws FileFault {
-        cursor.require(type == LIST);
-        int size = listHeader();
+        int size = list();
         cursor.require(size == 0 || type == elementType);
         return size;
+    }
+
+    /** The same for elements of any type, which each read then checks. */
+    int list() throws FileFault {
+        cursor.require(type == LIST);
+        return listHeader();
+    }
+
+    /** Whether what comes next has a type that Parquet uses, or none, as the elements of an empty list may. */
+    boolean isOfParquet() {
+        return type <= LIST || type == STRUCT;
+    }
+
+    boolean isStruct() {
+        return type == STRUCT;
+    }
+
+    boolean isList() {
+        return type == LIST;
+    }
+
+    boolean isBool() {
+        return type == TRUE || type == FALSE;
+    }
+
+    int i16() throws FileFault {
+        long value = cursor.zigzag();
+        cursor.require(type == I16 && value == (short) value);
+        return (int) value;
     }
 
     boolean bool() throws FileFault {
@@ -127,6 +155,12 @@ final class Thrift {
     /** Passes over a field's value, or over a struct in a list. */
     void skip() throws FileFault {
         skip(type, 0);
+    }
+
+    /** Passes over a value that must have this type. */
+    void skip(int expected) throws FileFault {
+        cursor.require(type == expected);
+        skip();
     }
 
     private void skip(int skipped, int depth) throws FileFault {

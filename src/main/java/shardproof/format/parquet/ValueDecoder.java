@@ -53,6 +53,11 @@ abstract sealed class ValueDecoder {
         cursor.requireEnd();
     }
 
+    /** Whether the values so far break a rule of their encoding that this decoder does not need. */
+    boolean isIrregular() {
+        return false;
+    }
+
     private static void readFixed(byte[] bytes, int start, int width, boolean array, int count, StoredValues out) {
         if (array) {
             out.data = bytes;
@@ -202,6 +207,11 @@ abstract sealed class ValueDecoder {
         }
 
         @Override
+        boolean isIrregular() {
+            return runs.isIrregular();
+        }
+
+        @Override
         void requireEnd() throws FileFault {
             runs.requireEnd();
             super.requireEnd();
@@ -219,6 +229,11 @@ abstract sealed class ValueDecoder {
         @Override
         void read(int count, StoredValues out) throws FileFault {
             numbers.read(out.numbers, count);
+        }
+
+        @Override
+        boolean isIrregular() {
+            return numbers.isIrregular();
         }
 
         /** The encoding has its own count, so the bytes after it need no look. */
@@ -246,6 +261,11 @@ abstract sealed class ValueDecoder {
             }
             out.data = cursor.bytes;
             out.prefixBytes = 0;
+        }
+
+        @Override
+        boolean isIrregular() {
+            return lengths.isIrregular();
         }
 
         @Override
@@ -329,6 +349,11 @@ abstract sealed class ValueDecoder {
             }
             out.data = assembled;
             out.prefixBytes = 0;
+        }
+
+        @Override
+        boolean isIrregular() {
+            return prefixes.isIrregular() || suffixes.isIrregular();
         }
 
         @Override

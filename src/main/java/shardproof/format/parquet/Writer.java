@@ -2,6 +2,7 @@ package shardproof.format.parquet;
 
 import static shardproof.format.parquet.Thrift.STOP;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,12 +14,16 @@ import shardproof.format.FileFault;
  * What a footer says of the program that wrote the file, as far as that changes the meaning of values.
  *
  * @param leaves the schema's leaves, with the units that only Arrow's schema gives
+ * @param arrowSchemas the values of {@link ArrowUnits#KEY}, in the footer's order
+ * @param hasTwoCalendars whether repeated keys name different calendars
  * @param tableFormat the one to which the file belongs, if the footer shows that
  */
 record Writer(
         boolean isDuckDb,
         Calendars calendars,
         List<StoredColumn> leaves,
+        List<String> arrowSchemas,
+        boolean hasTwoCalendars,
         @Nullable String tableFormat) {
     private static final int MAX_TEXT_BYTES = 64;
 
@@ -26,6 +31,8 @@ record Writer(
         String program = createdBy == null ? "" : createdBy.string(MAX_TEXT_BYTES);
         String tableFormat = program.startsWith("delta-rs") ? "Delta" : null;
         Map<String, String> calendarKeys = new HashMap<>();
+        Map<String, String> firstKeys = new HashMap<>();
+        List<String> arrowSchemas = new ArrayList<>();
         List<StoredColumn> leaves = schema.leaves();
         int count = keyValues == null ? 0 : keyValues.list(Thrift.STRUCT);
         for (int i = 0; keyValues != null && i < count; i++) {
@@ -41,11 +48,20 @@ record Writer(
             tableFormat = tableFormat != null ? tableFormat : tableFormat(key, value);
             if (Calendars.KEYS.contains(key)) {
                 calendarKeys.put(key, value.text(MAX_TEXT_BYTES));
+                firstKeys.putIfAbsent(key, value.text(MAX_TEXT_BYTES));
             } else if (key.equals(ArrowUnits.KEY)) {
                 leaves = ArrowUnits.apply(schema, value);
+                arrowSchemas.add(value.text(Integer.MAX_VALUE));
             }
         }
-        return new Writer(program.startsWith("DuckDB"), Calendars.of(calendarKeys), leaves, tableFormat);
+        Calendars calendars = Calendars.of(calendarKeys);
+        return new Writer(
+                program.startsWith("DuckDB"),
+                calendars,
+                leaves,
+                arrowSchemas,
+                !firstKeys.equals(calendarKeys) && !calendars.equals(Calendars.of(firstKeys)),
+                tableFormat);
     }
 
     @Nullable

@@ -1,0 +1,11 @@
+# A loose bound that was marked exact passed
+
+**Found by** the tester of the clients and connectors (a model).
+
+**How it showed.** DuckDB answered `max(v)` with 100 for a VERIFIED file of 1, 2 and 3.
+
+**Cause.** Bounds were only checked to hold every value.
+
+**Fix.** Some row must reach a bound that is marked exact. The search ends at the first that does. This refuses a real writer: DuckDB 1.5.1 gives an ENUM the bounds of all its labels, marked exact, and then answers `min` and `max` with `a` and `c` for a file that holds only `b`. The manual gives the cure.
+
+**Test.** `MisleadingArchiveTest.someRowHoldsAnExactBound`.

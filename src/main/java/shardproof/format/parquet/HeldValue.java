@@ -1,0 +1,75 @@
+package shardproof.format.parquet;
+
+import java.math.BigInteger;
+import java.util.Arrays;
+import org.apache.parquet.format.Type;
+import shardproof.format.FileFault;
+import shardproof.format.parquet.StoredColumn.Meaning;
+
+/** One stored value, kept to be compared with others in the order that the format gives the column's type. */
+final class HeldValue {
+    private final StoredColumn column;
+    private long number;
+    private double real;
+    private byte[] bytes = Memory.EMPTY;
+
+    HeldValue(StoredColumn column) {
+        this.column = column;
+    }
+
+    /** Takes a bound of statistics. */
+    static HeldValue of(StoredColumn column, Cursor bound) throws FileFault {
+        HeldValue held = new HeldValue(column);
+        if (column.meaning() == Meaning.FLOAT) {
+            held.real = Conversion.floatOf(Bounds.number(bound, column.width()), column.parameter());
+        } else if (column.isArray()) {
+            held.bytes = bound.copyRest();
+        } else {
+            held.number = Bounds.number(bound, Math.max(column.width(), 1));
+        }
+        return held;
+    }
+
+    void set(StoredValues values, int index) {
+        if (column.meaning() == Meaning.FLOAT) {
+            real = Bounds.Floats.value(values, index, column.parameter());
+        } else if (column.isArray()) {
+            int offset = values.offsets[index];
+            bytes = Arrays.copyOfRange(values.data, offset, offset + values.lengths[index]);
+        } else {
+            number = values.numbers[index];
+        }
+    }
+
+    /** The two zeros are equal, and NaN is greater than every number. */
+    int compareTo(StoredValues values, int index) {
+        if (column.meaning() == Meaning.FLOAT) {
+            double other = Bounds.Floats.value(values, index, column.parameter());
+            return real == other ? 0 : Double.compare(real, other);
+        }
+        if (!column.isArray()) {
+            return column.meaning() == Meaning.UNSIGNED
+                    ? Long.compareUnsigned(number, values.numbers[index])
+                    : Long.compare(number, values.numbers[index]);
+        }
+        int offset = values.offsets[index];
+        int length = values.lengths[index];
+        if (column.physical() == Type.INT96) {
+            return Bounds.Instants.compare(bytes, 0, values.data, offset);
+        }
+        // The conversion refuses an empty decimal.
+        if (column.meaning() == Meaning.DECIMAL && length > 0 && bytes.length > 0) {
+            return new BigInteger(bytes).compareTo(new BigInteger(values.data, offset, length));
+        }
+        return Arrays.compareUnsigned(bytes, 0, bytes.length, values.data, offset, offset + length);
+    }
+
+    boolean isAmong(StoredValues values, int count) {
+        for (int i = 0; i < count; i++) {
+            if (compareTo(values, i) == 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+}
