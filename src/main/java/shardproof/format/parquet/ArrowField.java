@@ -75,7 +75,7 @@ record ArrowField(String name, boolean nullable, byte kind, Annotation values, i
             }
             boolean fixed = kind == Type.FixedSizeBinary || kind == Type.FixedSizeList;
             int length = fixed ? (int) type.number(0, Integer.BYTES, 0) : 0;
-            require(length >= 0);
+            require(length >= 0 && field.string(0) != null);
             fields.add(
                     new ArrowField(text(field.string(0)), field.flag(1), kind, values(kind, type), length, children));
         }
