@@ -82,13 +82,16 @@ final class RandomWriter {
         String casts = columns.stream()
                 .map(column -> column.storage().duckDbCast().formatted(column.name()) + " AS " + column.name())
                 .collect(Collectors.joining(", "));
+        // In version 2 DuckDB packs the deltas of these in 33 bits. pyarrow cannot read that, so it is no sound
+        // archive.
+        boolean hasWords = casts.contains("INTEGER");
         duck.execute(
                 "COPY (SELECT %s FROM staged) TO %s (FORMAT parquet, USE_TMP_FILE false, COMPRESSION %s, PARQUET_VERSION %s, ROW_GROUP_SIZE %d%s)"
                         .formatted(
                                 casts,
                                 quote(file),
                                 dice.oneOf("uncompressed", "snappy", "gzip", "zstd", "lz4_raw", "brotli"),
-                                dice.oneOf("V1", "V2"),
+                                dice.oneOf("V1", hasWords ? "V1" : "V2"),
                                 dice.oneOf(2048, 100_000),
                                 dice.oneOf("", ", DICTIONARY_SIZE_LIMIT 0")));
     }

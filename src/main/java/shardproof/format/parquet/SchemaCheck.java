@@ -92,7 +92,11 @@ final class SchemaCheck {
         }
         if (group.isMap()) {
             ConvertedType old = element.converted_type;
-            return !group.isList() && (!element.isSetConverted_type() || old == ConvertedType.MAP || old == ConvertedType.MAP_KEY_VALUE) && hasKey(group);
+            return !group.isList()
+                    && (!element.isSetConverted_type()
+                            || old == ConvertedType.MAP
+                            || old == ConvertedType.MAP_KEY_VALUE)
+                    && hasKey(group);
         }
         return !element.isSetConverted_type() || (element.converted_type == ConvertedType.LIST && group.isList());
     }
@@ -184,7 +188,8 @@ final class SchemaCheck {
     private boolean agreesInParts(ArrowField struct, Shape shape, boolean ofMap) {
         boolean same = struct.kind() == Type.Struct_
                 && struct.children().size() == shape.parts().size();
-        same &= struct.children().stream().map(ArrowField::name).distinct().count() == struct.children().size();
+        same &= struct.children().stream().map(ArrowField::name).distinct().count()
+                == struct.children().size();
         for (int i = 0; same && i < shape.parts().size(); i++) {
             ArrowField child = struct.children().get(i);
             Shape part = shape.parts().get(i);
