@@ -175,14 +175,15 @@ record PathPattern(String root, List<NamePattern> names) {
         return batches ? new PathPattern(root, names.subList(0, names.size() - 1)) : this;
     }
 
-    /** The first name of a path that fits which a column's value makes hidden, or null. */
+    /** The first name of a path that fits which a column's value makes hidden, or null. NULL has no other spelling. */
     @Nullable
     String hiddenValue(String path) {
         int start = root.length();
         for (NamePattern name : names) {
             int end = path.indexOf('/', start);
-            if (name.literals().getFirst().isEmpty() && Layout.isHidden(path.substring(start, end))) {
-                return path.substring(start, end);
+            String spelt = path.substring(start, end);
+            if (name.literals().getFirst().isEmpty() && Layout.isHidden(spelt) && !spelt.startsWith(FolderText.NULL_FOLDER)) {
+                return spelt;
             }
             start = end + 1;
         }

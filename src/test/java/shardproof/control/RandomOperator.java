@@ -347,6 +347,8 @@ final class RandomOperator {
     }
 
     private void interrupt(boolean audit, int tasks) {
+        // The kill also ends a paused run, perhaps before it has listed the files.
+        lastVerified.replaceAll((name, last) -> service.isPaused(name) ? new Verified(last.job(), -1) : last);
         Request<?> request = audit ? auditRequest() : verifyRequest(job.job().shards());
         long last = service.tasks() + tasks;
         service.interrupt(request, () -> service.tasks() >= last);
@@ -436,8 +438,13 @@ final class RandomOperator {
     /** After a restore, an audit names each shard with neither a release nor a source file. */
     private void requireGapsNamed(String name, RandomOperatorJob audited, List<ShardStatus> result) {
         for (int shard : audited.job().shards()) {
+            // An audit of another place names no source that the job file has moved, so there the kept job's counts.
+            Verified kept = lastVerified.get(name);
+            boolean unnamed = audited.job().sources().get(shard).path() == null
+                    && kept != null
+                    && shard < kept.job().job().shardCount();
             if (model.releasesOf(name, shard).isEmpty()
-                    && model.source(audited, shard).isEmpty()) {
+                    && model.source(unnamed ? kept.job() : audited, shard).isEmpty()) {
                 require(
                         result.stream().anyMatch(each -> each.shard() == shard && each.code() == Code.UNACCOUNTED),
                         AUDIT,
