@@ -8,6 +8,8 @@
 
 **Fix.** Such a file has a deferred `path-hidden` fault, so that earlier releases still audit. The message gives the percent-encoded spelling.
 
+**Wrong turns.** The first form also refused a bare `__HIVE_DEFAULT_PARTITION__`, and the oracle failed on it. That is the documented spelling of NULL, so it still passes, although pyarrow skips it.
+
 **Cost.** None.
 
 **Test.** `ExactValuesTest.aValueMayNotHideItsFolder`.

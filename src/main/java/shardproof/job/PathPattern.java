@@ -182,7 +182,9 @@ record PathPattern(String root, List<NamePattern> names) {
         for (NamePattern name : names) {
             int end = path.indexOf('/', start);
             String spelt = path.substring(start, end);
-            if (name.literals().getFirst().isEmpty() && Layout.isHidden(spelt) && !spelt.startsWith(FolderText.NULL_FOLDER)) {
+            if (name.literals().getFirst().isEmpty()
+                    && Layout.isHidden(spelt)
+                    && !spelt.startsWith(FolderText.NULL_FOLDER)) {
                 return spelt;
             }
             start = end + 1;

@@ -1,0 +1,43 @@
+# Tests changed for 0.6.0
+
+Checked by a second reader (a model), who wrote none of the changes. It read every change to an existing test, fault tool or model between 93b40ea and 6223ba2, and the two replaced reproduction scripts. It ran nothing, so the mends below are untried.
+
+No change hides a loss or a wrong answer, as far as reading can tell. No existing time limit was raised. Six changes are weaker than they need be.
+
+| Change | Why the old test had to go | Verdict |
+|---|---|---|
+| `SimulationPromises.onRelease` | A real loss that an audit found now stays MISMATCH. | **Weaker (2)** |
+| `SimulationPromises.shows` | An audit's pass no longer shows as the job's verdict. | **Weaker (3)** |
+| `SimulationTest`: the gate's planted bug | The gate now withstands `CHANGES_NOT_RECORDED`. `STALE_LISTINGS` shows that the invariant still bites. | Sound, but **weaker (4)** |
+| Random operator: `MIGRATE` | It is an addition. | More cases, but **other steps for every seed (5)** |
+| Random operator: no excuse for a misread; gaps named by the audit itself | Reads are confirmed now. | Stricter |
+| `ReadOnceTest.oneBadReadOfAPage…` | The scan now catches one bad read. | Outdated, but **weaker (1)** |
+| `HiddenRowsTest`, `WatchedStore` | `ConfirmPlacement` is gone, and files without a checksum are read twice. The tests of correctness are unchanged. | **Weaker on costs (6)** |
+| `LargeFileTest`, `LiveArchiveTest`, `ChangeTest`, reads in `ReleasedShardTest` | The scan and the gate read once more. | As strict: the reads are named |
+| `LostDiskTest.aWorkStoreThatTakesNoWrites…` | Its store was unreadable too, and a start must now wait for that. | Fair. `WorkStoreFaultsTest` demands the wait, which is a cost in availability |
+| `--lost` in `LostDiskTest`, `RecoveryTest`, `LocalClusterTest` and the fault tool | A recovery now waits for a node that is not named. | As strict; two cases demand the wait |
+| `StoredClusterTest`, `OperationsTest`, `TestCluster`, names of marks | Marks and release numbers changed. | Same assertions |
+| `TestKeys` | Its key manager did work in each handshake that real credentials do not. | Fair: it eases timing, but no limit moved |
+| `admission.pml` | Three faults were added. | As strict: `CHECK` is the old assertion except under the new `ALL_BACK` |
+| `ReleaseRuleTest.anotherJobsArchiveMayGo…` (deleted) | `chainRefusal` is gone. | Stricter: `ChainRuleTest` and `OnlyCopiesTest` cover its cases |
+| `Site.certificate` | It now asks as the command does. | As strict: `OnlyCopiesTest` tells a fetch from a check |
+| `AuditCommandTest`, `VerifyCommandTest`, the audit in `ReleasedShardTest` | They expected the bugs K12 and K21, or VERIFIED for another export. | Stricter |
+| `ListingCheckTest`, `InitAndPlanTest` | A report that omits the table, and an unlisted folder column, are now refused. | Stricter: both refusals are demanded |
+| `S3FaultsTest.filesDeletedAtASeam…` | A page's last key is held back, so a deleted one is left out. | As strict: the list is still exact |
+| `StoredFormatsTest`, the ledger's tests, changed sentences and constructors | Format 4 and new wording. | Mechanical |
+| Script `k14_old_majority_after_recovery` | It only adds `--lost`. | As strict. Its author reports that it still shows the bug |
+| Script `verdict_too_large_for_log` | It only adds `uncompared: [hour]`. | As strict: same folders, limit and demand |
+
+## Weaker than need be
+
+1. **`ReadOnceTest.oneBadReadOfAPageIsNotTakenForAnAlteredRow`.** It showed that a drill-down which contradicts the scan discards that scan. Now the scan catches the read first, as it does in the other tests of one bad read, and I found no test that takes the old path to its end. *Mend:* add a twin in which the first two reads are wrong alike. Replace the `once` hook by `site.store.always(Moment.AFTER_READ, archive(1), () -> { if (reads.incrementAndGet() == 2) site.store.behave(); })`, and demand VERIFIED and a positive `extractTasks`, as before.
+
+2. **`SimulationPromises.onRelease`.** The expected verdict now depends on the code in the answer that is being judged. For a real loss under another snapshot, REFUSED and MISMATCH both pass, whether or not an audit ran. *Mend:* have `SimulationOperators.verify` tell the oracle the shards of each request with `afresh`, and add `&& askedAfresh.contains(shard.shard())` to `loss`. That a found loss must stay is left to `AuditResultTest`.
+
+3. **`SimulationPromises.shows`.** The new branch returns early, and no longer checks the released flag, the manifest or the offenders. *Mend:* add `&& (status.released() != null) == state.sourceIsReleased() && status.manifest() == null && status.offenders() == null`.
+
+4. **`SimulationTest.theGateHoldsWhileNoListingIsRecorded`.** Any failure at all counts as catching the planted bug, even a crash. A seed also ends at its first failure, so nothing shows that the gate was ever reached after a change. *Mend:* demand the invariant that does break, by name, in place of `failure != null`. Then run these seeds with only `GATE` enforced, and demand no failure and a count for both "check passed" and "check refused".
+
+5. **`RandomOperatorStep.draw`.** `MIGRATE` takes one more random number, so the 300 sequences that passed for 0.5.0 are no longer run. That changes the workload of every seed. *Mend:* begin the loop over actions with `if (action == Action.MIGRATE && seed >= 0) continue;`, and let `noRowIsLostUnderAnySeed` run `LongStream.range(-FIRST - SEEDS, -FIRST)` as well.
+
+6. **`HiddenRowsTest` and `WatchedStore`.** Three deleted checks did not depend on `ConfirmPlacement`. And `takeReads` leaves out confirming reads, which no test bounds on a damaged job. *Mend:* restore `aCleanJobReadsEachFileOnce` and `whatOneWaveHasConfirmedServesTheNext` unchanged. In `damageCostsNoFurtherRead…`, demand that `confirmations()` holds each of its four files once; then rewrite `source(1)`, verify again, and demand that `archive(5)` is not read.
