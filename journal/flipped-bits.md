@@ -15,8 +15,7 @@ With DuckDB 1.5.1, Polars 1.44.2 and pyarrow 25:
 | Also unknown fields, level histograms, runs, deltas, gzip and zstd | 4,000 | 8,568 | 1 |
 | The same, with a twelfth file | All | 28,867 | 13 |
 | Also groups' annotations, bounds of fixed length, and units of time | All | 28,900 | 6 |
-
-The last six, in a map's annotation and in the names of Arrow's fields, were then refused too. The trial of all bits was not repeated after that.
+| Also maps' annotations and the names of Arrow's fields; exact bounds only where DuckDB uses them | All | 29,057 | 0 |
 
 ## What is sound
 

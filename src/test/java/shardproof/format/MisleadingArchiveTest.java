@@ -197,6 +197,13 @@ class MisleadingArchiveTest {
     }
 
     @Test
+    void aLooseExactBoundCountsOnlyWhereDuckDbAnswersWithIt() throws FileFault {
+        Statistics loose = new Statistics().setMax_value("c".getBytes(UTF_8)).setIs_max_value_exact(true);
+        refused(with(text("v", "b"), loose), "exact");
+        sound(with(new TestColumn("v", Type.BYTE_ARRAY, "b"), loose));
+    }
+
+    @Test
     void theDictionarysOffsetIsWhereThePagesStart() throws FileFault {
         sound(edited(longs("v", 1), chunk -> chunk.setDictionary_page_offset(0)));
         refused(

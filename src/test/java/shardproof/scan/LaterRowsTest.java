@@ -1,6 +1,7 @@
 package shardproof.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static shardproof.format.TestColumn.longs;
 import static shardproof.format.TestColumn.text;
@@ -8,6 +9,8 @@ import static shardproof.format.TestColumn.text;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,9 +19,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import shardproof.common.KnownBug;
 import shardproof.format.FileContent;
 import shardproof.format.FileFault;
 import shardproof.format.RowReader;
+import shardproof.format.Tables;
 import shardproof.format.TestColumn;
 import shardproof.format.TestFile;
 import shardproof.job.FileRole;
@@ -36,15 +41,19 @@ class LaterRowsTest {
 
     @BeforeEach
     void open(@TempDir Path folder) throws IOException {
+        open(folder, "int");
+    }
+
+    private void open(Path folder, String quantity) throws IOException {
         JobFile file = JobFile.load(Files.writeString(folder.resolve("job.yaml"), """
                 name: later
-                columns: {id: int, year: int, quantity: int}
+                columns: {id: int, year: int, quantity: %s}
                 key: [id]
                 shards: {count: 1, column: id, rule: modulo}
                 source: {path: "source/{shard}/"}
                 archive: {path: archive/}
                 range: {column: year, before: 2025}
-                """));
+                """.formatted(quantity)));
         scanner = new RowScanner(file.job(), ShardRule.of(file.job(), file.map()), new byte[32]);
     }
 
@@ -89,6 +98,24 @@ class LaterRowsTest {
                     .isInstanceOf(FileFault.class)
                     .hasMessageContaining("'unit'");
         }
+    }
+
+    @Test
+    @KnownBug("a struct's later field stops a file that also holds compared rows")
+    void aStructMayGainAFieldThatIsNullInsideTheRange(@TempDir Path folder) throws Exception {
+        scanner.close();
+        open(folder, "'struct<amount: int>'");
+        Path path = folder.resolve("compacted.parquet");
+        try (Connection duckDb = Tables.duckDb();
+                Statement statement = duckDb.createStatement()) {
+            statement.execute("""
+                    COPY (FROM (VALUES (1, 2024, {amount: 3, unit: NULL}), (2, 2026, {amount: 4, unit: 'kg'}))
+                    rows(id, year, quantity)) TO '%s'
+                    """.formatted(path));
+        }
+        FileContent file = FileContent.of(Tables.load(path));
+        assertThatCode(() -> scanner.scan(file, ARCHIVE, RowReader.RowGroups.ALL, null, _ -> {}))
+                .doesNotThrowAnyException();
     }
 
     private Scan scan(TestFile file, RowScanner.RowFilter filter) throws FileFault {

@@ -198,7 +198,7 @@ final class ChunkCheck {
         if (pages.statistics != null) {
             try {
                 statistics = Claims.read(pages.statistics, stored, totalOrder, pages.values);
-                unreached.addAll(statistics.exactBounds);
+                unreached.addAll(flat ? statistics.exactBounds : List.of());
             } catch (FileFault e) {
                 throw FileFault.damaged("its statistics are damaged");
             }

@@ -4,13 +4,26 @@ import static shardproof.format.parquet.Thrift.STOP;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import shardproof.format.FileFault;
 import shardproof.format.parquet.StoredColumn.Meaning;
 
 /** What statistics claim of a chunk or a page. A negative count is unknown. */
 final class Claims {
+    /** For other kinds, DuckDB reads the values to find their minimum and maximum. */
+    private static final Set<Meaning> ANSWERED_FROM_BOUNDS = EnumSet.of(
+            Meaning.SIGNED,
+            Meaning.UNSIGNED,
+            Meaning.DECIMAL,
+            Meaning.FLOAT,
+            Meaning.TEXT,
+            Meaning.DATE,
+            Meaning.TIME,
+            Meaning.TIMESTAMP);
+
     /** The bounds that are marked as exact, by which DuckDB answers {@code min} and {@code max}. */
     final List<HeldValue> exactBounds = new ArrayList<>(0);
 
@@ -94,7 +107,7 @@ final class Claims {
         boolean whole = exact || column.meaning() == Meaning.DECIMAL;
         bound.require(column.length() == 0
                 || (whole ? bound.remaining() == column.length() : bound.remaining() <= column.length()));
-        if (exact && column.repetition() == 0) {
+        if (exact && ANSWERED_FROM_BOUNDS.contains(column.meaning())) {
             exactBounds.add(HeldValue.of(column, bound));
         }
     }
