@@ -1,11 +1,13 @@
-# `inspect-evidence` passes a bundle that has lost all its manifests
+# `inspect-evidence` passed a bundle that had lost all its manifests
 
 **Found by** the tester of the operator's tools (a model).
 
-**How it shows.** A bundle was unpacked, and packed again without `manifest/`. `inspect-evidence` exited with 0, and `audit --bundle` could not use it.
+**How it showed.** A bundle was unpacked, and packed again without `manifest/`. `inspect-evidence` exited with 0, and `audit --bundle` could not use it.
 
-**Cause.** The command skips the manifests if their folder is absent. That suits the output of `release --out`, but not a bundle.
+**Cause.** The command skipped the manifests if their folder was absent. That suits the output of `release --out`, but not a bundle.
 
-**Open.** No fix has been tried.
+**Fix.** A folder with sealed digests must have its manifests. An audit needs only the digests, and goes on without them.
 
-**Test.** The story `inspect_passes_bundle_without_manifests` in `tools/known_bugs`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `AuditCommandTest.aBundleWithoutItsManifestsFailsItsInspectionButStillAudits`.

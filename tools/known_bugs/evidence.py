@@ -4,7 +4,6 @@ import os
 import resource
 import shutil
 from pathlib import Path
-from zipfile import ZipFile
 
 from story import STATE, bundle, equal_sides, expect, job, put, release, release_and_delete, require, rows, run, verify
 
@@ -22,23 +21,6 @@ def wipe_mid_deletion(trigger: bool) -> None:
     reply = release(0)
     require(reply.returncode != 1, f"the rest is not printed: {reply.stderr}")
     assert expect(0, reply).stdout.splitlines() == [second], reply
-
-
-def inspect_passes_bundle_without_manifests(trigger: bool) -> None:
-    """`inspect-evidence` fails a bundle that has lost its manifests."""
-    equal_sides()
-    job()
-    expect(0, verify())
-    release_and_delete(0)
-    expect(0, bundle("whole.zip"))
-    Path("key.pem").write_text(expect(0, run("public-key", *STATE)).stdout)
-    with ZipFile("whole.zip") as whole, ZipFile("copy.zip", "w") as copy:
-        for name in whole.namelist():
-            if not (trigger and name.startswith("manifest")):
-                copy.writestr(name, whole.read(name))
-    reply = run("inspect-evidence", "copy.zip", "--key", "key.pem")
-    require(not trigger or reply.returncode != 0, "inspect-evidence exits with 0")
-    expect(1 if trigger else 0, reply)
 
 
 def manifests_stay_after_restore(trigger: bool) -> None:
@@ -107,7 +89,6 @@ def _nodes() -> set[str]:
 
 STORIES = [
     wipe_mid_deletion,
-    inspect_passes_bundle_without_manifests,
     manifests_stay_after_restore,
     full_output_disk_exits_3,
     rollback_with_witness_forgets_release,

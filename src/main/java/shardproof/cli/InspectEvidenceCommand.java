@@ -120,8 +120,10 @@ final class InspectEvidenceCommand extends Subcommand {
             return;
         }
         Certificate certificate = Certificate.parse(statement);
-        String tree =
-                folder != null && Files.exists(folder.nodes()) ? walk(certificate, folder) : "not here, so not tested";
+        // The output of `certificate` and `release` comes without manifests, but a bundle must have them.
+        String tree = folder != null && (Files.exists(folder.nodes()) || new SealedExport(folder).exists())
+                ? walk(certificate, folder)
+                : "not here, so not tested";
         certificateHashes.add(Sha256.hex(statement));
         say(file + ": a genuine certificate");
         say("  shard %d of %s was VERIFIED at %s, with %s rows"

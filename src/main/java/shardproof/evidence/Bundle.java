@@ -149,7 +149,7 @@ public final class Bundle implements AutoCloseable {
             api.call(new Request.ImportNode(export.map()));
         }
         Reply.Imported imported = api.call(new Request.Import(Json.bytes(export.withoutMap())));
-        try (Stream<Path> nodes = Files.list(folder().nodes())) {
+        try (Stream<Path> nodes = Files.exists(folder().nodes()) ? Files.list(folder().nodes()) : Stream.empty()) {
             List<Boolean> sound = Parallel.map(nodes.toList(), PARALLEL_UPLOADS, node -> {
                 Optional<byte[]> content = folder().find(node.getFileName().toString());
                 content.ifPresent(bytes -> api.call(new Request.ImportNode(bytes)));

@@ -131,6 +131,19 @@ class AuditCommandTest {
     }
 
     @Test
+    void aBundleWithoutItsManifestsFailsItsInspectionButStillAudits() throws Exception {
+        saveBundle();
+        Path key = Files.writeString(
+                root.resolve("key.pem"), site.run("public-key").out());
+        inspect(key).expect(0);
+        try (FileSystem zip = FileSystems.newFileSystem(bundle)) {
+            MoreFiles.deleteRecursively(zip.getPath("manifest"), RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+        assertThat(inspect(key).expect(1).err()).contains("its manifest lacks");
+        auditBundle().expect(0);
+    }
+
+    @Test
     void aDigestThatWasEditedUnderThePassphraseFails() throws Exception {
         saveBundle();
         Path key = Files.writeString(
