@@ -1,6 +1,6 @@
 # Tests changed for 0.6.0
 
-Checked by a second reader (a model), who wrote none of the changes. It read every change to an existing test, fault tool or model between 93b40ea and 6223ba2, and the two replaced reproduction scripts. It ran nothing, so the mends below are untried.
+Checked by a second reader (a model), who wrote none of the changes. It read every change to an existing test, fault tool or model between 93b40ea and 6223ba2, and the two replaced reproduction scripts. It ran nothing. What became of its mends is under "What was mended".
 
 No change hides a loss or a wrong answer, as far as reading can tell. No existing time limit was raised. Six changes are weaker than they need be.
 
@@ -41,3 +41,27 @@ No change hides a loss or a wrong answer, as far as reading can tell. No existin
 5. **`RandomOperatorStep.draw`.** `MIGRATE` takes one more random number, so the 300 sequences that passed for 0.5.0 are no longer run. That changes the workload of every seed. *Mend:* begin the loop over actions with `if (action == Action.MIGRATE && seed >= 0) continue;`, and let `noRowIsLostUnderAnySeed` run `LongStream.range(-FIRST - SEEDS, -FIRST)` as well.
 
 6. **`HiddenRowsTest` and `WatchedStore`.** Three deleted checks did not depend on `ConfirmPlacement`. And `takeReads` leaves out confirming reads, which no test bounds on a damaged job. *Mend:* restore `aCleanJobReadsEachFileOnce` and `whatOneWaveHasConfirmedServesTheNext` unchanged. In `damageCostsNoFurtherRead…`, demand that `confirmations()` holds each of its four files once; then rewrite `source(1)`, verify again, and demand that `archive(5)` is not read.
+
+## What was mended
+
+A third reader (a model) made all six mends, and each passes.
+
+| Mend | What was done | Seen to fail |
+|---|---|---|
+| 1 | `norAreTwoBadReadsThatAgree` is the twin. | Yes, when `FileBlocks` believes a read that contradicts the scan. The test of one bad read still passes then. |
+| 2 | As proposed, but the oracle looks in the requests that it already keeps. | No. The first 1,000 seeds pass without the exception, so they do not test it. |
+| 3 | As proposed. | No. The first 1,000 seeds miss a view that drops the released flag in this case. |
+| 4 | The old test demands that "a verdict is bound to its files" breaks. The rest could not hold as proposed: under `CHANGES_NOT_RECORDED` no check ever passes, which a test now demands. The new `LATER_CHANGES_NOT_RECORDED` drops listings only while a verdict stands, and there checks both pass and are refused. Both run the time of faults with only `GATE` enforced. | Yes, a run with only `GATE` enforced fails under `STALE_LISTINGS`. |
+| 5 | Seeds from 0 up take the steps of 0.5.0 again. Each runs with its complement, which takes the steps that it had with `MIGRATE`: 41 is now -42, and 2804 is -2805. | Not tried: it adds cases, and no assertion. |
+| 6 | As proposed. The second verification must not confirm `archive(5)` again either. | Yes, when a file is confirmed twice. The two restored tests were not made to fail. |
+
+## Later changes
+
+Checked by a third reader (a model), who wrote none of them.
+
+| Change | Was the old test wrong? | Verdict |
+|---|---|---|
+| `RandomOperator.interrupt` | Yes. A killed run may not have listed the files, so the job's report need not be current. | Weaker than need be: it also excused a run that had ended before its pause. Mended: it excuses only an unfinished one. |
+| `RandomOperator.requireGapsNamed` | Yes. An audit's copy of a job leaves out sources on purpose, and the test took that for a source that is gone. | Fair, by reading: the gap is still demanded where the kept job's source is empty. |
+| `OtherWritersTest.readsWhatDuckDbWrites` | Yes, given that pyarrow cannot read the column, which this reader did not try. | As strict: the refusal must name the column, every other column must pass, and all values are still compared. |
+| `oracle/RandomWriter` | Yes, for the same reason. | Weaker than need be: any INTEGER column took version 2 from its whole file. Mended: only a value of 2^29 or more in size does. |

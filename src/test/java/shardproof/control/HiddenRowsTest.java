@@ -11,6 +11,7 @@ import static shardproof.reconcile.Verdict.VERIFIED;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -109,6 +110,14 @@ class HiddenRowsTest extends OnSite {
     }
 
     @Test
+    void aCleanJobReadsEachFileOnce() throws IOException {
+        site.write("job.yaml", UNBOUND + "range: {column: id, before: 3}");
+
+        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+        assertThat(site.takeReads()).doesNotHaveDuplicates();
+    }
+
+    @Test
     void damageCostsNoFurtherReadOfFilesThatHoldNoOffender() throws IOException {
         site.write("job.yaml", RANGED);
         site.writeBoth(5, Row.range(5, 98, 101));
@@ -116,6 +125,30 @@ class HiddenRowsTest extends OnSite {
 
         assertThat(offenders(site.verify(), 1)).containsExactly("missing 1/3");
         assertThat(site.takeReads()).containsOnlyOnce(archive(0), archive(5), source(2), source(5));
+        assertThat(site.store.confirmations()).containsOnlyOnce(stored(archive(0), archive(5), source(2), source(5)));
+
+        site.write(source(1), Row.all(1));
+        assertThat(offenders(site.verify(), 1)).containsExactly("missing 1/3");
+        assertThat(site.takeReads()).doesNotContain(archive(5));
+        assertThat(site.store.confirmations()).containsOnlyOnce(stored(archive(5)));
+    }
+
+    @Test
+    void whatOneWaveHasConfirmedServesTheNext() throws IOException {
+        site.write("job.yaml", Site.JOB.replace("count: 3", "count: 6"));
+        for (int workspace = 0; workspace < 6; workspace++) {
+            site.delete(source(workspace));
+            site.write("source/shard=" + workspace + "/part", Row.range(workspace, 1, 4));
+        }
+        assertThat(offenders(site.verify(0), 0)).containsExactly("missing 0/4");
+        site.takeReads();
+
+        assertThat(offenders(site.verify(1), 1)).containsExactly("missing 1/4");
+        assertThat(site.takeReads()).doesNotContain(archive(2), archive(3), archive(4), archive(5));
+    }
+
+    private String[] stored(String... files) {
+        return Stream.of(files).map(file -> site.path(file).toString()).toArray(String[]::new);
     }
 
     /** Has the file's next read give its first row another key. */

@@ -348,7 +348,7 @@ final class RandomOperator {
 
     private void interrupt(boolean audit, int tasks) {
         // The kill also ends a paused run, perhaps before it has listed the files.
-        lastVerified.replaceAll((name, last) -> service.isPaused(name) ? new Verified(last.job(), -1) : last);
+        lastVerified.replaceAll((name, last) -> service.isHalfDone(name) ? new Verified(last.job(), -1) : last);
         Request<?> request = audit ? auditRequest() : verifyRequest(job.job().shards());
         long last = service.tasks() + tasks;
         service.interrupt(request, () -> service.tasks() >= last);

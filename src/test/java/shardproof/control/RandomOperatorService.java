@@ -107,6 +107,11 @@ final class RandomOperatorService implements Api, AutoCloseable {
         return job.equals(pausedJob);
     }
 
+    /** A run may have ended before the point at which it was to be paused. */
+    boolean isHalfDone(String job) {
+        return isPaused(job) && !ledger.state(job).runs().isEmpty();
+    }
+
     /** How many tasks have run. */
     long tasks() {
         return tasks;

@@ -111,13 +111,19 @@ record RandomOperatorStep(Action action, int shard, int pick) {
         }
     }
 
-    /** With every action switched on, hardly a shard would be released. */
+    /**
+     * With every action switched on, hardly a shard would be released. A negative seed draws the numbers of its
+     * complement, and only it may migrate.
+     */
     static List<RandomOperatorStep> draw(long seed) {
-        SplittableRandom random = new SplittableRandom(seed);
+        SplittableRandom random = new SplittableRandom(seed < 0 ? ~seed : seed);
         List<Action> actions = new ArrayList<>();
         Set<Action> theme = THEMES.get(random.nextInt(THEMES.size()));
         int oneIn = (theme.isEmpty() ? 2 : 4) + random.nextInt(4);
         for (Action action : Action.values()) {
+            if (action == Action.MIGRATE && seed >= 0) {
+                continue;
+            }
             if (action.compareTo(Action.FIRST_EDIT) < 0
                     || theme.contains(action)
                     || random.nextInt(action.isEdit() ? oneIn + 1 : oneIn) == 0) {

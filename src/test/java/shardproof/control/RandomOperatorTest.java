@@ -18,7 +18,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** {@code -Doperator.seeds=N} and {@code -Doperator.first=N} choose other seeds. */
+/** {@code -Doperator.seeds=N} and {@code -Doperator.first=N} choose other seeds. Each runs with its complement. */
 @Tag("slow")
 class RandomOperatorTest {
     private static final int LEAST_SEEDS = 300;
@@ -31,6 +31,7 @@ class RandomOperatorTest {
         Map<String, Long> counts = new ConcurrentSkipListMap<>();
 
         List<Long> failing = LongStream.range(FIRST, FIRST + SEEDS)
+                .flatMap(seed -> LongStream.of(seed, ~seed))
                 .parallel()
                 .filter(seed -> failure(RandomOperatorStep.draw(seed), counts) != null)
                 .boxed()
@@ -38,7 +39,7 @@ class RandomOperatorTest {
 
         counts.forEach((what, count) -> System.out.printf("%9d %s%n", count, what));
         assertThat(failing.stream().limit(FAILURES_SHOWN).map(RandomOperatorTest::explain))
-                .as("%d of %d seeds fail", failing.size(), SEEDS)
+                .as("%d of %d seeds fail: %s", failing.size(), 2 * SEEDS, failing)
                 .isEmpty();
         if (SEEDS >= LEAST_SEEDS) {
             // Invariants hold trivially for an operator who is refused everything.
@@ -98,7 +99,7 @@ class RandomOperatorTest {
 
     @Test
     void aSeedAlwaysGivesTheSameTrace() {
-        for (long seed = 0; seed < 10; seed++) {
+        for (long seed = -10; seed < 10; seed++) {
             assertThat(trace(RandomOperatorStep.draw(seed))).isEqualTo(trace(RandomOperatorStep.draw(seed)));
         }
     }

@@ -132,6 +132,24 @@ class ReadOnceTest extends OnSite {
                 .hasSize(2);
     }
 
+    @Test
+    void norAreTwoBadReadsThatAgree() throws IOException {
+        List<Row> rows = new ArrayList<>(wideRows());
+        site.write(source(1), inPages(rows));
+        site.write(archive(1), inPages(rows));
+        rows.set(777, rows.get(777).withBody("y" + rows.get(777).body().substring(1)));
+        site.rot(archive(1), inPages(rows));
+        AtomicInteger reads = new AtomicInteger();
+        site.store.always(Moment.AFTER_READ, archive(1), () -> {
+            if (reads.incrementAndGet() == 2) {
+                site.store.behave();
+            }
+        });
+
+        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+        assertThat(site.counter("extractTasks")).isPositive();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 3, 1000})
     void whenEveryRowDiffersTheCapIsFilled(int cap) throws IOException {

@@ -54,6 +54,7 @@ final class Simulation {
         ELECTION_LOSES_ENTRIES,
         NO_GENERATION_CHECK,
         CHANGES_NOT_RECORDED,
+        LATER_CHANGES_NOT_RECORDED,
         STALE_LISTINGS,
         RESULTS_FORGOTTEN,
         ROSTERS_FORGOTTEN;
@@ -70,7 +71,9 @@ final class Simulation {
                             decide.stamp(),
                             decide.earlierRows()));
                 case Command.Observe observe
-                when this == CHANGES_NOT_RECORDED ->
+                when this == CHANGES_NOT_RECORDED
+                        || (this == LATER_CHANGES_NOT_RECORDED
+                                && !ledger.state(observe.job()).standing().isEmpty()) ->
                     Ledger.encode(new Command.Plan(observe.job(), List.of(), List.of()));
                 case Command.Plan plan
                 when this == RESULTS_FORGOTTEN ->
@@ -138,7 +141,19 @@ final class Simulation {
         }
     }
 
-    private Outcome run() {
+    /** Goes on past every other violation, and leaves out the calm, in which a planted bug may let no run end. */
+    static Outcome runFaultsEnforcing(String invariant, long seed, Bug bug) {
+        Simulation simulation = new Simulation(seed, bug, line -> {});
+        simulation.events.enforced = invariant::equals;
+        try {
+            simulation.runFaults();
+            return new Outcome(simulation.events.trace(), simulation.events.counts);
+        } finally {
+            simulation.workers.forEach(SimulationWorker::kill);
+        }
+    }
+
+    private void runFaults() {
         controls.elect(0);
         for (int count = events.below(3); count >= 0; count--) {
             workers.add(new SimulationWorker(events, controls, store, scale));
@@ -150,6 +165,10 @@ final class Simulation {
         startOperators();
         startFaults();
         events.runFor(FAULTY_MILLIS);
+    }
+
+    private Outcome run() {
+        runFaults();
 
         faulty = false;
         controls.unreliability = 0;

@@ -18,12 +18,16 @@ import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One seed's time, chance and trace. Everything runs on the thread that calls {@link #runUntil}. */
 final class SimulationEvents {
     /** How often each thing happened. */
     final Map<String, Long> counts = new TreeMap<>();
+
+    /** The invariants whose violation ends the seed. */
+    Predicate<String> enforced = _ -> true;
 
     private final SplittableRandom random;
     private final Consumer<String> listener;
@@ -107,7 +111,7 @@ final class SimulationEvents {
     /** A future would swallow what is thrown inside it, so the violation is thrown again after the step. */
     @FormatMethod
     void require(boolean holds, String invariant, @FormatString String format, @Nullable Object... arguments) {
-        if (!holds) {
+        if (!holds && enforced.test(invariant)) {
             if (violation == null) {
                 violation = new AssertionError(invariant + ", at " + nowMillis + " ms: " + format.formatted(arguments));
             }

@@ -273,8 +273,17 @@ final class SimulationPromises {
         Verdict ofRelease = SimulationAnswer.of(shard.shard(), files.shards, released.source(), archive, counted)
                 .verdict();
         // A loss that an audit has found stands, whichever export the job names.
-        boolean loss = ofRelease == Verdict.MISMATCH && shard.code() == Code.RELEASED_ROWS_DIFFER;
+        boolean loss = ofRelease == Verdict.MISMATCH
+                && shard.code() == Code.RELEASED_ROWS_DIFFER
+                && askedAfresh(shard.shard());
         return asksForOtherSnapshot(job, shard.shard()) && !loss ? Verdict.REFUSED : ofRelease;
+    }
+
+    private boolean askedAfresh(int shard) {
+        return requests.values().stream()
+                .anyMatch(each -> each.request() instanceof Request.Verify verify
+                        && verify.afresh()
+                        && verify.shards().contains(shard));
     }
 
     /** The verdicts that a source may get which lacks a released version and has another. */
@@ -691,7 +700,10 @@ final class SimulationPromises {
         if (state.verdict() == Verdict.VERIFIED && onlyAudited(state)) {
             return status.verdict() == Verdict.REFUSED
                     && status.code() == Code.RELEASED_TERMS_DIFFER
-                    && status.generation() == state.generation();
+                    && status.generation() == state.generation()
+                    && (status.released() != null) == state.sourceIsReleased()
+                    && status.manifest() == null
+                    && status.offenders() == null;
         }
         Decision.Basis basis = decision == null ? null : decision.basis();
         Decision.Offences offences = decision == null ? null : decision.offences();

@@ -105,8 +105,30 @@ class SimulationTest {
         assertThat(LongStream.range(0, LEAST_SEEDS)
                         .parallel()
                         .mapToObj(seed -> failure(seed, Bug.CHANGES_NOT_RECORDED, outcome -> {})))
-                .anyMatch(failure -> failure != null)
+                .anyMatch(failure -> failure != null && failure.contains(SimulationPromises.BOUND))
                 .noneMatch(failure -> failure != null && failure.contains(SimulationPromises.GATE));
+    }
+
+    @Test
+    void itThenPassesNothingThoughVerdictsStand() {
+        assertThat(happenedAtTheGate(Bug.CHANGES_NOT_RECORDED))
+                .contains("decided VERIFIED", "check refused")
+                .doesNotContain("check passed");
+    }
+
+    @Test
+    void theGateHoldsWhileNoListingIsRecordedAfterAVerdict() {
+        assertThat(happenedAtTheGate(Bug.LATER_CHANGES_NOT_RECORDED)).contains("check passed", "check refused");
+    }
+
+    /** Only the gate's invariant ends these seeds. */
+    private static List<String> happenedAtTheGate(Bug bug) {
+        return LongStream.range(0, LEAST_SEEDS)
+                .parallel()
+                .mapToObj(seed -> Simulation.runFaultsEnforcing(SimulationPromises.GATE, seed, bug))
+                .flatMap(outcome -> outcome.counts().keySet().stream())
+                .distinct()
+                .toList();
     }
 
     static Stream<Arguments> aPlantedBugIsCaught() {

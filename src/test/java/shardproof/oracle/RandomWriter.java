@@ -82,18 +82,23 @@ final class RandomWriter {
         String casts = columns.stream()
                 .map(column -> column.storage().duckDbCast().formatted(column.name()) + " AS " + column.name())
                 .collect(Collectors.joining(", "));
-        // In version 2 DuckDB packs the deltas of these in 33 bits. pyarrow cannot read that, so it is no sound
-        // archive.
-        boolean hasWords = casts.contains("INTEGER");
+        boolean wide = columns.stream().anyMatch(RandomWriter::hasWideDeltas);
         duck.execute(
                 "COPY (SELECT %s FROM staged) TO %s (FORMAT parquet, USE_TMP_FILE false, COMPRESSION %s, PARQUET_VERSION %s, ROW_GROUP_SIZE %d%s)"
                         .formatted(
                                 casts,
                                 quote(file),
                                 dice.oneOf("uncompressed", "snappy", "gzip", "zstd", "lz4_raw", "brotli"),
-                                dice.oneOf("V1", hasWords ? "V1" : "V2"),
+                                dice.oneOf("V1", wide ? "V1" : "V2"),
                                 dice.oneOf(2048, 100_000),
                                 dice.oneOf("", ", DICTIONARY_SIZE_LIMIT 0")));
+    }
+
+    /** In version 2 DuckDB may pack these in 33 bits. pyarrow cannot read that, so it is no sound archive. */
+    private static boolean hasWideDeltas(Stored column) {
+        return column.storage().duckDbCast().contains("INTEGER")
+                && column.values().stream()
+                        .anyMatch(value -> value != null && Math.abs(((Number) value).doubleValue()) >= 1 << 29);
     }
 
     private void writeWithParquetJava(Path file, List<Stored> columns, int rowCount) throws IOException {
