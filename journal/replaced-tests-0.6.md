@@ -49,8 +49,8 @@ A third reader (a model) made all six mends, and each passes.
 | Mend | What was done | Seen to fail |
 |---|---|---|
 | 1 | `norAreTwoBadReadsThatAgree` is the twin. | Yes, when `FileBlocks` believes a read that contradicts the scan. The test of one bad read still passes then. |
-| 2 | As proposed, but the oracle looks in the requests that it already keeps. | No. The first 1,000 seeds pass without the exception, so they do not test it. |
-| 3 | As proposed. | No. The first 1,000 seeds miss a view that drops the released flag in this case. |
+| 2 | As proposed, but the oracle looks in the requests that it already keeps. | No. The first 10,000 seeds pass without the exception, so they do not test it. |
+| 3 | As proposed. | Yes, when the view drops the released flag in this case, but only under seed 4980 of the first 10,000. |
 | 4 | The old test demands that "a verdict is bound to its files" breaks. The rest could not hold as proposed: under `CHANGES_NOT_RECORDED` no check ever passes, which a test now demands. The new `LATER_CHANGES_NOT_RECORDED` drops listings only while a verdict stands, and there checks both pass and are refused. Both run the time of faults with only `GATE` enforced. | Yes, a run with only `GATE` enforced fails under `STALE_LISTINGS`. |
 | 5 | Seeds from 0 up take the steps of 0.5.0 again. Each runs with its complement, which takes the steps that it had with `MIGRATE`: 41 is now -42, and 2804 is -2805. | Not tried: it adds cases, and no assertion. |
 | 6 | As proposed. The second verification must not confirm `archive(5)` again either. | Yes, when a file is confirmed twice. The two restored tests were not made to fail. |
@@ -65,3 +65,7 @@ Checked by a third reader (a model), who wrote none of them.
 | `RandomOperator.requireGapsNamed` | Yes. An audit's copy of a job leaves out sources on purpose, and the test took that for a source that is gone. | Fair, by reading: the gap is still demanded where the kept job's source is empty. |
 | `OtherWritersTest.readsWhatDuckDbWrites` | Yes, given that pyarrow cannot read the column, which this reader did not try. | As strict: the refusal must name the column, every other column must pass, and all values are still compared. |
 | `oracle/RandomWriter` | Yes, for the same reason. | Weaker than need be: any INTEGER column took version 2 from its whole file. Mended: only a value of 2^29 or more in size does. |
+
+## Longer runs after the mends
+
+The simulation passed 10,000 seeds, and 5,000 negative ones. The random operator ran seeds 0 to 1,499 and 2804, each with its complement, and **seed 885 fails**. Its only archive file has a column under another name, and its only row lies outside the range. The verifier now lets such rows follow a later schema, while `RandomOperatorModel.isSound` still demands that the job can read every archive file. So the model seems outdated, and no row is lost. It has not been changed.
