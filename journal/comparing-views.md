@@ -14,8 +14,8 @@ its last look, and reports no listing, identity or fault once one of them is gon
 - Comparing mount tables: a file server, an NFS client and an automounter have different tables for the same files.
 - Comparing first files once: they change all the time while released files are deleted.
 
-**Costs.** One more round trip to every worker before each listing of local folders, and up to four while a worker's view differs. A job
-wholly on S3 costs each node one listing request for each top folder, whenever a worker joins or the job is edited. A listing waits up to
+**Costs.** One more round trip to every worker before each listing, and up to four while a worker's view differs. On S3
+each costs every node one listing request for each top folder. A listing waits up to
 5 s for a worker that has just died or hangs. If a failed mount uncovers other files, no view can be preferred, and the job is refused
 until that worker is mended or stopped.
 

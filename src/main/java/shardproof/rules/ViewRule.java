@@ -15,7 +15,8 @@ import shardproof.task.Result.Seen;
 
 /**
  * Decides which workers may be believed about a job's input. To a worker with a failed mount or a wrong endpoint, files
- * are simply absent, so an absence counts only while no other node sees the file.
+ * are simply absent, so an absence counts only while no other node sees the file. An older copy shows files that are
+ * gone, so where two nodes see one folder differently for no visible reason, neither is believed.
  */
 public final class ViewRule {
     private ViewRule() {}
@@ -76,6 +77,10 @@ public final class ViewRule {
                 boolean unknown = failures > 0 && !isAnswered(now.leader(), sign);
                 now.workers().forEach((worker, seen) -> {
                     String cause = fault(seen, sign, present.contains(sign), unknown);
+                    if (cause == null && present.contains(sign) && isDisputed(now, seen, sign)) {
+                        cause = sign + ": the worker sees this, but another node sees that folder without it; check"
+                                + " whether one of them has an older copy mounted, or as its endpoint";
+                    }
                     if (cause != null) {
                         blind.putIfAbsent(worker, cause);
                     }
@@ -99,6 +104,23 @@ public final class ViewRule {
             return failure != null ? null : sign + ": the worker sees nothing here, and no other node can confirm that";
         }
         return failure;
+    }
+
+    /**
+     * Whether a worker's sight of a file may be that of an older copy. It outweighs a node that sees the folder around it
+     * only if the leader sees the file too, or the file lies on a mount which that node lacks.
+     */
+    private static boolean isDisputed(Views now, Seen worker, String sign) {
+        if (now.leader() != null && now.leader().found().contains(sign)) {
+            return false;
+        }
+        return now.all()
+                .filter(other -> !other.found().contains(sign) && isAnswered(other, sign))
+                .filter(other ->
+                        other.found().stream().anyMatch(folder -> folder.endsWith("/") && sign.startsWith(folder)))
+                .anyMatch(other -> worker.mounts().stream()
+                        .noneMatch(mount ->
+                                sign.startsWith(mount) && !other.mounts().contains(mount)));
     }
 
     private static boolean isAnswered(@Nullable Seen seen, String sign) {

@@ -29,7 +29,7 @@ final class WatchedStore implements Store {
     /** The files whose reads are said to have matched a checksum of the store's. */
     volatile Predicate<String> keepsChecksum = _ -> false;
 
-    private final Store store = Stores.open(Map.of());
+    private final Store store;
     private final Queue<String> reads = new ConcurrentLinkedQueue<>();
     private final Queue<String> confirmations = new ConcurrentLinkedQueue<>();
     private final Set<String> uncached = ConcurrentHashMap.newKeySet();
@@ -48,6 +48,14 @@ final class WatchedStore implements Store {
     final Map<String, Instant> expiries = new ConcurrentHashMap<>();
     final Set<String> synced = ConcurrentHashMap.newKeySet();
     volatile @Nullable String fuseMount;
+
+    WatchedStore() {
+        this(Stores.open(Map.of()));
+    }
+
+    WatchedStore(Store store) {
+        this.store = store;
+    }
 
     enum Moment {
         BEFORE_LISTING,

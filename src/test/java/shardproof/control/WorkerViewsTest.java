@@ -30,6 +30,7 @@ import shardproof.control.WatchedStore.Moment;
 import shardproof.task.Task;
 import shardproof.worker.TaskRunner;
 import shardproof.worker.Worker;
+import shardproof.workstore.MemoryStore;
 
 /** Nodes on different machines, of which one may lack a mount. Each has a store of its own. */
 class WorkerViewsTest extends OnSite {
@@ -48,7 +49,11 @@ class WorkerViewsTest extends OnSite {
 
     @BeforeEach
     void start() throws IOException {
-        leader = new LoneLeader(site);
+        lead(new LoneLeader(site));
+    }
+
+    private void lead(LoneLeader started) {
+        leader = started;
         api = new DirectApi(leader.control, request -> {
             if (request instanceof Request.Poll poll) {
                 polled.add(poll.name());
@@ -90,6 +95,29 @@ class WorkerViewsTest extends OnSite {
             assertThat(site.check(1, certificate).refusal()).isNull();
         }
         assertThat(worked).containsExactly("sound");
+    }
+
+    @Test
+    void aWorkerWhoseEndpointLosesTheObjectsLaterVoidsNothing() throws IOException {
+        MemoryStore objects = new MemoryStore();
+        for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
+            byte[] content = Row.file(Row.all(workspace)).bytes();
+            objects.objects.put("s3://input/" + Site.source(workspace), content);
+            objects.objects.put("s3://input/" + Site.archive(workspace), content);
+        }
+        site.write("job.yaml", Site.JOB.replace("path: ", "path: s3://input/"));
+        leader.close();
+        lead(new LoneLeader(site, objects, "s3://work/"));
+        WatchedStore failing = new WatchedStore(objects);
+        join("odd", failing);
+        join("sound", new WatchedStore(objects));
+        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+
+        failing.hides = path -> path.startsWith("s3://input/");
+        for (int run = 0; run < 4; run++) {
+            assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+        }
+        assertThat(site.history(1)).hasSize(1);
     }
 
     @Test

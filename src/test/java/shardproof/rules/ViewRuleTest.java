@@ -41,6 +41,22 @@ class ViewRuleTest {
     }
 
     @Test
+    void aFileThatOthersMissInTheSameFolderIsBelievedOnlyWithAReason() {
+        Seen without = new Seen(Set.of(TOP), Set.of(TOP), Map.of());
+        Seen unmounted = new Seen(Set.of(TOP), Set.of(), Map.of());
+        Seen denied = new Seen(Set.of(TOP), Set.of(TOP), Map.of(FILE, "denied"));
+
+        assertThat(blindToFile(FULL, without, without)).containsOnlyKeys("first", "second");
+        assertThat(blindToFile(FULL, without, null).get("first")).contains(FILE, "older copy");
+        assertThat(blindToFile(FULL, FULL, without)).containsOnlyKeys("first", "second");
+
+        assertThat(blindToFile(FULL, without, FULL)).containsOnlyKeys("second");
+        assertThat(blindToFile(FULL, unmounted, unmounted)).containsOnlyKeys("second");
+        assertThat(blindToFile(FULL, denied, EMPTY)).containsOnlyKeys("second");
+        assertThat(blindToFile(FULL, FULL, EMPTY)).isEmpty();
+    }
+
+    @Test
     void aFileThatCameOrWentMeanwhileBlamesNobody() {
         Views none = views(EMPTY, EMPTY, EMPTY);
         Views some = views(FULL, EMPTY, FULL);
@@ -64,6 +80,11 @@ class ViewRuleTest {
 
     private static Map<String, String> blind(Seen first, Seen second, @Nullable Seen leader) {
         Views steady = views(first, second, leader);
+        return ViewRule.blind(steady, steady, steady);
+    }
+
+    private static Map<String, String> blindToFile(Seen first, Seen second, @Nullable Seen leader) {
+        Views steady = new Views(List.of(TOP, FILE), Map.of("first", first, "second", second), leader);
         return ViewRule.blind(steady, steady, steady);
     }
 

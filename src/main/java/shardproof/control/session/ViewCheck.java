@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 import shardproof.job.Layout;
 import shardproof.rules.ViewRule;
 import shardproof.rules.ViewRule.Views;
-import shardproof.store.Stores;
 import shardproof.task.Assignment;
 import shardproof.task.Result;
 import shardproof.task.Task;
@@ -21,7 +20,7 @@ import shardproof.worker.Sight;
 
 /**
  * Has every worker and the leader look at a job's input, and admits to the job's tasks only the workers that the {@link
- * ViewRule} believes. That is done for each new worker, and before each listing of local folders, whose mounts can fail.
+ * ViewRule} believes. That is done for each new worker, and before each listing, since a mount or an endpoint can fail at any time.
  */
 public final class ViewCheck {
     /** One look finds the mounts, and the rule needs three more if the views differ. */
@@ -49,8 +48,7 @@ public final class ViewCheck {
     }
 
     public CompletableFuture<Void> beforeListing() {
-        boolean due = !roots.stream().allMatch(Stores::isRemote) || session.scheduler.hasStrangers(job);
-        return due && !session.environment.oneProcess() ? run() : Futures.done();
+        return session.environment.oneProcess() ? Futures.done() : run();
     }
 
     /** Compares the views again, as after a refused listing. It completes with whether that has cost a worker its place. */
