@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import shardproof.log.raft.Epoch;
 import shardproof.log.raft.Position;
@@ -95,8 +96,10 @@ public final class Admission {
         if (heard.size() <= names.size() / 2) {
             return new Wait(withoutMajority(absent), false);
         }
+        // A lone node elects itself without a vote, so what it has logged before it joined shows no past.
+        Function<PeerState, Position> past = node -> names.size() == 1 && !node.joined() ? Position.EMPTY : node.last();
         Floor floor = heard.stream()
-                .map(node -> new Floor(node.term(), node.last()))
+                .map(node -> new Floor(node.term(), past.apply(node)))
                 .reduce(Floor::max)
                 .orElseThrow();
         List<String> blank = heard.stream()
@@ -104,7 +107,7 @@ public final class Admission {
                 .map(PeerState::name)
                 .sorted()
                 .toList();
-        if (blank.size() > names.size() / 2 && heard.stream().anyMatch(PeerState::hasEntries)) {
+        if (blank.size() > names.size() / 2 && !floor.last().equals(Position.EMPTY)) {
             return waitFor(
                     absent,
                     "A majority of the disks are empty (" + String.join(", ", blank)

@@ -55,6 +55,17 @@ class AdmissionTest {
     }
 
     @Test
+    void aLoneNodeThatElectedItselfOnAnEmptyDiskHasNoPast() {
+        PeerState own = report("a", false, 3, new Position(3, 2));
+        Function<Marks, Admission.Outcome> with = marks -> Admission.byPeers(List.of("a"), own, List.of(), List.of(), marks);
+
+        assertThat(with.apply(Marks.NONE)).isEqualTo(new Admission.Admit(new Floor(3, Position.EMPTY)));
+        assertThat(with.apply(Marks.NOT_YET)).isInstanceOf(Admission.Wait.class);
+        assertThat(with.apply(new Marks(Map.of("a", new Mark(0, new Position(1, 50), 1L)))))
+                .isInstanceOfSatisfying(Admission.Wait.class, wait -> assertThat(wait.needsRecovery()).isTrue());
+    }
+
+    @Test
     void aFloorCountsAsAVoteInItsTermAndAsALog() {
         var floor = new Floor(5, new Position(4, 20));
         assertThat(floor.allowsVote(6, new Position(4, 20))).isTrue();
@@ -93,11 +104,15 @@ class AdmissionTest {
     }
 
     private static PeerState report(String name, long term, Position last) {
+        return report(name, true, term, last);
+    }
+
+    private static PeerState report(String name, boolean joined, long term, Position last) {
         return new PeerState(
                 name,
                 UUID.randomUUID(),
                 EPOCH,
-                true,
+                joined,
                 term,
                 last,
                 null,
