@@ -23,6 +23,18 @@ def wipe_mid_deletion(trigger: bool) -> None:
     assert expect(0, reply).stdout.splitlines() == [second], reply
 
 
+def wiped_map_blocks_bundle(trigger: bool) -> None:
+    """A job with a map gets its bundle after a wipe of the work store."""
+    equal_sides()
+    Path("map.csv").write_text("value,shard\n0,0\n1,1\n")
+    job(rule="rule: map, map: map.csv" if trigger else "rule: modulo")
+    expect(0, verify())
+    release_and_delete(0)
+    shutil.rmtree("state/work")
+    reply = bundle("job.zip")
+    require(Path("job.zip").exists(), f"no bundle is written: {reply.stderr}")
+
+
 def manifests_stay_after_restore(trigger: bool) -> None:
     """`forget` removes a job's manifests, also after another job was restored."""
     equal_sides()
@@ -89,6 +101,7 @@ def _nodes() -> set[str]:
 
 STORIES = [
     wipe_mid_deletion,
+    wiped_map_blocks_bundle,
     manifests_stay_after_restore,
     full_output_disk_exits_3,
     rollback_with_witness_forgets_release,

@@ -1,0 +1,13 @@
+# A leftover marker hid that an archive had moved
+
+**Found by** the second tester of the deletion gate (a model).
+
+**How it showed.** A released archive was compacted into a new folder, and a skipped `_committed_17` stayed behind. A second job released the new folder without a released column.
+
+**Cause.** The question whether the old archive is empty ignored its job's `skip`.
+
+**Fix.** Only a file that the job would read as data counts. One late data file in the old folder still hides the move; asking for the files of the last manifest would close that.
+
+**Cost.** None.
+
+**Test.** `OnlyCopiesTest.soDoesACompactedOneThatLeftASkippedFileBehind`.

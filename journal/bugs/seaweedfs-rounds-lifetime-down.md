@@ -1,0 +1,13 @@
+# SeaweedFS rounds a rule's days down
+
+**Found by** the second tester of the deletion gate (a model).
+
+**How it showed.** A rule of 2,557 days was stored as 2,550, and 9,000 as 8,760; 36,500 overflowed. The gate released an archive whose `keptUntil` lay between. The evidence is the filer's own record; no deletion was watched.
+
+**Cause.** `S3Retention` believes the rule's days.
+
+**Fix.** Open. Round down to the coarsest unit that may apply, and refuse lifetimes of 2^31 seconds or more.
+
+**Cost.** None.
+
+**Test.** None yet.
