@@ -63,6 +63,35 @@ class ContradictedReleaseTest extends OnSite {
         assertThat(site.release(1, null).refusal()).isNotNull();
     }
 
+    @Test
+    void aSourceThatCouldNotBeReadIsNotPrintedAndIsReadLater() throws IOException {
+        site.rot(source(1), Row.file(Row.altered(1)).bytes());
+        revokeTheWorker();
+        site.store.always(WatchedStore.Moment.BEFORE_READ, source(1), () -> {
+            throw new IOException(source(1) + ": access is denied");
+        });
+        assertThat(Site.reason(site.verify(), 1)).contains(source(1), "denied");
+
+        site.store.behave();
+        site.rot(source(1), Row.file(Row.altered(1)).bytes());
+        assertThat(site.release(1, null).refusal()).isNotNull();
+        assertThat(verdicts(site.verify()).get(1)).isIn(MISMATCH, REFUSED);
+        assertThat(site.release(1, null).refusal()).isNotNull();
+    }
+
+    @Test
+    void aSoundReleaseGoesOnOnceItsSourceCanBeRead() throws IOException {
+        revokeTheWorker();
+        site.store.always(WatchedStore.Moment.BEFORE_READ, source(1), () -> {
+            throw new IOException(source(1) + ": access is denied");
+        });
+        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+
+        site.store.behave();
+        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+        assertThat(site.deletable(1)).hasSize(2);
+    }
+
     private void revokeTheWorker() throws IOException {
         site.append(new Command.Revoke("worker", new Command.Stamp("operator", "2027-01-07T00:00:00Z")));
     }

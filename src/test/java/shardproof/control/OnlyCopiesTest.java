@@ -52,6 +52,22 @@ class OnlyCopiesTest extends OnSite {
     }
 
     @Test
+    void soDoesACompactedOneThatLeftASkippedFileBehind() throws IOException {
+        site.write("archive/_committed_17", "{}");
+        site.verifyAs(
+                job("notes", FAITHFUL, "path: source/, uncompared: [shard]", "path: archive/, skip: ['_committed_*']"));
+        assertThat(site.release(0, null).refusal()).isNull();
+        site.delete("source");
+        for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
+            site.delete(archive(workspace));
+        }
+        site.write("compact/all", allRows());
+        site.write("cold/all", allRows());
+
+        assertThat(release(lossy("compact/"))).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @Test
     void soDoesOneWhoseCertificateWasOnlyRead() throws IOException {
         site.verify();
         site.delete("source");

@@ -25,6 +25,7 @@ import org.apache.arrow.flatbuf.MessageHeader;
 import org.apache.arrow.flatbuf.MetadataVersion;
 import org.apache.arrow.flatbuf.Schema;
 import org.apache.arrow.flatbuf.TimeUnit;
+import org.apache.arrow.flatbuf.Timestamp;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.ConvertedType;
@@ -32,9 +33,11 @@ import org.apache.parquet.format.DecimalType;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.IntType;
 import org.apache.parquet.format.LogicalType;
+import org.apache.parquet.format.MicroSeconds;
 import org.apache.parquet.format.SizeStatistics;
 import org.apache.parquet.format.SortingColumn;
 import org.apache.parquet.format.Statistics;
+import org.apache.parquet.format.TimestampType;
 import org.apache.parquet.format.Type;
 import org.junit.jupiter.api.Test;
 import shardproof.common.Code;
@@ -141,6 +144,15 @@ class MisleadingArchiveTest {
         refused(withArrow(column, decimal("v", 0)), "ARROW:schema");
         refused(withArrow(column, decimal("w", 2)), "ARROW:schema");
         refused(withArrow(column, decimal("v", 2).substring(0, 40)), "ARROW:schema");
+    }
+
+    @Test
+    void aZoneInArrowsSchemaIsOneThatItsReadersKnow() throws FileFault {
+        var micros = org.apache.parquet.format.TimeUnit.MICROS(new MicroSeconds());
+        TestColumn column = longs("v", 5000).as(LogicalType.TIMESTAMP(new TimestampType(true, micros)));
+        sound(withArrow(column, instant("Asia/Taipei")));
+        sound(withArrow(column, instant("ROC")));
+        refused(withArrow(column, instant("Asia/Taipeh")), "unknown zone");
     }
 
     @Test
@@ -268,6 +280,13 @@ class MisleadingArchiveTest {
 
     private static String duration(short unit) {
         return arrow("v", org.apache.arrow.flatbuf.Type.Duration, out -> Duration.createDuration(out, unit));
+    }
+
+    private static String instant(String zone) {
+        return arrow(
+                "v",
+                org.apache.arrow.flatbuf.Type.Timestamp,
+                out -> Timestamp.createTimestamp(out, TimeUnit.MICROSECOND, out.createString(zone)));
     }
 
     private static String arrow(String name, byte kind, ToIntFunction<FlatBufferBuilder> type) {

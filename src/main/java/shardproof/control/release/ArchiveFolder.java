@@ -99,6 +99,7 @@ public record ArchiveFolder(
     /** Whether a job's archive has no data file, and so may have moved. */
     public static CompletableFuture<Boolean> holdsNoFile(Session session, Job job, boolean ifUnknown) {
         return session.offLoop(() -> {
+            Layout layout = new Layout(job);
             List<StoredFile> first = new ArrayList<>();
             try {
                 session.environment
@@ -108,7 +109,7 @@ public record ArchiveFolder(
                         .visit(
                                 Locations.topFolder(job.archivePath()),
                                 PathRange.ALL,
-                                file -> Layout.holdsNoRows(file) || !first.add(file));
+                                file -> !(layout.classify(file) instanceof FileRole.Data) || !first.add(file));
                 return first.isEmpty();
             } catch (IOException e) {
                 return ifUnknown || e instanceof NoSuchBucketException;

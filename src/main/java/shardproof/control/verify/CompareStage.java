@@ -92,7 +92,8 @@ final class CompareStage {
         return archive().thenCompose(read -> left).thenCompose(found -> {
             Refusal contradiction = found.contradiction();
             if (contradiction == null) {
-                return compare(shard, ScanStage.Source.NONE, standIn, found.whole());
+                var doubted = new ReleasedShard.StandIn(standIn.source(), found.doubt());
+                return compare(shard, ScanStage.Source.NONE, found.doubt() == null ? standIn : doubted, found.whole());
             }
             if (audit) {
                 var objected = new ReleasedShard.StandIn(standIn.source(), contradiction);

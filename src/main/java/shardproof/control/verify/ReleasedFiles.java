@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Refusal;
 import shardproof.control.session.Futures;
@@ -28,8 +29,12 @@ record ReleasedFiles(ScanStage sides, int shard, Decision.Source released) {
      *
      * @param whole whether every released page has been made again
      * @param contradiction why the released digest cannot be taken for these files
+     * @param doubt why some of them could not be read, so that they may yet contradict it
      */
-    record Reading(boolean whole, @Nullable Refusal contradiction) {}
+    record Reading(
+            boolean whole,
+            @Nullable Refusal contradiction,
+            @Nullable Refusal doubt) {}
 
     CompletableFuture<Reading> read(CompletableFuture<ScanStage.Archive> archive) {
         Session session = sides.session();
@@ -40,11 +45,7 @@ record ReleasedFiles(ScanStage sides, int shard, Decision.Source released) {
                     .map(Outcome::scan)
                     .filter(Objects::nonNull)
                     .toList());
-            Refusal fault = outcomes.stream()
-                    .map(Outcome::fault)
-                    .filter(Objects::nonNull)
-                    .findFirst()
-                    .orElse(null);
+            Refusal fault = first(outcomes, Outcome::fault);
             boolean allRead = allThere && scans.all().size() == left.size();
             return otherContent(scans)
                     .thenCombine(
@@ -54,18 +55,34 @@ record ReleasedFiles(ScanStage sides, int shard, Decision.Source released) {
                                     new Rereading(fault, changed, rows.orElse(null))
                                             .contradiction(
                                                     released,
-                                                    session.job.sources().get(shard))));
+                                                    session.job.sources().get(shard)),
+                                    first(outcomes, Outcome::doubt)));
         });
     }
 
-    /** Both are null for a chunk that could not be read, as while its files are being deleted. */
+    /** A chunk that was not scanned has a fault in its files, or else could not be read. */
     private record Outcome(
-            Result.@Nullable Scanned scan, @Nullable Refusal fault) {}
+            Result.@Nullable Scanned scan,
+            @Nullable Refusal fault,
+            @Nullable Refusal doubt) {
+        static Outcome of(Result.Refused refused) {
+            if (refused.found() != null) {
+                return new Outcome(null, refused.found(), null);
+            }
+            Refusal unread = refused.refusals().getFirst();
+            String reason = "no more released files are printed until they can be read again: " + unread.reason();
+            return new Outcome(null, null, new Refusal(unread.code(), reason));
+        }
+    }
+
+    private static @Nullable Refusal first(List<Outcome> outcomes, Function<Outcome, @Nullable Refusal> part) {
+        return outcomes.stream().map(part).filter(Objects::nonNull).findFirst().orElse(null);
+    }
 
     private CompletableFuture<Outcome> scan(Session session, Task.Files files) {
-        CompletableFuture<Outcome> outcome = session.scan(files).thenApply(scan -> new Outcome(scan, null));
+        CompletableFuture<Outcome> outcome = session.scan(files).thenApply(scan -> new Outcome(scan, null, null));
         return outcome.exceptionallyCompose(failure -> TaskFailedException.of(failure) instanceof Result.Refused refused
-                ? completedFuture(new Outcome(null, refused.found()))
+                ? completedFuture(Outcome.of(refused))
                 : sides.failures().watch(outcome));
     }
 

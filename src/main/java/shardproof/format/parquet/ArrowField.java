@@ -139,7 +139,8 @@ record ArrowField(String name, boolean nullable, byte kind, Annotation values, i
 
     private static void checkZone(String zone) throws FileFault {
         try {
-            if (!zone.isEmpty() && !zone.equals("utc")) {
+            // Arrow's readers know these two names, and Java does not.
+            if (!zone.isEmpty() && !zone.equals("utc") && !zone.equals("ROC")) {
                 var _ = ZoneId.of(zone, ZoneId.SHORT_IDS);
             }
         } catch (DateTimeException e) {

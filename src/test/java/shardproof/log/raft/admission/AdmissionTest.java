@@ -57,12 +57,15 @@ class AdmissionTest {
     @Test
     void aLoneNodeThatElectedItselfOnAnEmptyDiskHasNoPast() {
         PeerState own = report("a", false, 3, new Position(3, 2));
-        Function<Marks, Admission.Outcome> with = marks -> Admission.byPeers(List.of("a"), own, List.of(), List.of(), marks);
+        Function<Marks, Admission.Outcome> with =
+                marks -> Admission.byPeers(List.of("a"), own, List.of(), List.of(), marks);
 
         assertThat(with.apply(Marks.NONE)).isEqualTo(new Admission.Admit(new Floor(3, Position.EMPTY)));
         assertThat(with.apply(Marks.NOT_YET)).isInstanceOf(Admission.Wait.class);
         assertThat(with.apply(new Marks(Map.of("a", new Mark(0, new Position(1, 50), 1L)))))
-                .isInstanceOfSatisfying(Admission.Wait.class, wait -> assertThat(wait.needsRecovery()).isTrue());
+                .isInstanceOfSatisfying(
+                        Admission.Wait.class,
+                        wait -> assertThat(wait.needsRecovery()).isTrue());
     }
 
     @Test
