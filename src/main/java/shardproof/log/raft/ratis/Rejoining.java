@@ -1,6 +1,7 @@
 package shardproof.log.raft.ratis;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
 import java.time.Duration;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -12,9 +13,25 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 final class Rejoining {
     private static final Duration SILENCE = Duration.ofSeconds(1);
 
-    private final Stopwatch sinceHeard = Stopwatch.createStarted();
+    /** What a partition held back arrives within this time of its end, and tells of an older commit. */
+    private static final Duration BACKLOG = Duration.ofMillis(500);
+
+    private static final long UNKNOWN = Long.MAX_VALUE;
+
+    private final Stopwatch sinceHeard;
+    private final Stopwatch sinceReturn;
     private long term;
+    private long needed = UNKNOWN;
     private volatile boolean behind;
+
+    Rejoining() {
+        this(Ticker.systemTicker());
+    }
+
+    Rejoining(Ticker ticker) {
+        sinceHeard = Stopwatch.createStarted(ticker);
+        sinceReturn = Stopwatch.createStarted(ticker);
+    }
 
     boolean isBehind() {
         return behind;
@@ -22,7 +39,13 @@ final class Rejoining {
 
     synchronized void hear(AppendEntriesRequestProto append) {
         if (append.getLeaderTerm() >= term) {
-            behind |= append.getLeaderTerm() > term || sinceHeard.elapsed().compareTo(SILENCE) > 0;
+            if (append.getLeaderTerm() > term || sinceHeard.elapsed().compareTo(SILENCE) > 0) {
+                behind = true;
+                needed = UNKNOWN;
+                sinceReturn.reset().start();
+            } else if (needed == UNKNOWN && sinceReturn.elapsed().compareTo(BACKLOG) >= 0) {
+                needed = append.getLeaderCommit();
+            }
             term = append.getLeaderTerm();
             sinceHeard.reset().start();
         }
@@ -31,7 +54,7 @@ final class Rejoining {
     synchronized void answer(AppendEntriesRequestProto append, AppendEntriesReplyProto reply) {
         if (append.getLeaderTerm() == term
                 && reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
-                && reply.getNextIndex() > append.getLeaderCommit()) {
+                && reply.getNextIndex() > needed) {
             behind = false;
         }
     }

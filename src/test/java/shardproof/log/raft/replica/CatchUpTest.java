@@ -83,11 +83,17 @@ class CatchUpTest {
             Node node = cluster.besides(leader).getFirst();
             cluster.await("it to be in step", () -> !node.replica.isRejoining());
             node.isolate(true);
+            cluster.besides(node).forEach(peer -> cluster.link(peer, node).allow(90_000));
             cluster.write(padded("missed", 100_000));
+            cluster.await("it to miss its leader", () -> node.replica.leader().isEmpty());
             TestCluster.sleep(1500);
-            cluster.limitLinks(20_000);
             cluster.heal();
             cluster.await("it to hear of the entry", node.replica::isRejoining);
+            TestCluster.sleep(1500);
+            cluster.await("it still to wait for the entry", node.replica::isRejoining);
+            assertThat(node.machine.entries()).doesNotContain("missed");
+
+            cluster.besides(node).forEach(peer -> cluster.link(peer, node).allow(Long.MAX_VALUE));
             cluster.await(
                     "it to be in step again",
                     () -> node.machine.entries().contains("missed") && !node.replica.isRejoining());

@@ -23,6 +23,7 @@ final class Link implements AutoCloseable {
     private volatile boolean frozen;
     private volatile Duration delay = Duration.ZERO;
     private volatile RateLimiter bandwidth;
+    private volatile long allowance = Long.MAX_VALUE;
 
     Link() throws IOException {
         Thread.startVirtualThread(this::accept);
@@ -46,6 +47,11 @@ final class Link implements AutoCloseable {
         stalling.set(true);
     }
 
+    /** Each connection holds its bytes once it has carried that many under the allowance, until that is raised. */
+    void allow(long bytes) {
+        allowance = bytes;
+    }
+
     void delay(Duration each) {
         delay = each;
     }
@@ -58,6 +64,7 @@ final class Link implements AutoCloseable {
     public void close() throws IOException {
         listener.close();
         frozen = false;
+        allowance = Long.MAX_VALUE;
         reset();
     }
 
@@ -100,6 +107,7 @@ final class Link implements AutoCloseable {
                 to) {
             to.setTcpNoDelay(true);
             byte[] buffer = new byte[1 << 16];
+            long carried = 0;
             for (int bytes; (bytes = from.getInputStream().read(buffer)) > 0; ) {
                 if (bytes > LARGE_BYTES && stalling.getAndSet(false)) {
                     from.getInputStream().transferTo(OutputStream.nullOutputStream());
@@ -111,7 +119,8 @@ final class Link implements AutoCloseable {
                     bytes += from.getInputStream()
                             .read(buffer, bytes, Math.min(from.getInputStream().available(), buffer.length - bytes));
                 }
-                while (frozen) {
+                carried += allowance == Long.MAX_VALUE ? 0 : bytes;
+                while (frozen || carried > allowance) {
                     Thread.sleep(10);
                 }
                 if (bandwidth != null) {

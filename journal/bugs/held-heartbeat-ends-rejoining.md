@@ -1,0 +1,13 @@
+# A heartbeat that a partition had held made a lagging follower look healthy
+
+**Found by** CI, which failed once on `CatchUpTest.aFollowerThatWasCutOffIsRejoiningUntilItHasTheEntries`.
+
+**How it showed.** The test waited a minute for a returning follower to say that it was catching up, and never saw it.
+
+**Cause.** There were two. The follower took itself to be in step once it held what one request called committed, and the first requests after a partition are the old ones that it held back. Later ones then never set the flag again. And the test slowed the link with a rate limiter, which lets a burst through and then holds heartbeats too, so the state could last less than one poll.
+
+**Fix.** The follower takes its goal from a request that arrives half a second or more after the silence ended. The test holds the entry back until it has seen the state, and now also sees that the state lasts.
+
+**Cost.** A follower reports its health about half a second later after an election or a silence.
+
+**Test.** `RejoiningTest`, whose first case fails without the fix, and the test above.
