@@ -6,8 +6,8 @@
 
 **Cause.** The only witness lay in the folder itself.
 
-**Fix.** A second one, in the user's state directory, holds the log's length. A shorter log of the same deployment at the same path counts as a copy. A rollback that takes the witness along cannot be seen; see [the design](../marks-that-cannot-mislead.md).
+**Fix.** A second one, in the user's state directory, holds the log's length. A log that is shorter counts as a copy. A rollback that takes the witness along cannot be seen; see [the design](../marks-that-cannot-mislead.md).
 
-**Cost.** One small file outside the state, written twice a command.
+**Cost.** Small files outside the state; see [its later gaps](rollback-witness-gaps.md).
 
 **Test.** `RollbackWitnessTest` and `LostLedgerTest`.

@@ -34,7 +34,6 @@ public final class LocalService implements Api, AutoCloseable {
     private final Path ledgerFolder;
     private final Ledger ledger = new Ledger();
     private final LocalLog log;
-    private final RollbackWitness witness;
     private final Store store;
     private final ControlService control;
     private final Worker worker;
@@ -44,9 +43,10 @@ public final class LocalService implements Api, AutoCloseable {
         this.store = store;
         ledgerFolder = folder.resolve(LEDGER);
         log = LocalLog.open(ledgerFolder, ledger);
-        witness = new RollbackWitness(ledgerFolder);
         try {
-            if (FolderMark.showsCopy(ledgerFolder) || witness.showsRollback(owner(ledger))) {
+            var witness = new RollbackWitness(ledgerFolder);
+            boolean diverged = FolderMark.showsCopy(ledgerFolder) || witness.showsRollback(owner(ledger));
+            if (diverged) {
                 LoggerFactory.getLogger(LocalService.class).warn("Voiding every verdict, since {}", COPIED);
                 log.append(ledger.recoveryEntry(COPIED)).join();
             }
@@ -55,8 +55,11 @@ public final class LocalService implements Api, AutoCloseable {
                 log.append(ledger.doubtEntry("the state folder holds evidence, but had lost its ledger"))
                         .join();
             }
+            // A copy must have a branch of its own before it stops looking like a copy.
+            witness.begin(diverged);
             FolderMark.renew(ledgerFolder);
             witness.renew(owner(ledger));
+            log.beforeEachReply(() -> witness.renew(owner(ledger)));
         } catch (IOException | RuntimeException e) {
             log.close();
             throw e;
@@ -128,7 +131,6 @@ public final class LocalService implements Api, AutoCloseable {
             // What the command has done is committed, and the mark from its start still stands.
             LoggerFactory.getLogger(LocalService.class).debug("The state folder's mark was not renewed", e);
         }
-        witness.renew(owner(ledger));
         log.close();
         store.close();
     }

@@ -1,11 +1,14 @@
 package shardproof.log.local;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import shardproof.common.PrivateFiles;
 import shardproof.log.BatchingLog;
 import shardproof.log.FolderLock;
@@ -18,11 +21,12 @@ public final class LocalLog implements Log, AutoCloseable {
     private final LedgerFile file;
     private final BatchingLog calls;
     private final AtomicBoolean closed = new AtomicBoolean();
+    private final AtomicReference<Runnable> beforeReply = new AtomicReference<>(() -> {});
 
     private LocalLog(Path folder, FolderLock lock, LedgerFile file, Machine machine) {
         this.lock = lock;
         this.file = file;
-        this.calls = BatchingLog.start(new Writer(folder, file, machine));
+        this.calls = BatchingLog.start(new Writer(folder, file, machine, beforeReply));
     }
 
     /**
@@ -46,6 +50,11 @@ public final class LocalLog implements Log, AutoCloseable {
     public static void read(Path folder, Machine machine) throws IOException {
         refuseFile(folder);
         LedgerFile.read(folder, machine);
+    }
+
+    /** From now on, the step runs whenever entries have been committed and applied, before they are answered. */
+    public void beforeEachReply(Runnable step) {
+        beforeReply.set(step);
     }
 
     @Override
@@ -75,7 +84,8 @@ public final class LocalLog implements Log, AutoCloseable {
         }
     }
 
-    private record Writer(Path folder, LedgerFile file, Machine machine) implements BatchingLog.Committer {
+    private record Writer(Path folder, LedgerFile file, Machine machine, AtomicReference<Runnable> beforeReply)
+            implements BatchingLog.Committer {
         @Override
         public List<byte[]> commit(List<byte[]> entries) throws IOException {
             try {
@@ -85,7 +95,11 @@ public final class LocalLog implements Log, AutoCloseable {
             } catch (IOException e) {
                 throw LedgerFile.cannotWrite(folder, e);
             }
-            return entries.stream().map(machine::apply).toList();
+            List<byte[]> replies = entries.stream().map(machine::apply).toList();
+            if (!entries.isEmpty()) {
+                requireNonNull(beforeReply.get()).run();
+            }
+            return replies;
         }
 
         @Override

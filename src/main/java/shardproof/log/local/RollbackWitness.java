@@ -1,10 +1,14 @@
 package shardproof.log.local;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.Optional;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,68 +20,127 @@ import shardproof.log.raft.Checksummed;
  * Remembers outside a state folder how far its log has come. A snapshot of the folder's file system keeps the {@link
  * FolderMark} valid, so only a file elsewhere can show that it was rolled back. A witness that is missing or behind shows
  * nothing, and one that cannot be written stops no command.
+ *
+ * <p>The length is kept under the name of the log's <i>branch</i>, a random id that moves with the folder. A copy or a
+ * rollback begins a new branch, so that its growth says nothing against the folder that it came from. The branch that was
+ * last seen at each path is kept too, since a rollback may lead to an earlier one.
  */
 public final class RollbackWitness {
     private static final Logger LOG = LoggerFactory.getLogger(RollbackWitness.class);
-    private static final Comparator<Seen> ORDER =
-            Comparator.comparingLong(Seen::generation).thenComparingLong(Seen::bytes);
+    private static final String BRANCH = "branch";
+    private static final Comparator<Length> ORDER =
+            Comparator.comparingLong(Length::generation).thenComparingLong(Length::bytes);
+
+    record Length(long generation, long bytes) {}
 
     /** The owner tells a log from an earlier one at the same path. */
-    record Seen(String owner, long generation, long bytes) {}
+    record Occupant(String owner, String branch) {}
 
     private final Path folder;
     private final Path witnesses;
-    private final @Nullable String rolledBack;
+    private final boolean shortened;
+
+    /** Empty in a folder that is new, or comes from an earlier version. */
+    private String branch;
+
+    private @Nullable Occupant occupant;
 
     /** Takes its look now. A caller that does not hold the folder's lock loads the log afterwards. */
-    public RollbackWitness(Path folder) {
+    public RollbackWitness(Path folder) throws IOException {
         this(folder, stateHome().resolve("shardproof/witness"));
     }
 
-    RollbackWitness(Path folder, Path witnesses) {
+    RollbackWitness(Path folder, Path witnesses) throws IOException {
         this.folder = folder;
         this.witnesses = witnesses;
-        this.rolledBack = findRolledBack();
+        // Each witness is read before what it vouches for, since a writer changes them in the other order.
+        boolean exists = Files.isDirectory(folder);
+        occupant = exists ? read(place(), Occupant.class).orElse(null) : null;
+        branch = exists ? readBranch() : "";
+        shortened = isShortened();
     }
 
-    /** Whether the log of that owner had been longer than it was when this witness took its look. */
+    /** Whether the log of that owner had gone further than it had when this witness took its look. */
     public boolean showsRollback(@Nullable String owner) {
-        return owner != null && owner.equals(rolledBack);
+        return shortened
+                || (occupant != null
+                        && occupant.owner().equals(owner)
+                        && !occupant.branch().equals(branch));
     }
 
-    /** The caller holds the folder's lock, and has recorded any rollback in the log. */
+    /**
+     * Comes before {@link #renew}. The caller holds the folder's lock.
+     *
+     * @param diverged whether the folder is a copy or was rolled back, which the log must have recorded by now
+     */
+    public void begin(boolean diverged) throws IOException {
+        if (diverged || branch.isEmpty()) {
+            branch = UUID.randomUUID().toString();
+            try {
+                PrivateFiles.replace(folder.resolve(BRANCH), branch.getBytes(UTF_8));
+            } catch (IOException e) {
+                throw LedgerFile.cannotWrite(folder, e);
+            }
+        }
+    }
+
+    /** Vouches for all that is committed. Nothing may be appended meanwhile. */
     public void renew(@Nullable String owner) {
         try {
             // An account without a home folder has a relative path for it.
             if (owner != null && witnesses.isAbsolute()) {
                 Files.createDirectories(witnesses);
-                PrivateFiles.replace(file(), Checksummed.encode(now(owner)));
+                PrivateFiles.replace(file(branch), Checksummed.encode(length()));
+                var present = new Occupant(owner, branch);
+                if (!present.equals(occupant)) {
+                    PrivateFiles.replace(file(place()), Checksummed.encode(present));
+                    occupant = present;
+                }
             }
         } catch (IOException e) {
             LOG.debug("The witness of {} was not written", folder, e);
         }
     }
 
-    private @Nullable String findRolledBack() {
+    private boolean isShortened() {
         try {
-            Path file = file();
-            Optional<Seen> seen = Checksummed.decode(file.toString(), Files.readAllBytes(file), Seen.class);
-            return seen.isPresent() && ORDER.compare(seen.get(), now(seen.get().owner())) > 0
-                    ? seen.get().owner()
-                    : null;
+            Optional<Length> seen = read(branch, Length.class);
+            return seen.isPresent() && ORDER.compare(seen.get(), length()) > 0;
         } catch (IOException e) {
-            LOG.debug("{} has no witness", folder, e);
-            return null;
+            LOG.debug("The length of {} is unknown", folder, e);
+            return false;
         }
     }
 
-    private Seen now(String owner) throws IOException {
-        Head head = LedgerFile.readHead(folder);
-        return new Seen(owner, head.generation(), head.acknowledgedBytes());
+    private String readBranch() throws IOException {
+        try {
+            return new String(Files.readAllBytes(folder.resolve(BRANCH)), UTF_8);
+        } catch (NoSuchFileException e) {
+            return "";
+        }
     }
 
-    private Path file() throws IOException {
-        return witnesses.resolve(Json.sha256(folder.toRealPath().toString()));
+    private <T> Optional<T> read(String subject, Class<T> type) {
+        Path file = file(subject);
+        try {
+            return Checksummed.decode(file.toString(), Files.readAllBytes(file), type);
+        } catch (IOException e) {
+            LOG.debug("{} has no witness", folder, e);
+            return Optional.empty();
+        }
+    }
+
+    private Length length() throws IOException {
+        Head head = LedgerFile.readHead(folder);
+        return new Length(head.generation(), head.acknowledgedBytes());
+    }
+
+    private String place() throws IOException {
+        return folder.toRealPath().toUri().toString();
+    }
+
+    private Path file(String subject) {
+        return witnesses.resolve(Json.sha256(subject));
     }
 
     private static Path stateHome() {

@@ -26,13 +26,12 @@ class RollbackWitnessTest {
         write("verdict", 1000);
         byte[] head = Files.readAllBytes(folder.resolve("head"));
         write("release", bytes);
-        witness().renew("owner");
+        renew(false);
         assertThat(witness().showsRollback("owner")).isFalse();
 
         Files.write(folder.resolve("head"), head);
         assertThat(witness().showsRollback("owner")).isTrue();
-        assertThat(witness().showsRollback("a new deployment")).isFalse();
-        witness().renew("owner");
+        renew(true);
         assertThat(witness().showsRollback("owner")).isFalse();
     }
 
@@ -40,12 +39,36 @@ class RollbackWitnessTest {
     void aWitnessThatIsMissingOrBehindShowsNothing() throws IOException {
         write("verdict", 10);
         assertThat(witness().showsRollback("owner")).isFalse();
-        witness().renew("owner");
+        renew(false);
         write("release", 10);
         assertThat(witness().showsRollback("owner")).isFalse();
     }
 
-    private RollbackWitness witness() {
+    /** No length shows these, since an earlier version kept none, and the earlier branch is whole. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReturnToAnEarlierBranchOrVersionIsNoticed(boolean earlierVersion) throws IOException {
+        write("verdict", 10);
+        renew(false);
+        byte[] branch = Files.readAllBytes(folder.resolve("branch"));
+        renew(true);
+        assertThat(witness().showsRollback("owner")).isFalse();
+
+        Files.delete(folder.resolve("branch"));
+        if (!earlierVersion) {
+            Files.write(folder.resolve("branch"), branch);
+        }
+        assertThat(witness().showsRollback("owner")).isTrue();
+        assertThat(witness().showsRollback("a new deployment")).isFalse();
+    }
+
+    private void renew(boolean diverged) throws IOException {
+        RollbackWitness witness = witness();
+        witness.begin(diverged);
+        witness.renew("owner");
+    }
+
+    private RollbackWitness witness() throws IOException {
         return new RollbackWitness(folder, elsewhere);
     }
 
