@@ -3,13 +3,12 @@ package shardproof.worker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Base64;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +70,7 @@ public final class TaskContext {
 
     private final Reply.Context context;
     private final Path folder;
-    private final Deque<RowScanner> scanners;
+    private final Scanners.Pool scanners;
     private final Cache<String, Listing> listings = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
             .maximumSize(2)
@@ -79,18 +78,25 @@ public final class TaskContext {
             .build();
     private final Store workStore;
     private final TaskContext whole;
-    private @Nullable ShardRule rule;
+
+    /** A map can be large, so it stays only as long as one of the job's scanners does. */
+    private WeakReference<ShardRule> rule = new WeakReference<>(null);
 
     /** The archive's leads that were read last. All the tasks of one second read share them. */
     private Map.@Nullable Entry<Ref, Wanted> lastWanted;
 
     public TaskContext(Reply.Context context, Store store, Path folder, int slots, long heapBytes) {
+        this(context, store, folder, slots, heapBytes, new Scanners(heapBytes));
+    }
+
+    /** For one of the jobs that share {@code allScanners}. */
+    TaskContext(Reply.Context context, Store store, Path folder, int slots, long heapBytes, Scanners allScanners) {
         this.context = context;
         this.folder = folder;
         whole = this;
         counters = new ProgressCounters();
-        scanners = new ConcurrentLinkedDeque<>();
         job = context.context().job();
+        scanners = allScanners.new Pool(job.columns().size(), () -> newScanner(context.context().slots(), false));
         this.store = store.withProfiles(job.profiles());
         workStore = store;
         writeProbe = new WriteProbe(store);
@@ -184,8 +190,7 @@ public final class TaskContext {
     }
 
     RowScanner borrowScanner() throws IOException {
-        RowScanner idle = scanners.poll();
-        return idle != null ? idle : newScanner(context.context().slots(), false);
+        return scanners.borrow();
     }
 
     RowScanner newScanner(List<String> slots, boolean formerMeanings) throws IOException {
@@ -201,24 +206,24 @@ public final class TaskContext {
     }
 
     void giveBack(RowScanner scanner) {
-        scanners.push(scanner);
+        scanners.giveBack(scanner);
     }
 
     /** Frees the scanners that no task is using. */
     public void clear() {
-        for (RowScanner scanner = scanners.poll(); scanner != null; scanner = scanners.poll()) {
-            scanner.close();
-        }
+        scanners.clear();
     }
 
     synchronized ShardRule rule() throws IOException {
         if (!equals(whole)) {
             return whole.rule();
         }
-        if (rule == null) {
+        ShardRule known = rule.get();
+        if (known == null) {
             String map = job.mapSha256();
-            rule = ShardRule.of(job, map == null ? null : evidence.get(map));
+            known = ShardRule.of(job, map == null ? null : evidence.get(map));
+            rule = new WeakReference<>(known);
         }
-        return rule;
+        return known;
     }
 }

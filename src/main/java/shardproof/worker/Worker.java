@@ -43,6 +43,7 @@ public final class Worker implements AutoCloseable {
     private static final Duration LEAVE_WAIT = Duration.ofMillis(1500);
     private static final int MAX_REPORTS = 32;
     private static final int MAX_CONTEXTS = 8;
+    private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
     private final String id = UUID.randomUUID().toString();
     private final String name;
@@ -61,6 +62,7 @@ public final class Worker implements AutoCloseable {
     private final AtomicInteger sharesTaken = new AtomicInteger();
     private final Semaphore placeFreed = new Semaphore(0);
     private final Map<String, Contexts> taskContexts = new ConcurrentHashMap<>();
+    private final Scanners scanners = new Scanners(HEAP_BYTES);
     private volatile int capacity;
     private volatile boolean closing;
     private long sequence;
@@ -125,9 +127,7 @@ public final class Worker implements AutoCloseable {
         Uninterruptibles.joinUninterruptibly(leaving, LEAVE_WAIT);
         leaving.interrupt();
         var _ = Uninterruptibles.awaitTerminationUninterruptibly(threads, CLOSE_WAIT);
-        synchronized (taskContexts) {
-            taskContexts.values().forEach(each -> each.whole.clear());
-        }
+        scanners.clear();
     }
 
     private void leave(List<Report> finished) {
@@ -246,11 +246,10 @@ public final class Worker implements AutoCloseable {
                     throw new CancellationException("the job has changed");
                 }
                 if (known != null || taskContexts.size() >= MAX_CONTEXTS) {
-                    taskContexts.values().forEach(each -> each.whole.clear());
+                    scanners.clear();
                     taskContexts.clear();
                 }
-                TaskContext whole = new TaskContext(
-                        context, store, folder, slots, Runtime.getRuntime().maxMemory());
+                TaskContext whole = new TaskContext(context, store, folder, slots, HEAP_BYTES, scanners);
                 whole.tellFindings(api);
                 known = new Contexts(whole, new TaskContext(whole, Assignment.SHARES_A_PLACE));
                 taskContexts.put(assignment.job(), known);

@@ -47,9 +47,9 @@ import shardproof.task.Result;
 import shardproof.task.Task;
 import shardproof.workstore.MemoryStore;
 
-/** Memory that a worker holds outside its budget. */
+/** What a worker holds stays within its budgets. */
 @Timeout(300)
-class OpenMemoryBugsTest {
+class WorkerMemoryTest {
     private static final String ARCHIVE = "s3://example/archive/";
     private static final long HEAP_BYTES = 16 << 20;
     private static final int ROWS = 24_000;
@@ -84,11 +84,10 @@ class OpenMemoryBugsTest {
     }
 
     @Test
-    @KnownBug("a worker keeps the scanners of finished jobs, each of which had the whole heap as its budget")
     void theScannersOfFinishedJobsAreFreed() throws Exception {
         Map<TaskContext, RowScanner> used = new ConcurrentHashMap<>();
         Worker.Runner runner = (assignment, context, beforeFile) -> {
-            context.giveBack(used.computeIfAbsent(context, OpenMemoryBugsTest::borrow));
+            context.giveBack(used.computeIfAbsent(context, WorkerMemoryTest::borrow));
             return TaskRunner.run(assignment, context, beforeFile);
         };
         var leader = new Leader();
