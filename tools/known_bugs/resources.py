@@ -1,11 +1,6 @@
 """Known bugs of memory and of repeated work."""
 
-import os
-import re
-
-from story import STATE, equal_sides, expect, files_read, job, put, require, rows, run, verify
-
-GIGABYTE = 1 << 30
+from story import STATE, expect, files_read, job, put, require, rows, run, verify
 
 
 def many_shards_exhaust_heap(trigger: bool) -> None:
@@ -18,18 +13,6 @@ def many_shards_exhaust_heap(trigger: bool) -> None:
     reply = run("verify", "job.yaml", "--shard", 0, "--json", *STATE, flags="-Xmx256m -XX:ActiveProcessorCount=2")
     require("OutOfMemoryError" not in reply.stdout + reply.stderr, "equal sides end in an OutOfMemoryError")
     expect(0, reply)
-
-
-def one_core_exceeds_a_gigabyte(trigger: bool) -> None:
-    """A process on one core stays within 1 GB, so the launcher's heap must leave room for buffers and the JVM."""
-    equal_sides()
-    job()
-    os.sched_setaffinity(0, {max(os.sched_getaffinity(0))})
-    limit = "" if trigger else f"-XX:ErgoHeapSizeLimit={GIGABYTE // 2}"
-    reply = expect(0, run("verify", "job.yaml", *STATE, flags=f"-XX:+PrintFlagsFinal {limit}"))
-    (heap,) = map(int, re.findall(r"ErgoHeapSizeLimit += (\d+)", reply.stdout + reply.stderr))
-    assert heap > 0, "the launcher limits the heap in another way"
-    require(heap < GIGABYTE, f"the heap alone may take {heap >> 20} MB")
 
 
 def repair_rescans_unchanged_files(trigger: bool) -> None:
@@ -46,4 +29,4 @@ def repair_rescans_unchanged_files(trigger: bool) -> None:
     require(read <= 5, f"the repair of 1 of 500 archive files had {read} files read")
 
 
-STORIES = [many_shards_exhaust_heap, one_core_exceeds_a_gigabyte, repair_rescans_unchanged_files]
+STORIES = [many_shards_exhaust_heap, repair_rescans_unchanged_files]

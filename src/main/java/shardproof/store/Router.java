@@ -136,6 +136,11 @@ final class Router implements Store {
     }
 
     @Override
+    public Optional<Checked> copyChecked(StoredFile file, Copy copy) throws IOException {
+        return storeOf(file.path()).copyChecked(file, copy);
+    }
+
+    @Override
     public void read(StoredFile file, long offset, MemorySegment into) throws IOException {
         Objects.checkFromIndexSize(offset, into.byteSize(), file.size());
         storeOf(file.path()).read(file, offset, into);

@@ -98,6 +98,21 @@ public interface Store extends AutoCloseable {
         return Optional.empty();
     }
 
+    /** A caller's copy of a file that is too large for its memory. */
+    interface Copy {
+        /** Makes the copy anew, from parts of the listed version. */
+        void fill() throws IOException;
+
+        /** Some of its bytes, valid until the next call. */
+        MemorySegment slice(long offset, long length);
+    }
+
+    /** The same for a copy, which is filled again if it fails the store's checksum. */
+    default Optional<Checked> copyChecked(StoredFile file, Copy copy) throws IOException {
+        copy.fill();
+        return Optional.empty();
+    }
+
     /**
      * Fills {@code into} from {@code offset} of the very version that was listed. A store's checksum covers only a
      * whole file, so these bytes are not held to it.

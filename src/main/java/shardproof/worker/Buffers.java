@@ -15,6 +15,7 @@ final class Buffers {
     private static final long LEAST_BYTES = 16 << 10;
     private static final long LARGE_BYTES = 8 << 20;
 
+    private final Path folder;
     private final SpoolFiles spools;
     private final long memoryLimitBytes;
 
@@ -27,6 +28,7 @@ final class Buffers {
     }
 
     Buffers(Path spoolFolder, long memoryLimitBytes) {
+        folder = spoolFolder;
         spools = new SpoolFiles(spoolFolder);
         this.memoryLimitBytes = memoryLimitBytes;
     }
@@ -73,6 +75,10 @@ final class Buffers {
 
     boolean fitsInMemory(long size) {
         return size <= memoryLimitBytes;
+    }
+
+    DiskCopy newCopy(long size) {
+        return new DiskCopy(folder, size);
     }
 
     private static void giveBack(@Nullable MemorySegment memory) {

@@ -11,6 +11,8 @@ import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Refusal;
 import shardproof.format.FileContent;
+import shardproof.reconcile.BlockChecksums;
+import shardproof.store.Store;
 import shardproof.store.StoreAccessException;
 import shardproof.store.StoredFile;
 import shardproof.store.Stores;
@@ -29,9 +31,8 @@ final class FileBlocks implements FileContent, AutoCloseable {
     /** So many requests' bytes are kept, since a reader takes the pages of its columns in turn. */
     private static final int KEPT_REQUESTS = 128;
 
-    private final TaskContext context;
     private final StoredFile file;
-    private final Checksums checksums;
+    private final Source source;
     private final boolean whole;
     private final boolean remote;
     private final long mostKeptBytes;
@@ -58,6 +59,11 @@ final class FileBlocks implements FileContent, AutoCloseable {
         boolean match(long offset, MemorySegment blocks);
     }
 
+    private interface Source {
+        /** Returns whether the bytes are as they were. */
+        boolean read(long offset, MemorySegment into) throws StoreAccessException;
+    }
+
     private record Range(long start, Buffers.Buffer buffer) {
         long end() {
             return start + buffer.bytes().byteSize();
@@ -66,11 +72,19 @@ final class FileBlocks implements FileContent, AutoCloseable {
 
     /** For {@code whole}, see {@link FileContent#isWhole}. */
     FileBlocks(TaskContext context, StoredFile file, Checksums checksums, boolean whole) {
-        this.context = context;
+        this(context, file, inStore(context.store, file, checksums), Stores.isRemote(file.path()), whole);
+    }
+
+    /** The whole of a file's copy, which had these checksums when it was written. */
+    FileBlocks(TaskContext context, StoredFile file, DiskCopy copy, BlockChecksums written) {
+        this(context, file, inCopy(copy, written), false, true);
+    }
+
+    private FileBlocks(TaskContext context, StoredFile file, Source source, boolean remote, boolean whole) {
         this.file = file;
-        this.checksums = checksums;
+        this.source = source;
+        this.remote = remote;
         this.whole = whole;
-        remote = Stores.isRemote(file.path());
         mostKeptBytes =
                 Math.min((long) KEPT_REQUESTS * (remote ? REMOTE_REQUEST_BYTES : BLOCK_BYTES), context.budgetBytes / 2);
         buffers = context.buffers.new Lender();
@@ -170,16 +184,29 @@ final class FileBlocks implements FileContent, AutoCloseable {
         return size() <= SMALL_FILE_BYTES ? SMALL_FILE_BYTES : 1;
     }
 
-    /** Returns whether the bytes are as they were. */
     private boolean read(long offset, MemorySegment into) throws StoreAccessException {
-        try {
-            context.store.read(file, offset, into);
-        } catch (StoreAccessException e) {
-            throw e;
-        } catch (IOException e) {
-            throw new Failure(InputReader.unreadable(e));
-        }
+        boolean same = source.read(offset, into);
         bytesRead += into.byteSize();
-        return checksums.match(offset, into);
+        return same;
+    }
+
+    private static Source inStore(Store store, StoredFile file, Checksums checksums) {
+        return (offset, into) -> {
+            try {
+                store.read(file, offset, into);
+            } catch (StoreAccessException e) {
+                throw e;
+            } catch (IOException e) {
+                throw new Failure(InputReader.unreadable(e));
+            }
+            return checksums.match(offset, into);
+        };
+    }
+
+    private static Source inCopy(DiskCopy copy, BlockChecksums written) {
+        return (offset, into) -> {
+            copy.read(offset, into, written);
+            return true;
+        };
     }
 }

@@ -12,8 +12,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
@@ -33,6 +35,11 @@ final class InputReader {
     /** So many bytes stay in a core's cache while they are checksummed. */
     private static final int STEP_BYTES = 32 * BLOCK_BYTES;
 
+    /** A large remote file is fetched in parts, at least so many at a time. */
+    private static final int PARTS_AT_ONCE = 4;
+
+    private static final int MOST_PART_BYTES = 8 << 20;
+
     /** A file is unstable unless two reads in a row agree within this many. */
     private static final int MOST_READS = 4;
 
@@ -43,21 +50,25 @@ final class InputReader {
     private @Nullable String currentFile;
 
     /**
-     * One read of a whole file. Its content is exactly what {@link #sha256} covers: either a private copy,
-     * or for a large local file blocks that are read again and held to the hashes that they had then.
+     * One read of a whole file. Its content is exactly what {@link #sha256} covers: either a private copy in memory, or
+     * for a large file blocks that are read again, from the file or its copy on disk, and held to their checksums.
      */
     final class Fetched implements AutoCloseable {
         private final StoredFile file;
-        private final Buffers.Buffer buffer;
+        private final Buffers.Lender buffers;
+        private final Buffers.@Nullable Buffer whole;
+        private final @Nullable DiskCopy copy;
         private final Queue<FileBlocks> opened = new ConcurrentLinkedQueue<>();
         private @Nullable Refusal failure;
         private @Nullable String sha256;
         private @Nullable BlockChecksums blocks;
         private @Nullable BlockHashes hashes;
 
-        private Fetched(StoredFile file, Buffers.Buffer buffer) {
+        private Fetched(StoredFile file, Buffers.Lender buffers) throws IOException {
             this.file = file;
-            this.buffer = buffer;
+            this.buffers = buffers;
+            whole = isHeldWhole(file) ? buffers.take(file.size()) : null;
+            copy = isCopied(file) ? context.buffers.newCopy(file.size()) : null;
         }
 
         StoredFile file() {
@@ -71,36 +82,50 @@ final class InputReader {
         }
 
         /** The file's SHA-256. */
-        String sha256() throws IOException {
-            if (sha256 == null) {
-                sha256 = file.size() > STEP_BYTES ? checksumInSteps() : Sha256.hex(buffer.bytes());
+        String sha256() {
+            if (sha256 == null && file.size() <= STEP_BYTES) {
+                sha256 = Sha256.hex(requireNonNull(whole).bytes());
+            } else if (sha256 == null) {
+                Sums sums = new Sums();
+                sums.add(requireNonNull(whole).bytes());
+                sums.finish();
             }
-            return sha256;
+            return requireNonNull(sha256);
         }
 
         BlockChecksums blockChecksums() {
-            blocks = blocks != null ? blocks : BlockChecksums.of(buffer.bytes());
+            blocks = blocks != null
+                    ? blocks
+                    : BlockChecksums.of(requireNonNull(whole).bytes());
             return blocks;
         }
 
         /** For one thread. Reading it may throw {@link FileBlocks.Failure}. */
         FileContent content() {
-            if (isHeldWhole()) {
-                return FileContent.of(buffer.bytes());
+            if (whole != null) {
+                return FileContent.of(whole.bytes());
             }
-            FileBlocks content = new FileBlocks(context, file, requireNonNull(hashes)::match, true);
+            FileBlocks content = copy != null
+                    ? new FileBlocks(context, file, copy, blockChecksums())
+                    : new FileBlocks(context, file, requireNonNull(hashes)::match, true);
             opened.add(content);
             return content;
         }
 
         @Override
         public void close() {
-            opened.forEach(FileBlocks::close);
-            buffer.close();
+            closeContents();
+            if (whole != null) {
+                whole.close();
+            }
+            if (copy != null) {
+                copy.close();
+            }
         }
 
-        private boolean isHeldWhole() {
-            return buffer.bytes().byteSize() == file.size();
+        private void closeContents() {
+            opened.forEach(FileBlocks::close);
+            opened.clear();
         }
 
         /** Reads the file, and if it is to be {@code confirmed}, until the store's checksum or the next read agrees. */
@@ -131,33 +156,84 @@ final class InputReader {
         private boolean read() throws IOException {
             sha256 = null;
             blocks = null;
-            if (!isHeldWhole()) {
-                sha256 = checksumInSteps();
-                return false;
+            if (whole != null) {
+                Optional<Store.Checked> checked = context.store.readChecked(file, whole.bytes());
+                sha256 = checked.flatMap(Store.Checked::sha256).orElse(null);
+                return checked.isPresent();
             }
-            Optional<Store.Checked> checked = context.store.readChecked(file, buffer.bytes());
-            sha256 = checked.flatMap(Store.Checked::sha256).orElse(null);
-            return checked.isPresent();
+            if (copy != null) {
+                return readInto(copy);
+            }
+            hashes = new BlockHashes(file.size());
+            readInParts(hashes::note);
+            return false;
         }
 
-        /** Takes the checksums of each step while it is in the cache, and reads it first unless the file is held. */
-        private String checksumInSteps() throws IOException {
-            long size = file.size();
-            ByteBuffer checksums =
-                    ByteBuffer.allocate(Math.toIntExact(Math.ceilDiv(size, BLOCK_BYTES) * Integer.BYTES));
-            MessageDigest digest = Sha256.digest();
-            hashes = isHeldWhole() ? null : new BlockHashes(size);
-            for (long at = 0; at < size; at += STEP_BYTES) {
-                MemorySegment step = buffer.bytes().asSlice(isHeldWhole() ? at : 0, Math.min(STEP_BYTES, size - at));
-                if (hashes != null) {
-                    context.store.read(file, at, step);
-                    hashes.note(at, step);
+        private boolean readInto(DiskCopy disk) throws IOException {
+            Store.Copy checkable = new Store.Copy() {
+                private @Nullable FileContent written;
+
+                @Override
+                public void fill() throws IOException {
+                    closeContents();
+                    readInParts(disk::write);
+                    written = content();
                 }
-                checksums.put(BlockChecksums.checksums(step));
-                digest.update(step.asByteBuffer());
+
+                @Override
+                public MemorySegment slice(long offset, long length) {
+                    return requireNonNull(written).slice(offset, length);
+                }
+            };
+            boolean checked = context.store.copyChecked(file, checkable).isPresent();
+            closeContents();
+            return checked;
+        }
+
+        /** Takes the checksums of the file, and hands over each part with its offset, in order. */
+        private void readInParts(BiConsumer<Long, MemorySegment> sink) throws IOException {
+            ReadAhead ahead = readAhead(file);
+            long partBytes = ahead.requests() == 1
+                    ? STEP_BYTES
+                    : Math.clamp(Long.highestOneBit(ahead.bytes() / PARTS_AT_ONCE), STEP_BYTES, MOST_PART_BYTES);
+            List<Long> offsets = LongStream.iterate(0, at -> at < file.size(), at -> at + partBytes)
+                    .boxed()
+                    .toList();
+            Sums sums = new Sums();
+            ahead.forEach(offsets, _ -> partBytes, at -> readPart(at, partBytes), (at, part) -> {
+                try (part) {
+                    sums.add(part.bytes());
+                    sink.accept(at, part.bytes());
+                }
+            });
+            sums.finish();
+        }
+
+        private Buffers.Buffer readPart(long offset, long mostBytes) throws IOException {
+            Buffers.Buffer part = buffers.take(Math.min(mostBytes, file.size() - offset));
+            context.store.read(file, offset, part.bytes());
+            return part;
+        }
+
+        /** Takes both kinds of checksum of each step while it is in the cache. */
+        private final class Sums {
+            private final MessageDigest digest = Sha256.digest();
+            private final ByteBuffer checksums =
+                    ByteBuffer.allocate(Math.toIntExact(Math.ceilDiv(file.size(), BLOCK_BYTES) * Integer.BYTES));
+
+            /** Takes the next whole blocks. */
+            void add(MemorySegment bytes) {
+                for (long at = 0; at < bytes.byteSize(); at += STEP_BYTES) {
+                    MemorySegment step = bytes.asSlice(at, Math.min(STEP_BYTES, bytes.byteSize() - at));
+                    checksums.put(BlockChecksums.checksums(step));
+                    digest.update(step.asByteBuffer());
+                }
             }
-            blocks = new BlockChecksums(checksums.flip());
-            return Sha256.hex(digest);
+
+            void finish() {
+                blocks = new BlockChecksums(checksums.flip());
+                sha256 = Sha256.hex(digest);
+            }
         }
     }
 
@@ -189,14 +265,14 @@ final class InputReader {
             return;
         }
         context.writeProbe.requireWritable();
-        context.buffers.requireRoom(heldBytes(items.stream()
+        StoredFile largest = items.stream()
                 .map(files)
                 .max(Comparator.comparingLong(StoredFile::size))
-                .orElseThrow()));
-        // A file's buffer may be twice its size.
-        ReadAhead ahead = ReadAhead.forPath(files.apply(items.getFirst()).path())
-                .within(context.budgetBytes / 2)
-                .withSlowStart();
+                .orElseThrow();
+        if (isCopied(largest)) {
+            context.buffers.requireRoom(largest.size());
+        }
+        ReadAhead ahead = readAhead(files.apply(items.getFirst())).withSlowStart();
         try (Buffers.Lender buffers = context.buffers.new Lender()) {
             ahead.forEach(
                     items,
@@ -262,26 +338,33 @@ final class InputReader {
     }
 
     private Fetched fetch(StoredFile file, boolean confirmed, Buffers.Lender buffers) throws IOException {
-        Fetched fetched = new Fetched(file, buffers.take(heldBytes(file)));
+        Fetched fetched = new Fetched(file, buffers);
         try {
             fetched.fill(confirmed);
             return fetched;
-        } catch (StoreAccessException e) {
+        } catch (StoreAccessException | RuntimeException e) {
             fetched.close();
             throw e;
         }
     }
 
+    /** A buffer may be twice the size of what it holds. */
+    private ReadAhead readAhead(StoredFile file) {
+        return ReadAhead.forPath(file.path()).within(context.budgetBytes / 2);
+    }
+
+    private boolean isHeldWhole(StoredFile file) {
+        return context.buffers.fitsInMemory(file.size());
+    }
+
     /** A file that is too large for memory needs no copy on disk if the system's own cache can give it again. */
-    private long heldBytes(StoredFile file) throws IOException {
+    private boolean isCopied(StoredFile file) throws IOException {
         String path = file.path();
-        boolean streamed = file.size() > STEP_BYTES
-                && !context.buffers.fitsInMemory(file.size())
-                && !Stores.isRemote(path)
-                && context.store
-                        .fuseMount(path.substring(0, path.lastIndexOf('/') + 1))
-                        .isEmpty();
-        return streamed ? STEP_BYTES : file.size();
+        return !isHeldWhole(file)
+                && (Stores.isRemote(path)
+                        || context.store
+                                .fuseMount(path.substring(0, path.lastIndexOf('/') + 1))
+                                .isPresent());
     }
 
     static Refusal unreadable(IOException failure) {

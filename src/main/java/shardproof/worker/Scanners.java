@@ -92,18 +92,14 @@ final class Scanners {
                 chargedBytes += pool.bytes;
                 return null;
             }
-            if (idle.isEmpty()) {
-                awaitChange();
+            try {
+                if (idle.isEmpty()) {
+                    wait();
+                }
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new InterruptedIOException("interrupted");
             }
-        }
-    }
-
-    private void awaitChange() throws InterruptedIOException {
-        try {
-            wait();
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException("interrupted");
         }
     }
 

@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Mapped temporary files, for input that is too large for memory. They are reused for a while, since claiming and
+ * Mapped temporary files, for a page or a footer that is too large for a task's memory. They are reused for a while, since claiming and
  * mapping their pages costs more than the SHA-256 of what they hold.
  */
 final class SpoolFiles {

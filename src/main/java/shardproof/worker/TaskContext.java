@@ -96,7 +96,8 @@ public final class TaskContext {
         whole = this;
         counters = new ProgressCounters();
         job = context.context().job();
-        scanners = allScanners.new Pool(job.columns().size(), () -> newScanner(context.context().slots(), false));
+        scanners = allScanners
+        .new Pool(job.columns().size(), () -> newScanner(context.context().slots(), false));
         this.store = store.withProfiles(job.profiles());
         workStore = store;
         writeProbe = new WriteProbe(store);

@@ -6,6 +6,6 @@ import java.nio.file.Path;
 /** The worker's own disk cannot take a copy of an input file. That is no fault of the file. */
 final class WorkerDiskException extends IOException {
     WorkerDiskException(Path folder, long bytes, String cause) {
-        super(folder + ": no room for a copy of a file of " + bytes + " bytes: " + cause);
+        super(folder + ": cannot hold a copy of a file of " + bytes + " bytes: " + cause);
     }
 }

@@ -88,6 +88,19 @@ class LauncherTest {
     }
 
     @Test
+    void eachCoreGetsHalfAGigabyteOfHeap() throws Exception {
+        for (long cores : List.of(1L, 2L)) {
+            ProcessBuilder worker = launcher("node", "worker");
+            // This sets what nproc answers.
+            worker.environment().put("OMP_NUM_THREADS", Long.toString(cores));
+            worker.environment().put("SHARDPROOF_JAVA_OPTS", "-XX:+PrintFlagsFinal");
+            Result result = Result.of(worker).expect(0);
+
+            assertThat(result.out() + result.err()).containsPattern("ErgoHeapSizeLimit += " + (cores << 29) + " ");
+        }
+    }
+
+    @Test
     void whatANodeWritesIsPrivate() throws Exception {
         ProcessBuilder node = launcher("node", "worker");
         node.command().addAll(0, List.of("bash", "-c", "umask 022 && exec \"$@\"", "bash"));

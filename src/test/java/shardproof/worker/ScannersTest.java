@@ -49,7 +49,7 @@ class ScannersTest {
         var third = new FutureTask<>(wide::borrow);
         Thread thread = Thread.ofPlatform().start(third);
         while (thread.isAlive() && thread.getState() != Thread.State.WAITING) {
-            Thread.yield();
+            thread.join(1);
         }
 
         wide.giveBack(busy.getFirst());

@@ -2,12 +2,14 @@ package shardproof.worker;
 
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,7 +22,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -28,12 +32,13 @@ import org.junit.jupiter.api.io.TempDir;
 import shardproof.api.Api;
 import shardproof.api.Reply;
 import shardproof.api.Request;
-import shardproof.common.KnownBug;
+import shardproof.common.Code;
 import shardproof.format.TestColumn;
 import shardproof.format.TestFile;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.manifest.Span;
+import shardproof.reconcile.BlockChecksums;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
 import shardproof.scan.RowScanner;
@@ -61,7 +66,6 @@ class WorkerMemoryTest {
     Path folder;
 
     @Test
-    @KnownBug("a large file from S3 is mapped into memory whole")
     void aLargeRemoteFileIsNotHeldInMemoryWhole() throws IOException {
         var largestBuffer = new AtomicLong();
         Store watched = Reflection.newProxy(Store.class, (self, method, arguments) -> {
@@ -74,13 +78,68 @@ class WorkerMemoryTest {
                 throw e.getCause();
             }
         });
-        var context = new TaskContext(context("notes"), watched, folder, 1, HEAP_BYTES);
 
-        Result result = TaskRunner.run(new Assignment("", "notes", "", scan(ROWS), false), context, _ -> {})
-                .result();
+        Result result = run(scan(ROWS), watched, HEAP_BYTES);
 
         checkState(result instanceof Result.Scanned scanned && scanned.rows() == ROWS, result);
         assertThat(largestBuffer).hasValueLessThanOrEqualTo(HEAP_BYTES);
+    }
+
+    @Test
+    void aLargeRemoteFileGivesWhatItGivesFromMemoryWhicheverReadIsWrong() throws IOException {
+        Task scan = scan(ROWS / 4);
+        Result sound = run(scan, store, 1 << 30);
+        assertThat(sound).isInstanceOf(Result.Scanned.class);
+
+        for (int wrong = 0; wrong <= 2; wrong++) {
+            int chosen = wrong;
+            assertThat(run(scan, misreading(read -> read == chosen), HEAP_BYTES))
+                    .isEqualTo(sound);
+        }
+        Result unstable = run(scan, misreading(read -> read % 2 == 0), HEAP_BYTES);
+        assertThat(((Result.Refused) unstable).refusals().getFirst().code()).isEqualTo(Code.FILE_UNSTABLE);
+    }
+
+    @Test
+    void aCopyThatTheWorkersDiskHasChangedIsNotParsedAndIsNoFaultOfTheFile() {
+        MemorySegment bytes = MemorySegment.ofArray(new byte[] {1, 2, 3});
+        BlockChecksums written = BlockChecksums.of(bytes);
+        MemorySegment read = MemorySegment.ofArray(new byte[3]);
+        try (var copy = new DiskCopy(folder, 3)) {
+            copy.write(0, bytes);
+            copy.read(0, read, written);
+            assertThat(read.mismatch(bytes)).isNegative();
+
+            copy.write(1, bytes.asSlice(0, 1));
+
+            assertThatThrownBy(() -> copy.read(0, read, written)).hasCauseInstanceOf(WorkerDiskException.class);
+        }
+        assertThat(folder).isEmptyDirectory();
+    }
+
+    private Result run(Task task, Store from, long heapBytes) {
+        var context = new TaskContext(context("notes"), from, folder, 1, heapBytes);
+        return TaskRunner.run(new Assignment("", "notes", "", task, false), context, _ -> {})
+                .result();
+    }
+
+    /** Changes a byte of a value in the chosen reads of the file's first part, counted from 1. */
+    private Store misreading(IntPredicate wrong) {
+        var reads = new AtomicInteger();
+        return Reflection.newProxy(Store.class, (self, method, arguments) -> {
+            try {
+                Object result = method.getName().equals("withProfiles") ? self : method.invoke(store, arguments);
+                if (arguments != null
+                        && arguments[arguments.length - 1] instanceof MemorySegment into
+                        && arguments[1].equals(0L)
+                        && wrong.test(reads.incrementAndGet())) {
+                    into.set(ValueLayout.JAVA_BYTE, into.byteSize() / 2, (byte) 'y');
+                }
+                return result;
+            } catch (InvocationTargetException e) {
+                throw e.getCause();
+            }
+        });
     }
 
     @Test

@@ -40,6 +40,14 @@ record ObjectChecksum(ChecksumAlgorithm algorithm, String value, int parts) {
 
     private static final Pattern PART_COUNT = Pattern.compile("-(\\d{1,5})$");
 
+    /** How much of a {@link Content} is asked for at once. */
+    private static final int SLICE_BYTES = 256 << 10;
+
+    /** An object's bytes. A slice is valid until the next. */
+    interface Content {
+        MemorySegment slice(long offset, long length);
+    }
+
     /** Asks the store for a part's size. Parts count from 1. */
     interface PartSizes {
         long of(int part) throws IOException;
@@ -63,7 +71,9 @@ record ObjectChecksum(ChecksumAlgorithm algorithm, String value, int parts) {
     /** The header with which the store checks an upload, and which it then keeps. */
     static Map<String, String> forUpload(MemorySegment content) {
         ChecksumAlgorithm algorithm = DefaultChecksumAlgorithm.CRC32C;
-        return Map.of(headerOf(algorithm), Base64.getEncoder().encodeToString(compute(algorithm, content)));
+        return Map.of(
+                headerOf(algorithm),
+                Base64.getEncoder().encodeToString(compute(algorithm, content::asSlice, 0, content.byteSize())));
     }
 
     /** The whole object's SHA-256 in hexadecimal, if this is that sum. */
@@ -90,30 +100,38 @@ record ObjectChecksum(ChecksumAlgorithm algorithm, String value, int parts) {
         return parts < 2 || sizes.of(1) < objectBytes;
     }
 
-    /** Nearly every writer makes all parts but the last of one size, so the others' are asked for only if that fails. */
     boolean matches(MemorySegment content, PartSizes sizes) throws IOException {
-        if (parts == 0) {
-            return is(compute(algorithm, content));
-        }
-        long firstBytes = parts == 1 ? content.byteSize() : sizes.of(1);
-        return matchesInParts(content, _ -> firstBytes) || (parts > 2 && matchesInParts(content, sizes));
+        return matches(content::asSlice, content.byteSize(), sizes);
     }
 
-    private boolean matchesInParts(MemorySegment content, PartSizes sizes) throws IOException {
+    /** Nearly every writer makes all parts but the last of one size, so the others' are asked for only if that fails. */
+    boolean matches(Content content, long size, PartSizes sizes) throws IOException {
+        if (parts == 0) {
+            return is(compute(algorithm, content, 0, size));
+        }
+        long firstBytes = parts == 1 ? size : sizes.of(1);
+        return matchesInParts(content, size, _ -> firstBytes) || (parts > 2 && matchesInParts(content, size, sizes));
+    }
+
+    private boolean matchesInParts(Content content, long size, PartSizes sizes) throws IOException {
         SdkChecksum whole = start();
         long offset = 0;
         for (int part = 1; part <= parts; part++) {
-            long left = content.byteSize() - offset;
+            long left = size - offset;
             long bytes = part == parts ? left : Math.min(left, sizes.of(part));
-            whole.update(compute(algorithm, content.asSlice(offset, bytes)));
+            whole.update(compute(algorithm, content, offset, bytes));
             offset += bytes;
         }
         return is(whole.getChecksumBytes());
     }
 
-    private static byte[] compute(ChecksumAlgorithm algorithm, MemorySegment content) {
+    private static byte[] compute(ChecksumAlgorithm algorithm, Content content, long offset, long bytes) {
         SdkChecksum checksum = SdkChecksum.forAlgorithm(algorithm);
-        Segments.forEachPiece(content, (piece, length) -> checksum.update(piece, 0, length));
+        for (long done = 0; done < bytes; done += SLICE_BYTES) {
+            Segments.forEachPiece(
+                    content.slice(offset + done, Math.min(SLICE_BYTES, bytes - done)),
+                    (piece, length) -> checksum.update(piece, 0, length));
+        }
         return checksum.getChecksumBytes();
     }
 

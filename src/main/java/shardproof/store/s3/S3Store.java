@@ -97,7 +97,12 @@ public final class S3Store implements Store {
 
     @Override
     public Optional<Checked> readChecked(StoredFile file, MemorySegment into) throws IOException {
-        return new WholeRead(client, file, into).run().map(checksum -> new Checked(checksum.sha256()));
+        return new WholeRead(client, file).into(into).map(checksum -> new Checked(checksum.sha256()));
+    }
+
+    @Override
+    public Optional<Checked> copyChecked(StoredFile file, Copy copy) throws IOException {
+        return new WholeRead(client, file).into(copy).map(checksum -> new Checked(checksum.sha256()));
     }
 
     @Override

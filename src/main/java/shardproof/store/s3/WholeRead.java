@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import shardproof.common.Parallel;
+import shardproof.store.Store;
 import shardproof.store.StoredFile;
 
 /** Reads all of a listed object, and holds the bytes to the store's checksum of it. */
@@ -20,20 +21,40 @@ final class WholeRead {
 
     private final StoredFile file;
     private final ListedObject object;
-    private final MemorySegment into;
     private final Map<Integer, Long> partSizes = new HashMap<>();
     private Optional<ObjectChecksum> checksum = Optional.empty();
 
-    WholeRead(S3Client client, StoredFile file, MemorySegment into) throws IOException {
+    private interface Attempt {
+        /** Returns false if the bytes differ from the store's checksum. */
+        boolean run() throws IOException;
+    }
+
+    WholeRead(S3Client client, StoredFile file) throws IOException {
         this.file = file;
         this.object = new ListedObject(client, file);
-        this.into = into;
     }
 
     /** Returns the checksum that the bytes match, if the store keeps one. */
-    Optional<ObjectChecksum> run() throws IOException {
+    Optional<ObjectChecksum> into(MemorySegment into) throws IOException {
+        return repeat(() -> {
+            if (file.size() <= PART_BYTES) {
+                return readAtOnce(into);
+            }
+            readSpan(object, 0, into);
+            return matchesStored(into::asSlice);
+        });
+    }
+
+    Optional<ObjectChecksum> into(Store.Copy copy) throws IOException {
+        return repeat(() -> {
+            copy.fill();
+            return matchesStored(copy::slice);
+        });
+    }
+
+    private Optional<ObjectChecksum> repeat(Attempt attempt) throws IOException {
         for (int reads = 0; reads < MOST_READS; reads++) {
-            if (file.size() <= PART_BYTES ? readAtOnce() : readInParts()) {
+            if (attempt.run()) {
                 return checksum;
             }
         }
@@ -58,17 +79,16 @@ final class WholeRead {
         });
     }
 
-    private boolean readAtOnce() throws IOException {
+    private boolean readAtOnce(MemorySegment into) throws IOException {
         S3Download download = new S3Download(object, 0, into);
         download.run();
         checksum = usable(download.checksum());
         return checksum.isEmpty() || download.matches(checksum.get(), this::partSize);
     }
 
-    private boolean readInParts() throws IOException {
-        readSpan(object, 0, into);
+    private boolean matchesStored(ObjectChecksum.Content content) throws IOException {
         checksum = usable(ObjectChecksum.of(object.head(Map.of(), ObjectChecksum.WANTED)));
-        return checksum.isEmpty() || checksum.get().matches(into, this::partSize);
+        return checksum.isEmpty() || checksum.get().matches(content, file.size(), this::partSize);
     }
 
     /** A checksum that cannot be computed confirms nothing, and counts as none. */

@@ -178,6 +178,49 @@ class AmazonTest {
     }
 
     @ParameterizedTest
+    @MethodSource("parts")
+    void aCallersCopyIsHeldToTheChecksumAndFilledAgain(List<Long> parts) throws IOException {
+        byte[] content = new byte[parts.stream().mapToInt(Long::intValue).sum()];
+        new Random(1).nextBytes(content);
+        ServedObject plain = ServedObject.of(content);
+
+        assertThat(store.copyChecked(put(plain), new FlippedCopy(content, 0))).isEmpty();
+        for (ServedObject object : List.of(
+                plain.withChecksum(DefaultChecksumAlgorithm.CRC32, parts),
+                plain.withChecksum(DefaultChecksumAlgorithm.SHA256, List.of()))) {
+            StoredFile listed = put(object);
+            var copy = new FlippedCopy(content, 2);
+            assertThat(store.copyChecked(listed, copy)).isPresent();
+            assertThat(copy.bytes).isEqualTo(content);
+            assertThatThrownBy(() -> store.copyChecked(listed, new FlippedCopy(content, Integer.MAX_VALUE)))
+                    .hasMessageContaining("checksum");
+        }
+    }
+
+    /** Its last byte is wrong after the first few fills. */
+    private static final class FlippedCopy implements Store.Copy {
+        final byte[] bytes;
+        private final byte last;
+        private int wrongFills;
+
+        FlippedCopy(byte[] content, int wrongFills) {
+            bytes = content.clone();
+            last = content[content.length - 1];
+            this.wrongFills = wrongFills;
+        }
+
+        @Override
+        public void fill() {
+            bytes[bytes.length - 1] = (byte) (wrongFills-- > 0 ? last ^ 1 : last);
+        }
+
+        @Override
+        public MemorySegment slice(long offset, long length) {
+            return MemorySegment.ofArray(bytes).asSlice(offset, length);
+        }
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {9, WholeRead.PART_BYTES + 1})
     void onlyAWholeObjectsSha256IsHandedOn(int size) throws IOException {
         byte[] content = new byte[size];
