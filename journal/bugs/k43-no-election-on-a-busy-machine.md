@@ -22,6 +22,23 @@ did so at all times, and slowed ordinary fail-overs. The clock starts when a nod
 | Four cores, 0.5.0 | 0 of 22 |
 | Four cores, with all four | 0 of 24 |
 
-**Cost.** A connection that swallows its bytes is replaced after up to 12 s instead of 2 s. Two more private members of Ratis are used.
+**A second round.** Three cases failed again in CI at a load of 114. Ratis's own log, on two cores, showed four more causes.
 
-**Test.** `SlowVotesTest`.
+5. A node without a floor called elections, which every voter had to refuse. Their handshakes and threads kept the nodes from getting floors. Such a node no longer stands.
+6. A peer that answered one request late counted as returned, so Ratis's connections to it were made anew. That now takes a connection that was really given up.
+7. When every answer took over 2 s, a node dropped them all and asked again. It now waits up to 8 s for those that make a majority, and polls slow peers less often.
+8. Only the longest timeout grew, so most draws were still too short, and it grew only with round trips, which show neither a slow disk nor cold code. The shortest grows too, and both grow for as long as a majority in touch elects nobody. Commits get the same extra time.
+
+| The same 70 nodes on two shared cores, with Ratis's log on | Cases of 24 that fail, in each run |
+|---|---|
+| Before | 7, and 5 with that log off |
+| With 5, 6 and a shortest timeout that grows | 0 |
+| With 7 as well | 16 |
+| With all | 0, 0, 0 |
+| With nearly all, on one core | 23 |
+
+The third line showed that round trips were the wrong measure. One shared core is too little for 70 cold nodes: their handshakes alone take most of the minute. Giving a stuck election more time at first also delayed the reload of a node that cannot store its term, which a test caught; that has its own clock now.
+
+**Cost.** A first election comes up to 0.4 s later. A node that hears nobody says so after 8 s instead of 2 s. For up to half a minute after failed elections, a dead leader is noticed up to 8 s later. A connection that swallows its bytes is replaced after up to 12 s instead of 2 s. Two more private members of Ratis are used.
+
+**Test.** `SlowVotesTest`, `RoundTest` and `LateAdmissionTest`.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `AdmissionTest.aLoneNodeThatElectedItselfOnAnEmptyDiskHasNoPast`. No test delays the marks of a real node.
+**Test.** `AdmissionTest.aLoneNodeThatElectedItselfOnAnEmptyDiskHasNoPast`. `LateAdmissionTest` forces the race on a real node. A node without a floor no longer elects itself at all, so the rule now serves disks that earlier releases left.

@@ -21,6 +21,8 @@ final class PeerChannel {
     private Duration patience = SHORTEST_PATIENCE;
     private Duration roundTrip = Duration.ZERO;
     private @Nullable ManagedChannel channel;
+    private Duration lastTook = Duration.ZERO;
+    private long drops;
 
     PeerChannel(Supplier<ManagedChannel> dial) {
         this.dial = dial;
@@ -34,19 +36,31 @@ final class PeerChannel {
         return channel;
     }
 
+    synchronized long drops() {
+        return drops;
+    }
+
     /** A moving average over the requests that were answered. */
     synchronized Duration roundTrip() {
         return roundTrip;
     }
 
     synchronized void answered(Duration took) {
-        roundTrip = roundTrip.multipliedBy(3).plus(took).dividedBy(4);
+        // One late answer shows a handshake, or the end of a pause or a partition. It takes two to show a slow peer.
+        roundTrip = roundTrip.plus(Comparators.min(took, lastTook)).dividedBy(2);
+        lastTook = took;
         silence.reset().start();
         patience = SHORTEST_PATIENCE;
     }
 
     synchronized void timedOut(ManagedChannel used) {
-        if (used.equals(channel) && silence.elapsed().compareTo(patience) > 0) {
+        if (used.equals(channel)) {
+            overdue();
+        }
+    }
+
+    synchronized void overdue() {
+        if (channel != null && silence.elapsed().compareTo(patience) > 0) {
             patience = Comparators.min(patience.multipliedBy(2), LONGEST_PATIENCE);
             drop();
         }
@@ -62,6 +76,7 @@ final class PeerChannel {
         if (channel != null) {
             channel.shutdownNow();
             channel = null;
+            drops++;
         }
     }
 }

@@ -28,6 +28,10 @@ public record PeerState(
         Presence presence,
         boolean sharesStore,
         long doubtedTerm) {
+    public boolean hasReachedItsTerm() {
+        return floor != null && term >= floor.term();
+    }
+
     public boolean hasEntries() {
         return !last.equals(Position.EMPTY);
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableSortedMap;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
@@ -46,7 +47,13 @@ public final class Peers implements AutoCloseable {
     public static final String SERVICE = "shardproof.Gate";
 
     private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
-    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration TIMEOUT = Duration.ofSeconds(8);
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+
+    /** How long a minority is waited for: this, or some round trips if that is longer. */
+    private static final Duration GRACE = Duration.ofSeconds(2);
+
+    private static final int GRACE_ROUND_TRIPS = 4;
     private static final MethodDescriptor<PeerStateRequest, PeerState> ASK = MethodDescriptor.newBuilder(
                     json(PeerStateRequest.class), json(PeerState.class))
             .setType(MethodDescriptor.MethodType.UNARY)
@@ -132,6 +139,12 @@ public final class Peers implements AutoCloseable {
                 .reduce(Duration.ZERO, (_, slower) -> slower);
     }
 
+    /** How many connections to that peer have been given up. */
+    public long drops(String name) {
+        PeerChannel peer = channels.get(name);
+        return peer == null ? 0 : peer.drops();
+    }
+
     /** The states of those that answer in time. */
     public List<PeerState> askAll(PeerStateRequest.@Nullable CatchUp catchUp) {
         return ask(config.others(), catchUp);
@@ -144,7 +157,18 @@ public final class Peers implements AutoCloseable {
 
     private List<PeerState> ask(List<String> names, PeerStateRequest.@Nullable CatchUp catchUp) {
         var answers = names.stream().map(name -> ask(name, catchUp)).toList();
-        return answers.stream().flatMap(answer -> answer.join().stream()).toList();
+        Round.await(
+                answers,
+                config.majority() - 1,
+                Comparators.max(GRACE, roundTrip().multipliedBy(GRACE_ROUND_TRIPS)));
+        for (int i = 0; i < names.size(); i++) {
+            if (!answers.get(i).isDone()) {
+                requireNonNull(channels.get(names.get(i))).overdue();
+            }
+        }
+        return answers.stream()
+                .flatMap(answer -> answer.getNow(Optional.empty()).stream())
+                .toList();
     }
 
     public synchronized CompletableFuture<Optional<PeerState>> ask(
@@ -245,7 +269,7 @@ public final class Peers implements AutoCloseable {
     private ManagedChannel connect(String address) {
         return NettyChannelBuilder.forTarget("dns:///" + address)
                 .proxyDetector(_ -> null)
-                .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) TIMEOUT.toMillis())
+                .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) CONNECT_TIMEOUT.toMillis())
                 .sslContext(tls)
                 .disableRetry()
                 .build();

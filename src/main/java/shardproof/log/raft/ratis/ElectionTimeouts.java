@@ -1,19 +1,29 @@
 package shardproof.log.raft.ratis;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.apache.ratis.server.DivisionProperties;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.TimeDuration;
 
 /**
- * Lets the longest election timeout grow while Ratis runs. The shortest stays, since Ratis reads the two one after the
- * other, and must never find them crossed.
+ * Decides when a node calls an election, and how long it waits for votes. Ratis draws each such timeout between the
+ * shortest and the longest, on the thread that then waits. It also derives the heartbeats' pace from the shortest, which
+ * must stay, since the followers' timeouts may not have grown. Only the thread's name tells these uses apart.
  */
 final class ElectionTimeouts implements DivisionProperties {
+    private static final Duration POLL = Duration.ofMillis(100);
+
+    /** What a thread's shortest timeout was extended by. Its longest must not fall below it meanwhile. */
+    private static final ThreadLocal<Duration> DRAWING = new ThreadLocal<>();
+
     private final DivisionProperties settings;
-    private volatile TimeDuration extra = TimeDuration.ZERO;
+    private volatile Duration extra = Duration.ZERO;
+    private volatile BooleanSupplier mayStand = () -> true;
 
     private ElectionTimeouts(DivisionProperties settings) {
         this.settings = settings;
@@ -27,8 +37,29 @@ final class ElectionTimeouts implements DivisionProperties {
         return timeouts;
     }
 
+    void standOnlyIf(BooleanSupplier condition) {
+        mayStand = condition;
+    }
+
     void extendBy(Duration time) {
-        extra = TimeDuration.valueOf(time.toMillis(), TimeUnit.MILLISECONDS);
+        extra = time;
+    }
+
+    Duration extra() {
+        return extra;
+    }
+
+    @Override
+    public int minRpcTimeoutMs() {
+        String thread = Thread.currentThread().getName();
+        if (thread.endsWith("-FollowerState")) {
+            awaitLeaveToStand();
+        } else if (!thread.contains("-LeaderElection")) {
+            return settings.minRpcTimeoutMs();
+        }
+        Duration drawn = extra;
+        DRAWING.set(drawn);
+        return settings.minRpcTimeoutMs() + (int) drawn.toMillis() / 2;
     }
 
     @Override
@@ -38,7 +69,9 @@ final class ElectionTimeouts implements DivisionProperties {
 
     @Override
     public TimeDuration maxRpcTimeout() {
-        return settings.maxRpcTimeout().add(extra);
+        Duration added = requireNonNullElse(DRAWING.get(), extra);
+        DRAWING.remove();
+        return settings.maxRpcTimeout().add(added.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     @Override
@@ -49,5 +82,16 @@ final class ElectionTimeouts implements DivisionProperties {
     @Override
     public TimeDuration rpcSlownessTimeout() {
         return settings.rpcSlownessTimeout();
+    }
+
+    /** Ratis ends a follower's timer by an interrupt. */
+    private void awaitLeaveToStand() {
+        try {
+            while (!mayStand.getAsBoolean()) {
+                Thread.sleep(POLL);
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
     }
 }

@@ -24,7 +24,7 @@ final class LeaderStallDetector {
         still = Stopwatch.createStarted(ticker);
     }
 
-    boolean hasFailed(Progress progress, long committedIndex) {
+    boolean hasFailed(Progress progress, long committedIndex, Duration extra) {
         if (committedIndex != committed) {
             committed = committedIndex;
             timeout = FIRST_TIMEOUT;
@@ -32,7 +32,7 @@ final class LeaderStallDetector {
         if (!progress.equals(last)) {
             last = progress;
             still.reset().start();
-        } else if (still.elapsed().compareTo(timeout) > 0) {
+        } else if (still.elapsed().compareTo(timeout.plus(extra)) > 0) {
             // Doubling lets even the largest entry arrive in the end.
             timeout = timeout.multipliedBy(2);
             return true;

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcConfigKeys;
@@ -153,7 +154,12 @@ public final class RatisServer implements AutoCloseable {
         return termFile.isEmptied();
     }
 
-    /** Gives elections, and a leader's followers, that much more time than the settings do. */
+    /** Holds this node's elections back while the condition is false. */
+    public void standOnlyIf(BooleanSupplier condition) {
+        timeouts.standOnlyIf(condition);
+    }
+
+    /** Gives elections, commits and a leader's followers that much more time than the settings do. */
     public void extendTimeouts(Duration extra) {
         timeouts.extendBy(extra);
     }
@@ -186,7 +192,8 @@ public final class RatisServer implements AutoCloseable {
         return !sendsSnapshot
                 && stallDetector.hasFailed(
                         new LeaderStallDetector.Progress(term, Longs.asList(held)),
-                        division.getRaftLog().getLastCommittedIndex());
+                        division.getRaftLog().getLastCommittedIndex(),
+                        timeouts.extra());
     }
 
     public Position last() {
@@ -340,7 +347,7 @@ public final class RatisServer implements AutoCloseable {
                 return reply.get(POLL.toMillis(), MILLISECONDS);
             } catch (TimeoutException e) {
                 Duration limit = isAllCommitted() ? Comparators.max(APPLY_TIMEOUT, timeout) : timeout;
-                if (!leads(term) || waited.elapsed().compareTo(limit) > 0) {
+                if (!leads(term) || waited.elapsed().compareTo(limit.plus(timeouts.extra())) > 0) {
                     throw new NotLeaderException("this node cannot reach a majority of the control nodes");
                 }
             }

@@ -21,6 +21,7 @@ import shardproof.log.raft.ratis.RatisServer;
 final class Leadership implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
     private static final Duration POLL = Duration.ofMillis(10);
+    private static final Duration IDLE_POLL = Duration.ofMillis(50);
     private static final Duration RESIGN_TIMEOUT = Duration.ofSeconds(5);
 
     private final String name;
@@ -70,7 +71,7 @@ final class Leadership implements AutoCloseable {
     }
 
     private void run() {
-        while (pause()) {
+        while (pause(isElected() ? POLL : IDLE_POLL)) {
             serving.acquireUninterruptibly();
             try {
                 Replica replica = current.get();
@@ -89,6 +90,11 @@ final class Leadership implements AutoCloseable {
                 serving.release();
             }
         }
+    }
+
+    private boolean isElected() {
+        Replica replica = current.get();
+        return replica != null && replica.ratis().info().isLeader();
     }
 
     private void leadIfElected(Replica replica, long term) {
@@ -118,7 +124,7 @@ final class Leadership implements AutoCloseable {
                 ratis.fail("it cannot step down");
             }
             ratis.handOver(null);
-            pause();
+            pause(POLL);
         }
         if (polls > 0) {
             // Only this node's log may be able to win, and votes would be asked for on the connections that stalled.
@@ -133,7 +139,7 @@ final class Leadership implements AutoCloseable {
             while (replica.isOpen()
                     && replica.ratis().leads(term)
                     && log.failure().isEmpty()) {
-                if (!pause()) {
+                if (!pause(POLL)) {
                     break;
                 }
             }
@@ -173,7 +179,7 @@ final class Leadership implements AutoCloseable {
     }
 
     /** False once closed. */
-    private boolean pause() {
-        return !Uninterruptibles.awaitUninterruptibly(closing, POLL);
+    private boolean pause(Duration time) {
+        return !Uninterruptibles.awaitUninterruptibly(closing, time);
     }
 }

@@ -57,6 +57,8 @@ final class Replica implements AutoCloseable {
                 machine,
                 minSnapshotGapBytes,
                 server -> server.addService(peers.service(this::answer)).intercept(fence));
+        // Every voter would refuse it, and on a busy machine those futile rounds keep the nodes from getting a floor.
+        ratis.standOnlyIf(() -> fence.floor().isPresent());
     }
 
     RatisServer ratis() {

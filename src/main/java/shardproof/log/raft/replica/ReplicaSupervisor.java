@@ -3,6 +3,7 @@ package shardproof.log.raft.replica;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import com.google.common.base.Ticker;
+import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.net.BindException;
 import java.nio.file.AccessDeniedException;
@@ -34,6 +35,7 @@ final class ReplicaSupervisor {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaSupervisor.class);
     private static final Duration REST = Duration.ofMillis(250);
     private static final Duration SHORT_REST = Duration.ofMillis(50);
+    private static final Duration LONGEST_ADDED_REST = Duration.ofSeconds(2);
     private static final Duration AFTER_FAILURE = Duration.ofSeconds(1);
 
     /** Time for a barrier or an election. Admission by the marks forces an election, and a recovery voids all verdicts. */
@@ -41,6 +43,9 @@ final class ReplicaSupervisor {
 
     /** Ratis's election thread dies if it cannot store its term, and leaves the node a candidate. */
     private static final Duration STUCK_ELECTION = Duration.ofSeconds(30);
+
+    /** How many rounds of voting get their extra time before an election counts as stuck. */
+    private static final int STUCK_ROUNDS = 10;
 
     private static final Duration STUCK_STEP = Duration.ofMinutes(1);
     private static final Duration STUCK_LOAD = Duration.ofMinutes(15);
@@ -58,6 +63,7 @@ final class ReplicaSupervisor {
     private volatile Admission.Wait obstacle = new Admission.Wait("This node is loading its disk.", false);
     private final Stopwatch running = Stopwatch.createUnstarted();
     private final Stopwatch standing = Stopwatch.createStarted();
+    private final Stopwatch unstored = Stopwatch.createStarted();
     private final FollowerLagDetector lag = new FollowerLagDetector(Ticker.systemTicker());
     private final ElectionBackOff backOff = new ElectionBackOff(Ticker.systemTicker());
     private final AdmissionSeeker seeker;
@@ -88,7 +94,7 @@ final class ReplicaSupervisor {
         this.awaitListener = awaitListener;
         this.minSnapshotGapBytes = minSnapshotGapBytes;
         seeker = new AdmissionSeeker(config, peers, marks, machine);
-        connections = new PeerConnections(config);
+        connections = new PeerConnections(config, peers);
     }
 
     @Nullable
@@ -218,9 +224,10 @@ final class ReplicaSupervisor {
         }
         List<PeerState> states = peers.askAll(current.isOpen() || !seeker.mayAsk(isEarly()) ? null : catchUp(current));
         marks.meet(states);
-        ratis.extendTimeouts(backOff.next(ratis.leader().isPresent(), peers.roundTrip()));
         connections.renew(ratis, states);
         PeerState own = current.state();
+        Duration extra = backOff.next(hasLeader(ratis, own), couldElect(own, states), peers.roundTrip());
+        ratis.extendTimeouts(extra);
         Optional<Epoch> newer = Admission.superseding(config.majority(), own, states);
         if (newer.isPresent()) {
             say("This node joins the recovery \"" + newer.get().cause() + "\", and sets its own log aside.");
@@ -241,19 +248,39 @@ final class ReplicaSupervisor {
         }
         if (!current.isOpen()) {
             standing.reset().start();
+            unstored.reset().start();
             return seekAdmission(current, states);
         }
         seeker.opened();
         say(obstacleWhileOpen(states));
+        boolean inTouch = states.size() + 1 >= config.majority();
+        Duration rounds = STUCK_ELECTION.plus(extra.multipliedBy(STUCK_ROUNDS));
+        requireEnd(standing, inTouch && ratis.info().isCandidate(), rounds);
         // Each election that a peer calls makes a stuck candidate a follower for a moment.
-        boolean stuck = ratis.info().isCandidate() || ratis.isTermUnstored();
-        if (!stuck || states.size() + 1 < config.majority()) {
-            standing.reset().start();
-        } else if (standing.elapsed().compareTo(STUCK_ELECTION) > 0) {
-            standing.reset().start();
+        requireEnd(unstored, inTouch && ratis.isTermUnstored(), STUCK_ELECTION);
+        // Slow nodes need their time for votes and entries more than for each other's states.
+        return REST.plus(Comparators.min(peers.roundTrip().multipliedBy(2), LONGEST_ADDED_REST));
+    }
+
+    private static void requireEnd(Stopwatch election, boolean goesOn, Duration limit) throws IOException {
+        if (!goesOn) {
+            election.reset().start();
+        } else if (election.elapsed().compareTo(limit) > 0) {
+            election.reset().start();
             throw new IOException("an election does not end");
         }
-        return REST;
+    }
+
+    private static boolean hasLeader(RatisServer ratis, PeerState own) {
+        return ratis.leader().isPresent() && ratis.applied().term() == own.term();
+    }
+
+    /** The terms below a floor are climbed by elections that must fail, and these should be quick. */
+    private boolean couldElect(PeerState own, List<PeerState> states) {
+        long voters = states.stream()
+                .filter(peer -> peer.epoch().equals(own.epoch()) && peer.hasReachedItsTerm())
+                .count();
+        return own.hasReachedItsTerm() && voters + 1 >= config.majority();
     }
 
     private List<String> revokedNodes() {

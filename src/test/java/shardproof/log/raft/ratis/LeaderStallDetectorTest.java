@@ -12,6 +12,7 @@ class LeaderStallDetectorTest {
     private static final int NEVER = -1;
 
     private Duration now = Duration.ZERO;
+    private Duration extra = Duration.ZERO;
     private final LeaderStallDetector stallDetector = new LeaderStallDetector(new Ticker() {
         @Override
         public long read() {
@@ -32,11 +33,17 @@ class LeaderStallDetectorTest {
         assertThat(secondsToFail(1, second -> second / 2, 7)).isEqualTo(NEVER);
     }
 
+    @Test
+    void aLeaderAmongSlowNodesGetsAsMuchLongerAsItsElection() {
+        extra = Duration.ofSeconds(5);
+        assertThat(secondsToFail(1, _ -> -1, 7)).isEqualTo(9);
+    }
+
     private int secondsToFail(long term, LongUnaryOperator held, long committed) {
         for (int second = 0; second < 100; second++) {
             now = now.plusSeconds(1);
             if (stallDetector.hasFailed(
-                    new LeaderStallDetector.Progress(term, List.of(-1L, held.applyAsLong(second))), committed)) {
+                    new LeaderStallDetector.Progress(term, List.of(-1L, held.applyAsLong(second))), committed, extra)) {
                 return second;
             }
         }

@@ -43,8 +43,30 @@ class SlowVotesTest {
         assertThat(after(1, true, Duration.ZERO)).isZero();
     }
 
+    @Test
+    void electionsThatKeepFailingGetLongerHoweverQuicklyTheNodesAnswer() {
+        for (int failOver = 0; failOver < 5; failOver++) {
+            assertThat(after(4, true, Duration.ZERO)).isZero();
+            assertThat(afterFailing(2)).as("an ordinary fail-over").isZero();
+        }
+        assertThat(afterFailing(3)).hasSeconds(2);
+        assertThat(afterFailing(60)).hasSeconds(8);
+        assertThat(after(8, true, Duration.ZERO))
+                .as("the leader keeps it for a while")
+                .hasSeconds(6);
+        assertThat(after(24, true, Duration.ZERO)).isZero();
+    }
+
+    private Duration afterFailing(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            nanos.addAndGet(Duration.ofSeconds(1).toNanos());
+            var _ = backOff.next(false, true, Duration.ZERO);
+        }
+        return after(0, false, Duration.ZERO);
+    }
+
     private Duration after(int seconds, boolean hasLeader, Duration roundTrip) {
         nanos.addAndGet(Duration.ofSeconds(seconds).toNanos());
-        return backOff.next(hasLeader, roundTrip);
+        return backOff.next(hasLeader, false, roundTrip);
     }
 }
