@@ -33,6 +33,7 @@ final class Replica implements AutoCloseable {
     private final VoteFence fence;
     private final RatisServer ratis;
     private volatile boolean open;
+    private volatile boolean logReachesFloor;
     private volatile boolean founder;
     private volatile @Nullable String handOverCause;
 
@@ -57,8 +58,8 @@ final class Replica implements AutoCloseable {
                 machine,
                 minSnapshotGapBytes,
                 server -> server.addService(peers.service(this::answer)).intercept(fence));
-        // Every voter would refuse it, and on a busy machine those futile rounds keep the nodes from getting a floor.
-        ratis.standOnlyIf(() -> fence.floor().isPresent());
+        // Voters would refuse it otherwise, in rounds that burden a busy machine. A lone node has none to refuse it.
+        ratis.standOnlyIf(() -> logReachesFloor);
     }
 
     RatisServer ratis() {
@@ -85,6 +86,7 @@ final class Replica implements AutoCloseable {
             folder.markJoined();
         }
         fence.set(floor);
+        logReachesFloor = hasEntries;
         open = hasEntries && ratis.info().getCurrentTerm() >= floor.term();
     }
 
@@ -104,6 +106,7 @@ final class Replica implements AutoCloseable {
     void shut() {
         open = false;
         founder = false;
+        logReachesFloor = false;
         fence.set(null);
     }
 
