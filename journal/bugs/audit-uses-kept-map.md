@@ -6,8 +6,8 @@
 
 **Cause.** `AuditRule.answers` asks `Placing.mayGrowInto`, which is true of any two maps.
 
-**Fix.** Open. Run the kept job only if the given map is the kept one or an earlier one.
+**Fix.** The kept job runs only if it places every value of the given rule alike. Any other rule is held against the releases, and runs as a copy.
 
-**Cost.** None.
+**Cost.** An audit with a grown map records nothing in the job until a `verify` has taken that map.
 
-**Test.** `scripts/known-bugs audit_passes_other_map audit_ignores_grown_map`, expected to fail.
+**Test.** `AuditWithMapTest`, and `AuditRuleTest.theKeptJobAnswersOnlyAJobFileThatSaysNoMore`.

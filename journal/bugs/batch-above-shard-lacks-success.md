@@ -6,8 +6,9 @@
 
 **Cause.** Markers are compared only below a last wildcard, within one shard.
 
-**Fix.** Open. Compare them among all folders that one prefix of the pattern matches.
+**Fix.** Folders are compared from the first `{*}` down, and a marker at any depth marks its batch. A folder above several shards is judged for each
+of them and as a whole, since a batch that broke off may lack a shard's folder altogether. One shard's own marker accuses no other shard.
 
-**Cost.** None.
+**Cost.** An export in which only some batches or partitions ever had a marker is refused until the markers are even.
 
-**Test.** `scripts/known-bugs unfinished_batch_above_the_shards`, expected to fail.
+**Test.** `ListingCheckTest.refusesWhatThePathsShow`.

@@ -6,8 +6,10 @@
 
 **Cause.** `TextValues` judges only the sample, and the reader takes every spelling.
 
-**Fix.** Open. Draft `string`, and propose the archive's type in a comment. The changelog had claimed too much, and is corrected.
+**Fix.** Text is drafted as a `timestamp`, `time`, `decimal` or `float`, in an array too, only if RDS reports that type. Otherwise the type is a comment
+for the operator to accept. The same holds if only some of the source's files hold text. A `uuid`, `date` or `bool` is still drafted, because its
+spellings hold no digit, zero or offset beyond the value, and `modulo` needs the type `uuid`.
 
-**Cost.** None.
+**Cost.** Such a draft needs one more edit before it passes.
 
-**Test.** `scripts/known-bugs init_misses_later_offsets`, expected to fail.
+**Test.** `ExactValuesTest.noDraftPassesWhatAnUnsampledRowLoses` and `initKeepsTheTextOfOneFileThoughAnotherHasAType`.

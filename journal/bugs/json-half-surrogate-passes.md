@@ -6,8 +6,8 @@
 
 **Cause.** `JsonSyntax` skips strings. RFC 8259's grammar allows such escapes.
 
-**Fix.** Open. Refuse an unpaired escape.
+**Fix.** Strings and names with an unpaired escape are refused. So are `+INF` and `+Infinity`, which Jackson takes and DuckDB 1.5.1 does not.
 
 **Cost.** None.
 
-**Test.** `scripts/known-bugs half_a_surrogate_in_json`, expected to fail.
+**Test.** `MisleadingArchiveTest.whatIsAnnotatedAsJsonIsJson`.

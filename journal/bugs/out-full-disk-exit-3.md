@@ -7,6 +7,6 @@
 
 **Cause.** `Main` maps every `IOException` to 3, and does not tell the command's own failed writes from the service's silence.
 
-**Open.** No fix has been tried.
+**Fix.** A failed write under `--out` is a `LostOutputException`, which exits with 4. A wrong path still exits with 2.
 
-**Test.** The story `full_output_disk_exits_3` in `tools/known_bugs`, which is expected to fail. A limit on the size of files stands for the full disk.
+**Test.** `LostOutputTest`, in which a limit on the size of files stands for the full disk.

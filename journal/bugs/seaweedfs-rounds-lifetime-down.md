@@ -6,8 +6,9 @@
 
 **Cause.** `S3Retention` believes the rule's days.
 
-**Fix.** Open. Round down to the coarsest unit that may apply, and refuse lifetimes of 2^31 seconds or more.
+**Fix.** The days are rounded as SeaweedFS's `fitTtlCount` does, and a lifetime of 2^31 seconds or more is refused. That holds for every store
+but Amazon S3 and MinIO, since a proxy can hide the make.
 
-**Cost.** None.
+**Cost.** On other stores too, `keptUntil` must lie before the rounded end.
 
-**Test.** None yet.
+**Test.** `RetentionTest.seaweedFsRoundsALifetimeDown` and `aLifetimeThatOverflowsOnSeaweedFsIsUnknown`.

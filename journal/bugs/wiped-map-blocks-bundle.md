@@ -4,10 +4,11 @@
 
 **How it showed.** `bundle` exited with 2 until a `verify` had run.
 
-**Cause.** Not traced. The export seems to read the map from the work store.
+**Cause.** The export read the map from the work store, and failed without it.
 
-**Fix.** Open. Take the map from the job file.
+**Fix.** The export leaves a lost map out, and `bundle` adds the job file's if its hash is the job's. Otherwise it saves the digests and warns. An audit
+stores the job file's map again.
 
 **Cost.** None.
 
-**Test.** `scripts/known-bugs wiped_map_blocks_bundle`, expected to fail.
+**Test.** `AuditWithMapTest.theJobFilesMapStandsInForALostOne` and `theDigestsAreBundledEvenWithoutTheMap`.

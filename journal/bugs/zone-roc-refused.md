@@ -6,7 +6,8 @@
 
 **Cause.** Java has no zone `ROC`, though IANA has.
 
-**Fix.** It is allowed. A zone that is newer than the JDK's data would still be refused.
+**Fix.** It is allowed. So is any name of the form `Area/Place`, which may be newer than the JDK's data, unless it is a known name cut short or
+with one wrong letter. No list can tell a new zone from an invented one.
 
 **Cost.** None.
 

@@ -1,38 +1,10 @@
 """Known bugs of saved evidence."""
 
 import os
-import resource
 import shutil
 from pathlib import Path
 
-from story import STATE, bundle, equal_sides, expect, job, put, release, release_and_delete, require, rows, run, verify
-
-
-def wipe_mid_deletion(trigger: bool) -> None:
-    """After a wipe of the work store and a `verify`, a half-done deletion can be finished."""
-    equal_sides()
-    job()
-    expect(0, verify())
-    first, second = expect(0, release(0)).stdout.splitlines()
-    os.remove(first)
-    if trigger:
-        shutil.rmtree("state/work")
-    expect(0, verify())
-    reply = release(0)
-    require(reply.returncode != 1, f"the rest is not printed: {reply.stderr}")
-    assert expect(0, reply).stdout.splitlines() == [second], reply
-
-
-def wiped_map_blocks_bundle(trigger: bool) -> None:
-    """A job with a map gets its bundle after a wipe of the work store."""
-    equal_sides()
-    Path("map.csv").write_text("value,shard\n0,0\n1,1\n")
-    job(rule="rule: map, map: map.csv" if trigger else "rule: modulo")
-    expect(0, verify())
-    release_and_delete(0)
-    shutil.rmtree("state/work")
-    reply = bundle("job.zip")
-    require(Path("job.zip").exists(), f"no bundle is written: {reply.stderr}")
+from story import STATE, bundle, equal_sides, expect, job, put, release_and_delete, require, rows, run, verify
 
 
 def manifests_stay_after_restore(trigger: bool) -> None:
@@ -54,20 +26,6 @@ def manifests_stay_after_restore(trigger: bool) -> None:
     expect(0, run("forget", "trial.yaml", *STATE))
     expect(0, verify())
     require(_nodes() <= before, f"{len(_nodes() - before)} manifest nodes of the forgotten job stay")
-
-
-def full_output_disk_exits_3(trigger: bool) -> None:
-    """Output that cannot be written exits above 3. A limit on the size of files stands for a full disk."""
-    equal_sides()
-    job()
-    expect(0, verify())
-    if trigger:
-        resource.setrlimit(resource.RLIMIT_FSIZE, (100, 100))
-    manifest = ("manifest", "job.yaml", "--shard", 0, *STATE)
-    expect(0, run(*manifest))
-    reply = run(*manifest, "--out", "saved")
-    require(reply.returncode != 3, f"the exit status is 3, which means no answer yet: {reply.stderr}")
-    assert reply.returncode > 3 if trigger else reply.returncode == 0, reply
 
 
 def rollback_with_witness_forgets_release(trigger: bool) -> None:
@@ -100,9 +58,6 @@ def _nodes() -> set[str]:
 
 
 STORIES = [
-    wipe_mid_deletion,
-    wiped_map_blocks_bundle,
     manifests_stay_after_restore,
-    full_output_disk_exits_3,
     rollback_with_witness_forgets_release,
 ]

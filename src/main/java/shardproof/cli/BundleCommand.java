@@ -10,6 +10,7 @@ import picocli.CommandLine.Option;
 import shardproof.cli.client.Connection;
 import shardproof.evidence.Bundle;
 import shardproof.job.Job;
+import shardproof.job.JobFile;
 import shardproof.job.ShardSet;
 
 @Command(description = "Export one file from which the released shards can be audited without the service.")
@@ -23,13 +24,14 @@ final class BundleCommand extends JobCommand {
 
     @Override
     public Integer call() throws IOException {
-        Job job = load().job();
+        JobFile jobFile = load();
+        Job job = jobFile.job();
         String words = passphrase.read();
         if (Files.exists(file)) {
             throw Bundle.nameTaken(file);
         }
         try (Connection service = where.open()) {
-            List<Integer> shards = Bundle.write(file, service, job.name(), words, this::remark);
+            List<Integer> shards = Bundle.write(file, service, job.name(), jobFile.map(), words, this::remark);
             say("Wrote " + file + " for the released shards " + ShardSet.format(shards) + ".");
             if (service.isRestored(job.name())) {
                 say("This state was restored, and may lack later releases. Keep your other bundles too.");

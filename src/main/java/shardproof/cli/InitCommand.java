@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import shardproof.common.BadInputException;
+import shardproof.common.LostOutputException;
 import shardproof.job.Job;
 import shardproof.job.Locations;
 import shardproof.store.Store;
@@ -64,7 +65,11 @@ final class InitCommand extends Subcommand {
             draft = Drafter.draft(sourceFolder, archiveFolder, profiles, store);
         }
         String text = draft.yaml(name, home, sourceProfile, archiveProfile);
-        Files.writeString(out, text, StandardOpenOption.CREATE_NEW);
+        try {
+            Files.writeString(out, text, StandardOpenOption.CREATE_NEW);
+        } catch (IOException e) {
+            throw LostOutputException.of(out, e);
+        }
 
         text.lines().forEach(this::say);
         say("");

@@ -26,6 +26,7 @@ import shardproof.cli.output.RelayedOutput;
 import shardproof.cli.output.StandardOutput;
 import shardproof.cli.output.Text;
 import shardproof.common.BadInputException;
+import shardproof.common.LostOutputException;
 
 /** Chooses the command, and turns its outcome into an exit status. */
 @Command(
@@ -165,6 +166,10 @@ public final class Main {
             case FileAlreadyExistsException e -> complain(err, e.getFile() + ": a file of this name is in the way");
             case UncheckedIOException e -> {
                 return failed(Objects.requireNonNull(e.getCause()), err);
+            }
+            case LostOutputException _ -> {
+                complain(err, failure.getMessage());
+                return ExitCode.CRASHED;
             }
             case UnavailableException _, IOException _ -> {
                 complain(err, failure.getMessage());

@@ -56,7 +56,19 @@ final class Audits {
     CompletableFuture<Reply.Auditing> start(String caller, Request.Audit request) {
         JobState kept = Views.require(ledger, request.job().name());
         List<Integer> shards = releasedShards(kept, request.shards());
-        boolean own = !request.detached() && AuditRule.answers(kept.job(), request.job());
+        if (request.detached() || Placing.of(kept.job()).equals(Placing.of(request.job()))) {
+            return start(caller, request, kept, shards, List.of());
+        }
+        return environment
+                .onLoop(CompletableFuture.supplyAsync(
+                        () -> MapEdits.toKept(request.job(), request.map(), kept.job(), intake.evidence()),
+                        environment.readers()))
+                .thenCompose(moves -> start(caller, request, kept, shards, moves));
+    }
+
+    private CompletableFuture<Reply.Auditing> start(
+            String caller, Request.Audit request, JobState kept, List<Integer> shards, List<Placing.Move> toKept) {
+        boolean own = !request.detached() && AuditRule.answers(kept.job(), request.job(), toKept);
         Job job = own ? kept.job() : copy(kept, request);
         int accountFor = request.shards() != null
                 ? 0
@@ -66,7 +78,7 @@ final class Audits {
                 .thenCompose(agreed -> coldObjects(job))
                 .thenCompose(obstacle -> obstacle != null
                         ? CompletableFuture.completedFuture(new Reply.Auditing(job, shards, null, obstacle, own))
-                        : (own ? Futures.done() : keepCopy(kept, job, request.map(), stamp))
+                        : (own ? restoreMap(request) : keepCopy(kept, job, request.map(), stamp))
                                 .thenCompose(ready -> intake.append(
                                         new Command.Audit(job.name(), new Run(shards, true, false, stamp))))
                                 .thenApply(run -> {
@@ -147,6 +159,11 @@ final class Audits {
                     }
                 },
                 environment.readers()));
+    }
+
+    /** The work store may have lost the kept job's map. */
+    private CompletableFuture<?> restoreMap(Request.Audit request) {
+        return request.map() == null ? Futures.done() : intake.admit(request.job(), request.map());
     }
 
     /** The copy is named after its content, so that equal audits share it and others leave it alone. */

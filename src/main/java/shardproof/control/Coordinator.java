@@ -202,7 +202,7 @@ final class Coordinator implements Service {
         JobState state = Views.require(ledger, job);
         String map = state.job().mapSha256();
         return new Reply.Content(Json.bytes(
-                JobExport.of(state, map == null ? null : views().node(map).bytes(), Statements.signingKey(ledger))));
+                JobExport.of(state, map == null ? null : views().nodeIfKept(map), Statements.signingKey(ledger))));
     }
 
     private Reply.Context context(String job) {

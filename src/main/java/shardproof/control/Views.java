@@ -27,7 +27,6 @@ import shardproof.rules.Release;
 import shardproof.rules.ShardState;
 import shardproof.rules.Trail;
 import shardproof.workstore.EvidenceStore;
-import shardproof.workstore.LostObjectException;
 
 /** Answers the requests that only read, each within a bound. The caller has made sure that the ledger is current. */
 record Views(Ledger ledger, EvidenceStore evidence, Live live) {
@@ -232,11 +231,17 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
         if (!Sha256.isHex(sha256)) {
             throw new BadInputException("a manifest node is named by 64 hexadecimal digits");
         }
-        try {
-            return new Reply.Content(evidence.get(sha256));
-        } catch (LostObjectException e) {
+        byte[] content = nodeIfKept(sha256);
+        if (content == null) {
             throw new BadInputException(
                     Request.ManifestNode.LOST + sha256 + "; verify rebuilds it, unless it lists deleted files");
+        }
+        return new Reply.Content(content);
+    }
+
+    byte @Nullable [] nodeIfKept(String sha256) {
+        try {
+            return evidence.find(sha256).orElse(null);
         } catch (IOException e) {
             throw new UnavailableException(String.valueOf(e.getMessage()));
         }

@@ -27,6 +27,7 @@ import shardproof.api.Request;
 import shardproof.certificate.BadEvidenceException;
 import shardproof.common.BadInputException;
 import shardproof.common.Json;
+import shardproof.common.LostOutputException;
 import shardproof.common.Parallel;
 import shardproof.common.PrivateFiles;
 import shardproof.common.TemporaryFolder;
@@ -54,9 +55,10 @@ public final class Bundle implements AutoCloseable {
      * Writes a job's releases as they are at one moment, and returns the released shards. Their digests are what nothing
      * can rebuild, so they are saved even if other evidence is missing.
      *
+     * @param map the job file's shard map, which stands in for one that the work store has lost
      * @param warnings is told what the bundle lacks
      */
-    public static List<Integer> write(Path file, Api api, String job, String passphrase, Consumer<String> warnings)
+    public static List<Integer> write(Path file, Api api, String job, byte @Nullable [] map, String passphrase, Consumer<String> warnings)
             throws IOException {
         JobExport whole;
         try {
@@ -68,7 +70,11 @@ public final class Bundle implements AutoCloseable {
         if (whole.releases().isEmpty()) {
             throw new BadInputException(job + ": no shard is released yet");
         }
-        JobExport export = whole.signedOnly();
+        JobExport export = whole.signedOnly().orWithMap(map);
+        if (export.map() == null && export.job().mapSha256() != null) {
+            warnings.accept("The bundle lacks the shard map, which the work store has lost and the job file no longer"
+                    + " names. An audit needs a job file with that map, so keep it, or a bundle that has it.");
+        }
         List<Integer> unsigned = whole.releases().keySet().stream()
                 .filter(shard -> !Objects.equals(
                         whole.releases().get(shard), export.releases().get(shard)))
@@ -99,7 +105,7 @@ public final class Bundle implements AutoCloseable {
         } catch (FileAlreadyExistsException e) {
             throw nameTaken(file);
         } catch (IOException e) {
-            throw EvidenceFolder.naming(file, e);
+            throw LostOutputException.of(file, e);
         }
         return List.copyOf(export.releases().keySet());
     }

@@ -22,6 +22,7 @@ import shardproof.api.ShardStatus;
 import shardproof.api.UnavailableException;
 import shardproof.common.BadInputException;
 import shardproof.common.FileTrees;
+import shardproof.common.LostOutputException;
 import shardproof.common.PrivateFiles;
 import shardproof.common.TemporaryFolder;
 import shardproof.manifest.Manifest;
@@ -79,6 +80,8 @@ public final class EvidenceExport {
             // The nodes come first, so that no certificate is ever there without its tree.
             moveFiles(draft.nodes(), saved.nodes());
             moveFiles(draft.folder(), folder);
+        } catch (IOException e) {
+            throw LostOutputException.of(folder, e);
         }
     }
 

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
-import java.nio.file.FileSystemException;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -24,6 +23,7 @@ import java.util.zip.ZipException;
 import shardproof.api.Reply;
 import shardproof.common.AtomicFiles;
 import shardproof.common.BadInputException;
+import shardproof.common.LostOutputException;
 import shardproof.common.PrivateFiles;
 import shardproof.common.Sha256;
 import shardproof.manifest.Manifest;
@@ -39,7 +39,11 @@ public record EvidenceFolder(Path folder) implements Manifest.Nodes {
 
     /** To be called before anything costly or final is asked for, so that a wrong path is noticed first. */
     public static EvidenceFolder create(Path folder) throws IOException {
-        return new EvidenceFolder(Files.createDirectories(folder));
+        try {
+            return new EvidenceFolder(Files.createDirectories(folder));
+        } catch (IOException e) {
+            throw LostOutputException.of(folder, e);
+        }
     }
 
     /** Reads a certificate, receipt or key, wherever it lies. */
@@ -223,14 +227,7 @@ public record EvidenceFolder(Path folder) implements Manifest.Nodes {
                 PrivateFiles.sync(file.toAbsolutePath().resolveSibling(""));
             }
         } catch (IOException e) {
-            throw naming(file, e);
+            throw LostOutputException.of(file, e);
         }
-    }
-
-    /** Adds the path to a failed write, whose own message is only the cause, such as a full disk. */
-    static IOException naming(Path path, IOException failure) {
-        return failure instanceof FileSystemException
-                ? failure
-                : new IOException(path + ": " + failure.getMessage(), failure);
     }
 }

@@ -1,6 +1,7 @@
 package shardproof.job;
 
 import static shardproof.job.FileRole.ARCHIVE;
+import static shardproof.job.ListingFindings.SHARED;
 
 import com.google.common.base.CharMatcher;
 import java.io.IOException;
@@ -101,22 +102,31 @@ public final class ListingCheck {
         if (shards.cardinality() > 1) {
             refuseShards(shards, new Refusal(Code.PATH_UNMATCHED, folder + ": " + Layout.ambiguity(shards)));
         }
-        if (shards.cardinality() != 1) {
-            return;
+        if (shards.cardinality() == 1) {
+            sourceFolders.add(folder);
+            noteBatches(folder, shards, marker, !marker && mayBeBatch(shards.nextSetBit(0), folder));
+        } else if (shards.isEmpty() && marker) {
+            BitSet below = layout.sourceFolders().holdingBatches(folder);
+            if (!below.isEmpty()) {
+                noteBatches(folder, below, true, false);
+            }
         }
-        int shard = shards.nextSetBit(0);
-        sourceFolders.add(folder);
-        String above = parentOf(folder);
-        while (!found.knows(above) && holdsOnlyBatchesOf(shard, above)) {
-            found.note(above, new Folder(shard, false, false, false, false, null));
-            above = parentOf(above);
-        }
-        found.note(folder, new Folder(shard, marker, false, !marker && mayBeBatch(shard, folder), false, null));
     }
 
-    private boolean holdsOnlyBatchesOf(int shard, String folder) {
-        BitSet shards = layout.sourceFolders().holdingBatches(folder);
-        return shards.get(shard) && shards.cardinality() == 1;
+    private void noteBatches(String folder, BitSet shards, boolean marked, boolean holdsRows) {
+        int owner = shards.cardinality() == 1 ? shards.nextSetBit(0) : SHARED;
+        List<Integer> own = shards.stream().boxed().toList();
+        found.note(folder, owner, new Folder(own, marked, holdsRows));
+        for (String above = parentOf(folder); !found.knows(above, owner); above = parentOf(above)) {
+            BitSet below = layout.sourceFolders().holdingBatches(above);
+            if (!below.intersects(shards)) {
+                break;
+            }
+            if (below.cardinality() > 1 && !found.knows(above, SHARED)) {
+                found.note(above, SHARED, new Folder(below.stream().boxed().toList(), false, false));
+            }
+            found.note(above, owner, new Folder(own, false, false));
+        }
     }
 
     /** A skipped folder, such as one of logs, is no batch unless it is numbered like one. */

@@ -9,46 +9,45 @@ import shardproof.common.Refusal;
  * What {@link ListingCheck} found in one range of a listing. Its size does not grow with the number of files.
  *
  * @param objections at most one for each owner
- * @param openFolders by path, the source folders that a neighbouring range may share
+ * @param openFolders by path and then by shard or {@link #SHARED}, the source folders that a neighbouring range may share
  */
-public record ListingFindings(List<Objection> objections, Map<String, Folder> openFolders) {
+public record ListingFindings(List<Objection> objections, Map<String, Map<Integer, Folder>> openFolders) {
     public static final ListingFindings NONE = new ListingFindings(List.of(), Map.of());
+
+    /** Stands for all the shards of a folder that lies above the folders of several, such as a batch of the whole table. */
+    static final int SHARED = FileRole.NO_SHARD;
 
     /** A refusal of some shards, or with {@link FileRole#ARCHIVE} of all. */
     public record Objection(List<Integer> owners, Refusal refusal) {}
 
     /**
-     * What has been seen of a folder that is a shard's, or lies in one. Its subfolders are called batches.
+     * What has been seen of some shards' part of a folder. It is a shard's, lies in one, or is passed on the way from a
+     * {@code {*}} to one. Its subfolders are called batches.
      *
-     * @param marked whether it holds a {@code _SUCCESS}
-     * @param markedBelow whether a folder at any depth below it does
+     * @param marked whether it holds a {@code _SUCCESS}, at any depth
      * @param filled whether it holds, at any depth, a file that an export would have written
-     * @param markedBatch whether one of its batches holds a {@code _SUCCESS}
-     * @param unmarkedBatch the first of its batches that is filled, but has no {@code _SUCCESS} at any depth
+     * @param markedBatch whether one of its batches is marked
+     * @param unmarkedBatch the first of its batches that is filled, but not marked
      */
     public record Folder(
-            int shard,
+            List<Integer> shards,
             boolean marked,
-            boolean markedBelow,
             boolean filled,
             boolean markedBatch,
             @Nullable String unmarkedBatch) {
+        Folder(List<Integer> shards, boolean marked, boolean filled) {
+            this(shards, marked, filled, false, null);
+        }
+
         Folder and(Folder other) {
             boolean keep = other.unmarkedBatch == null
                     || (unmarkedBatch != null && unmarkedBatch.compareTo(other.unmarkedBatch) < 0);
             return new Folder(
-                    shard,
+                    shards,
                     marked || other.marked,
-                    markedBelow || other.markedBelow,
                     filled || other.filled,
                     markedBatch || other.markedBatch,
                     keep ? unmarkedBatch : other.unmarkedBatch);
-        }
-
-        /** What this folder, once all of it has been seen, says about the one above it. */
-        Folder asBatch(String path) {
-            boolean anyMark = marked || markedBelow;
-            return new Folder(shard, false, anyMark, filled, marked, filled && !anyMark ? path : null);
         }
     }
 }

@@ -1,5 +1,7 @@
 package shardproof.job;
 
+import static shardproof.job.ListingFindings.SHARED;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -21,12 +23,12 @@ public final class ListingRefusals {
                     .thenComparing(Refusal::reason));
 
     private final Map<Integer, Refusal> refusals = new TreeMap<>();
-    private final TreeMap<String, Folder> folders = new TreeMap<>();
+    private final TreeMap<String, Map<Integer, Folder>> folders = new TreeMap<>();
 
     public void add(ListingFindings findings) {
         findings.objections()
                 .forEach(objection -> objection.owners().forEach(owner -> refuse(owner, objection.refusal())));
-        findings.openFolders().forEach(this::note);
+        findings.openFolders().forEach((path, parts) -> parts.forEach((owner, part) -> note(path, owner, part)));
     }
 
     /** Once every range has been added: the refusal of each shard, and under {@link FileRole#ARCHIVE} that of all. */
@@ -39,13 +41,13 @@ public final class ListingRefusals {
         refusals.merge(owner, refusal, FIRST);
     }
 
-    /** Each folder above this one, up to the shard's, must be noted too. */
-    void note(String path, Folder folder) {
-        folders.merge(path, folder, Folder::and);
+    /** Each folder above this one that holds batches must be noted too. */
+    void note(String path, int owner, Folder part) {
+        folders.computeIfAbsent(path, _ -> new TreeMap<>()).merge(owner, part, Folder::and);
     }
 
-    boolean knows(String folder) {
-        return folders.containsKey(folder);
+    boolean knows(String folder, int owner) {
+        return folders.getOrDefault(folder, Map.of()).containsKey(owner);
     }
 
     /** The findings of one range, in which every folder has been seen whole that is not {@code open}. */
@@ -64,19 +66,32 @@ public final class ListingRefusals {
     /** In descending order, a folder comes after all that lie in it. */
     private void judgeFolders(Predicate<String> open) {
         for (String path : List.copyOf(folders.descendingKeySet())) {
-            Folder folder = open.test(path) ? null : folders.remove(path);
-            if (folder == null) {
-                continue;
+            Map<Integer, Folder> parts = open.test(path) ? null : folders.remove(path);
+            if (parts != null) {
+                judge(path, parts);
             }
-            if (folder.markedBatch() && folder.unmarkedBatch() != null) {
-                refuse(
-                        folder.shard(),
-                        new Refusal(
-                                Code.EXPORT_UNFINISHED,
-                                folder.unmarkedBatch()
-                                        + ": lacks the _SUCCESS that a folder beside it has, so its export never finished"));
-            }
-            folders.computeIfPresent(ListingCheck.parentOf(path), (_, parent) -> parent.and(folder.asBatch(path)));
         }
+    }
+
+    /** A marker of several shards speaks for each of them. One shard's marker only shows that its batch has markers. */
+    private void judge(String path, Map<Integer, Folder> parts) {
+        Folder shared = parts.getOrDefault(SHARED, new Folder(List.of(), false, false));
+        boolean anyMarked = parts.values().stream().anyMatch(Folder::marked);
+        boolean anyFilled = parts.values().stream().anyMatch(Folder::filled);
+        String parent = ListingCheck.parentOf(path);
+        parts.forEach((owner, part) -> {
+            if (part.unmarkedBatch() != null && (part.markedBatch() || shared.markedBatch())) {
+                Refusal refusal = new Refusal(
+                        Code.EXPORT_UNFINISHED,
+                        part.unmarkedBatch()
+                                + ": lacks the _SUCCESS that a folder beside it has, so its export never finished");
+                part.shards().forEach(shard -> refuse(shard, refusal));
+            }
+            if (knows(parent, owner)) {
+                boolean marked = part.marked() || shared.marked();
+                boolean unmarked = owner == SHARED ? anyFilled && !anyMarked : part.filled() && !marked;
+                note(parent, owner, new Folder(part.shards(), marked, part.filled(), marked, unmarked ? path : null));
+            }
+        });
     }
 }

@@ -167,12 +167,10 @@ record PathPattern(String root, List<NamePattern> names) {
         return names.stream().map(name -> name.spell(number) + "/").collect(Collectors.joining("", root, ""));
     }
 
-    /** The pattern of the folder that holds a shard's batches: without a last name that only tells those apart. */
-    PathPattern aboveBatches() {
-        boolean batches = !names.isEmpty()
-                && names.getLast().hasWildcard()
-                && names.getLast().placeholders().stream().noneMatch(Placeholder.Shard.class::isInstance);
-        return batches ? new PathPattern(root, names.subList(0, names.size() - 1)) : this;
+    /** Like {@link #matchOrAbove}, but no higher than the folder in which a {@code {*}} first tells batches apart. */
+    List<PathMatch> matchBatches(String folder) {
+        long fixed = names.stream().takeWhile(name -> !name.hasWildcard()).count();
+        return CharMatcher.is('/').countIn(folder.substring(root.length())) < fixed ? List.of() : matchOrAbove(folder);
     }
 
     /** The first name of a path that fits which a column's value makes hidden, or null. NULL has no other spelling. */

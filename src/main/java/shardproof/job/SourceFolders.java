@@ -50,9 +50,9 @@ final class SourceFolders {
         return belowTopFolder(path, pattern -> pattern.match(path));
     }
 
-    /** The same, and the shards for which {@code {*}} matches this folder's subfolders. */
+    /** The same, and the shards whose folder lies below this one, with a {@code {*}} at or above its subfolders. */
     BitSet holdingBatches(String folder) {
-        return belowTopFolder(folder, pattern -> pattern.aboveBatches().match(folder));
+        return belowTopFolder(folder, pattern -> pattern.matchBatches(folder));
     }
 
     /** The shards whose folder holds this one, is this one, or would lie below it. */

@@ -86,8 +86,10 @@ public final class AuditRule {
     /**
      * Whether a run of the kept job answers all that {@code asked} does. An older job file may say less than the kept
      * job, but whatever it says beyond that has to be read as it says.
+     *
+     * @param moves holds the move from the placing of {@code asked} to the kept job's, if that is known
      */
-    public static boolean answers(Job kept, Job asked) {
+    public static boolean answers(Job kept, Job asked, List<Placing.Move> moves) {
         SideSettings own = kept.archiveSettings();
         SideSettings other = asked.archiveSettings();
         return kept.archivePath().equals(asked.archivePath())
@@ -95,7 +97,7 @@ public final class AuditRule {
                 && Objects.equals(own.profile(), other.profile())
                 && kept.key().equals(asked.key())
                 && Objects.equals(kept.range(), asked.range())
-                && Placing.of(kept).mayGrowInto(Placing.of(asked))
+                && Placing.of(asked).moveTo(kept, moves).movesNothing()
                 && Set.copyOf(kept.columns()).containsAll(asked.columns())
                 && kept.optional().containsAll(asked.optional())
                 && own.skip().containsAll(other.skip())

@@ -22,7 +22,11 @@ public record Placing(String column, @Nullable String mapSha256, int shardCount)
      * @param losing the shards that had a value which now has another shard, or none
      * @param gaining the shards that now have such a value
      */
-    public record Move(Placing from, Set<Integer> losing, Set<Integer> gaining) {}
+    public record Move(Placing from, Set<Integer> losing, Set<Integer> gaining) {
+        boolean movesNothing() {
+            return losing.isEmpty() && gaining.isEmpty();
+        }
+    }
 
     /** False if no edit that keeps released rows in their shards leads from here to {@code later}. */
     boolean mayGrowInto(Placing later) {

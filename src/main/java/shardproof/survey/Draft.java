@@ -69,8 +69,14 @@ public final class Draft {
         line(text, "name: " + name(name), "");
         line(text, "columns:", "every column of the table");
         for (TypeGuess column : columns) {
-            String type = name(column.column().typeText());
-            line(text, "  " + name(column.name()) + ": " + type, column.remark());
+            String key = name(column.name()) + ": ";
+            line(text, "  " + key + name(column.drafted().typeText()), column.remark());
+            if (column.asText() != null) {
+                line(
+                        text,
+                        "  # " + key + name(column.column().typeText()),
+                        "proposed in place of the line above, if the database's column has this type");
+            }
         }
         line(
                 text,

@@ -128,6 +128,7 @@ public final class Drafter {
                         || archiveShape.columns().contains(name))
                 .toList();
         warn(sharding, differences, source, archive);
+        warnOfText(columns);
         return new Draft(
                 columns,
                 KeyGuess.of(candidates, placing, sourceFiles),
@@ -164,6 +165,18 @@ public final class Drafter {
         if (proposes) {
             warnings.add(
                     "The sample needs the settings that are marked 'proposed'. Remove the # before each one that is right.");
+        }
+    }
+
+    private void warnOfText(List<TypeGuess> columns) {
+        List<String> names = columns.stream()
+                .filter(column -> column.asText() != null)
+                .map(TypeGuess::name)
+                .toList();
+        if (!names.isEmpty()) {
+            warnings.add(
+                    "The source holds %s as text. The proposed types fit the sample, but would ignore the zeros and offsets of other rows. Use each one only if the database's column has that type."
+                            .formatted(names));
         }
     }
 

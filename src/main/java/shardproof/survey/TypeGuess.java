@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
 import shardproof.survey.Excerpt.ColumnSample;
@@ -27,9 +28,11 @@ import shardproof.survey.Excerpt.ColumnSample;
  * A column's type. It is the source's, since the archive's could make different source values equal. Text gets another
  * type only if the database says so, or if the sampled values lose nothing by it.
  *
+ * @param asText the source's own type, if rows outside the sample could lose digits or offsets by the guess, which is
+ *     then only proposed
  * @param remark how the sides store the column
  */
-record TypeGuess(Column column, String remark) {
+record TypeGuess(Column column, @Nullable Column asText, String remark) {
     /** The types that RDS exports as text, by the names that its reports give them. */
     private static final Map<String, ColumnType> EXPORTED_AS_TEXT = Map.of(
             "jsonb", JSONB,
@@ -43,6 +46,9 @@ record TypeGuess(Column column, String remark) {
             "timestamp without time zone", TIMESTAMP,
             "time without time zone", TIME);
 
+    /** The reader takes a text for one of these whatever its zeros, its digits to spare or its offset from UTC. */
+    private static final Set<ColumnType> DROP_SPELLING = Set.of(DECIMAL, ColumnType.FLOAT, TIME, TIMESTAMP, JSONB);
+
     private static final Pattern HAS_SCALE = Pattern.compile("DECIMAL\\([0-9]+, ?[1-9]");
     private static final Pattern SCALE = Pattern.compile("DECIMAL\\([0-9]+, ?([0-9]{1,9})\\)");
     private static final Pattern SIXTEEN_BYTES = Pattern.compile("[0-9a-f]{32}");
@@ -52,9 +58,12 @@ record TypeGuess(Column column, String remark) {
         return Excerpt.names(source).stream()
                 .map(name -> {
                     String original = originalTypes.getOrDefault(name, "").toLowerCase(Locale.ROOT);
-                    Column type = type(Excerpt.samples(source, name), Excerpt.samples(archive, name), original);
+                    List<ColumnSample> samples = Excerpt.samples(source, name);
+                    Column type =
+                            type(samples, Excerpt.samples(archive, name), original).named(name);
                     return new TypeGuess(
-                            type.named(name),
+                            type,
+                            type.type() == EXPORTED_AS_TEXT.get(original) ? null : textAtRisk(samples, type),
                             "source: " + storedAs(source, name) + "; archive: " + storedAs(archive, name));
                 })
                 .toList();
@@ -66,6 +75,23 @@ record TypeGuess(Column column, String remark) {
 
     ColumnType type() {
         return column.type();
+    }
+
+    /** The type that the job file gives, which rests on no sample. */
+    Column drafted() {
+        return asText == null ? column : asText;
+    }
+
+    private static @Nullable Column textAtRisk(List<ColumnSample> source, Column guess) {
+        return source.stream()
+                .map(sample -> sample.declared().named(guess.name()))
+                .filter(own -> !own.equals(guess) && holds(own, Set.of(STRING)) && holds(guess, DROP_SPELLING))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private static boolean holds(Column column, Set<ColumnType> types) {
+        return types.contains(column.type()) || column.children().stream().anyMatch(child -> holds(child, types));
     }
 
     private static Column type(List<ColumnSample> source, List<ColumnSample> archive, String original) {

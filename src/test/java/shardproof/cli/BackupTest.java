@@ -81,7 +81,7 @@ class BackupTest {
         Files.writeString(bundle, "another job's");
 
         try (LocalService service = LocalService.open(site.state())) {
-            assertThatThrownBy(() -> Bundle.write(bundle, service, name(), WORDS, _ -> {}))
+            assertThatThrownBy(() -> Bundle.write(bundle, service, name(), null, WORDS, _ -> {}))
                     .isInstanceOf(BadInputException.class);
         }
         assertThat(bundle).hasContent("another job's");
@@ -106,7 +106,7 @@ class BackupTest {
                 }
             };
 
-            assertThat(Bundle.write(bundle, imported, name(), WORDS, warnings::add))
+            assertThat(Bundle.write(bundle, imported, name(), null, WORDS, warnings::add))
                     .containsExactly(1);
         }
         assertThat(warnings).singleElement().asString().contains("shards 0 ", "signatures");

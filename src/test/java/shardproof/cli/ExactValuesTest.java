@@ -99,7 +99,41 @@ class ExactValuesTest {
     void initKeepsTextUnlessTheArchivesTypeGivesItBack(String source, String archive, String type)
             throws IOException, SQLException {
         writeSides(source, archive);
-        assertThat(draftedType()).isEqualTo(type);
+        assertThat(draftedType()).isEqualTo(type.equals("list<string>") ? type : "string");
+        assertThat(JobFile.load(InitAndPlanTest.acceptProposals(site.job()))
+                        .job()
+                        .columns()
+                        .getLast()
+                        .typeText())
+                .isEqualTo(type);
+        if (!type.equals("string")) {
+            assertThat(site.outcome()).isEqualTo("VERIFIED");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            '2024-01-01 10:00:00+00' | '2024-06-01 10:00:00+05:30' | TIMESTAMPTZ
+            '2024-01-01 10:00:00+00' | '2024-06-01 10:00:00+05:30' | TIMESTAMPTZ::TEXT
+            '12' | '012.0' | DECIMAL(9,0)
+            '10:00:00' | '10:00:00.500' | TIME
+            """)
+    void noDraftPassesWhatAnUnsampledRowLoses(String early, String late, String archived)
+            throws IOException, SQLException {
+        String rows = "SELECT i AS id, (CASE WHEN i = 59999 THEN %s ELSE %s END)::%s AS v FROM range(60000) t(i)";
+        site.write("src/shard=0/a.parquet", rows.formatted(late, early, "TEXT"));
+        site.write("arc/a.parquet", rows.formatted(late, early, archived));
+        assertThat(draftedType()).isEqualTo("string");
+        assertThat(site.outcome()).isNotEqualTo("VERIFIED");
+    }
+
+    @Test
+    void initKeepsTheTextOfOneFileThoughAnotherHasAType() throws IOException, SQLException {
+        String typed = "SELECT i AS id, TIMESTAMPTZ '2024-06-01 10:00:00+05:30' AS v FROM range(%d) t(i)";
+        site.write("src/shard=0/a.parquet", typed.formatted(1));
+        site.write("src/shard=0/b.parquet", "SELECT 1 AS id, '2024-06-01 10:00:00+05:30' AS v");
+        site.write("arc/a.parquet", typed.formatted(2));
+        assertThat(draftedType()).isEqualTo("string");
     }
 
     @ParameterizedTest

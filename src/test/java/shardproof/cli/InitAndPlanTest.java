@@ -40,7 +40,7 @@ class InitAndPlanTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"workspace", "document"})
-    void initFindsTheGeneratorsJobDespiteItsDamage(String shardBy) {
+    void initFindsTheGeneratorsJobDespiteItsDamage(String shardBy) throws IOException {
         Result.run(
                         "generate",
                         "--out",
@@ -57,7 +57,8 @@ class InitAndPlanTest {
                         shardBy)
                 .expect(0);
         Job written = JobFile.load(top.resolve("job.yaml")).job();
-        Job guessed = init();
+        runInit().expect(0);
+        Job guessed = JobFile.load(acceptProposals(draft)).job();
         assertThat(guessed.columns()).containsExactlyInAnyOrderElementsOf(written.columns());
         assertThat(guessed.key()).containsExactlyInAnyOrderElementsOf(written.key());
         assertThat(guessed.shardColumn()).isEqualTo(written.shardColumn());
@@ -68,7 +69,7 @@ class InitAndPlanTest {
     }
 
     @Test
-    void initReconcilesTheTypesOfBothSides() throws SQLException {
+    void initReconcilesTheTypesOfBothSides() throws SQLException, IOException {
         String time = "TIMESTAMP '2020-01-01' + to_seconds(i)";
         String same = "md5(i::TEXT) AS hash, lpad(i::TEXT, 6, '0') AS zip, (" + time
                 + ")::DATE::TEXT AS day, i / 8 AS \"a: #b'\"";
@@ -81,7 +82,8 @@ class InitAndPlanTest {
                 "archive",
                 "tenant, id, md5(id::TEXT)::UUID AS owner, %s AS seen, 1.5 AS price, %s".formatted(time, same),
                 "tenant");
-        Job job = init();
+        assertThat(runInit().expect(0).out()).contains("The source holds [seen, price] as text");
+        Job job = JobFile.load(acceptProposals(draft)).job();
         assertThat(job.columns())
                 .containsExactly(
                         new Column("tenant", ColumnType.INT),
@@ -114,11 +116,15 @@ class InitAndPlanTest {
             (i % 2)::INT | BOOLEAN | int
             TIMESTAMP '2024-01-01 10:00:00' | DATE | timestamp
             """)
-    void initKeepsTheSourcesTypeUnlessNothingIsLost(String value, String archived, String type) throws SQLException {
+    void initKeepsTheSourcesTypeUnlessNothingIsLost(String value, String archived, String type)
+            throws SQLException, IOException {
         String expression = "(" + value.replace("~", "||") + ")";
         write("source", "tenant, id, " + expression + " AS v, tenant % 4 AS shard", "shard");
         write("archive", "tenant, id, " + expression + "::" + archived + " AS v", "tenant");
-        assertThat(init().typeOf("v").text()).isEqualTo(type);
+        boolean onlyProposed = value.startsWith("'") && type.equals("timestamp");
+        assertThat(init().typeOf("v").text()).isEqualTo(onlyProposed ? "string" : type);
+        assertThat(JobFile.load(acceptProposals(draft)).job().typeOf("v").text())
+                .isEqualTo(type);
     }
 
     @Test
@@ -144,7 +150,8 @@ class InitAndPlanTest {
     }
 
     static Path acceptProposals(Path file) throws IOException {
-        return Files.writeString(file, Files.readString(file).replaceAll("(?m)^( *)# (.*# proposed)", "$1$2"));
+        String text = Files.readString(file).replaceAll("(?m)^.*\\n(?=.*# proposed in place of the line above)", "");
+        return Files.writeString(file, text.replaceAll("(?m)^( *)# (.*# proposed)", "$1$2"));
     }
 
     @ParameterizedTest

@@ -43,6 +43,7 @@ class RdsExportTest {
     private static final String TABLES_INFO = """
             {"perTableStatus": [{"target": "app.public.users", "status": "COMPLETE"},
               {"target": "app.public.history", "status": "COMPLETE", "schemaMetadata": {"originalTypeMappings": [
+                {"columnName": "created_at", "originalType": "timestamptz"},
                 {"columnName": "body", "originalType": "jsonb"}, {"columnName": "tags", "originalType": "ARRAY"}]}}]}""";
 
     private Path top;
@@ -69,7 +70,7 @@ class RdsExportTest {
                         "author_id int",
                         "created_at timestamp",
                         "body jsonb",
-                        "amount decimal",
+                        "amount string",
                         "digest bytes",
                         "tags list<string>",
                         "client string");
@@ -80,6 +81,7 @@ class RdsExportTest {
         assertThat(Result.run("plan", jobFile).expect(3).out()).contains("user_id", "_ingested_at", "client");
 
         InitAndPlanTest.acceptProposals(jobFile);
+        assertThat(JobFile.load(jobFile).job().typeOf("amount").text()).isEqualTo("decimal");
         Result.run("plan", jobFile).expect(0);
         Result.run("verify", jobFile, "--state", state).expect(0);
         for (int shard = 0; shard < SHARDS; shard++) {

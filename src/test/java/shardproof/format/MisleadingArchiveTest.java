@@ -121,7 +121,19 @@ class MisleadingArchiveTest {
     @Test
     void whatIsAnnotatedAsJsonIsJson() throws FileFault {
         sound(new TestFile(text("v", "{\"a\": [1e999, NaN]}", " 1 ", NULL).as(ConvertedType.JSON)).bytes());
-        for (String value : List.of("", "{", "1 2", "{\"a\": tru}", "\"\\q\"")) {
+        sound(new TestFile(text("v", "{\"\\ud83d\\ude00\": [\"\\\\ud83d\", \"\\u00e9\", 1e+5, -Infinity, {}]}")
+                        .as(ConvertedType.JSON))
+                .bytes());
+        for (String value : List.of(
+                "",
+                "{",
+                "1 2",
+                "{\"a\": tru}",
+                "\"\\q\"",
+                "[\"cut \\ud83d\"]",
+                "{\"\\ude00\": 1}",
+                "+INF",
+                "[+Infinity]")) {
             refused(new TestFile(text("v", "{}", value).as(ConvertedType.JSON)).bytes(), "JSON");
         }
     }
@@ -152,7 +164,10 @@ class MisleadingArchiveTest {
         TestColumn column = longs("v", 5000).as(LogicalType.TIMESTAMP(new TimestampType(true, micros)));
         sound(withArrow(column, instant("Asia/Taipei")));
         sound(withArrow(column, instant("ROC")));
-        refused(withArrow(column, instant("Asia/Taipeh")), "unknown zone");
+        sound(withArrow(column, instant("America/Not_Yet_Named")));
+        for (String zone : List.of("Asia/Taipeh", "Asia/Taip", "Asia/TAIPEI", "Asiq/Taipei", "Mars/Olympus", "UTB")) {
+            refused(withArrow(column, instant(zone)), "unknown zone");
+        }
     }
 
     @Test

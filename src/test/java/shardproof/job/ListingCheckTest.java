@@ -46,6 +46,20 @@ class ListingCheckTest {
             s/{shard} | s/1/1/_SUCCESS s/1/1/a s/1/2/_started | 1 export-unfinished
             s/{shard}/t/{*} | s/0/t/1/a s/0/t/1/_SUCCESS s/0/t/2/a s/1/t/1/a s/2/t/1/a s/2/t/1/_SUCCESS | 0 export-unfinished
             s/{shard}-{*} | s/0-x/a s/0-x/_SUCCESS s/1-x/a | ''
+            s/{shard}-{*} | s/0-x/a s/0-x/_SUCCESS s/0-y/a s/1-x/a | 0 export-unfinished
+            s/{*}/{shard} | s/a/0/a s/a/1/a s/a/_SUCCESS s/b/0/a | 0-3 export-unfinished
+            s/{*}/{shard} | s/a/0/a s/b/0/a s/b/1/a s/b/_SUCCESS | 0-3 export-unfinished
+            s/{*}/{shard} | s/a/0/a s/a/1/a s/a/_SUCCESS s/b/0/a s/b/_SUCCESS s/c/notes | ''
+            s/{*}/{shard} | s/a/0/a s/a/1/a s/b/0/a s/_SUCCESS s/_logs/_SUCCESS | ''
+            s/{*}/{shard} | s/a/0/a s/a/0/_SUCCESS s/b/0/a s/b/1/a | 0 export-unfinished
+            s/{*}/{shard} | s/a/0/a s/a/0/_SUCCESS s/b/1/a s/b/1/_SUCCESS s/c/0/a s/c/2/a s/c/_SUCCESS | ''
+            s/{*}/{shard} | s/a/2/a s/a/_SUCCESS s/b/0/a s/b/1/a s/b/1/_SUCCESS | 0 export-unfinished
+            s/{*}/t/{shard} | s/a/t/0/a s/a/t/_SUCCESS s/b/t/0/a s/b/u/_SUCCESS | 0-3 export-unfinished
+            s/{*}/t/{shard} | s/a/t/0/a s/a/u/_SUCCESS s/b/t/0/a | ''
+            s/{*}/{*}/{shard} | s/a/x/0/a s/a/x/_SUCCESS s/b/y/1/a | 0-3 export-unfinished
+            s/{shard}/{*}/t | s/0/a/t/a s/0/a/t/_SUCCESS s/0/b/t/a s/1/a/t/a | 0 export-unfinished
+            s/{shard}/{*}/t | s/0/a/t/a s/0/a/_SUCCESS s/0/b/t/a s/1/a/t/a | 0 export-unfinished
+            s/{shard} | s/0/a/t/a s/0/a/t/_SUCCESS s/0/b/t/a s/1/a/t/a | 0 export-unfinished
             s/{shard} | s/0/a s/2/x/_temporary/0/a | 2 export-unfinished
             s/{shard} | s/0/a s/2/a s/2/_temporary/0/ | 2 export-unfinished
             s/{shard} | s/0/a s/2/_temporary_$folder$ | 2 export-unfinished

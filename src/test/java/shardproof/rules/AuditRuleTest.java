@@ -97,16 +97,24 @@ class AuditRuleTest {
                 with(new SideSettings(null, Map.of("body", "text"), List.of(), List.of())),
                 with(new SideSettings(null, Map.of(), List.of("later"), List.of())),
                 with(new SideSettings(null, Map.of(), List.of(), List.of("*.tmp"))));
-        assertThat(sayingMore).noneMatch(more -> AuditRule.answers(JOB, more));
-        assertThat(sayingMore).allMatch(more -> AuditRule.answers(more, JOB));
-        assertThat(AuditRule.answers(mapped("a"), mapped("b"))).isTrue();
+        assertThat(sayingMore).noneMatch(more -> AuditRule.answers(JOB, more, List.of()));
+        assertThat(sayingMore).allMatch(more -> AuditRule.answers(more, JOB, List.of()));
+        assertThat(AuditRule.answers(mapped("a"), mapped("b"), List.of())).isFalse();
+        assertThat(answersMap(Set.of(), Set.of())).isTrue();
+        assertThat(answersMap(Set.of(0), Set.of())).isFalse();
+        assertThat(answersMap(Set.of(), Set.of(0))).isFalse();
         assertThat(List.of(
                         JOB.withArchive("/moved/", false, null, SideSettings.NONE),
                         with(new SideSettings("other", Map.of(), List.of(), List.of())),
                         job("notes", List.of("id", "year"), null, 2),
                         job("notes", List.of("id"), null, 4),
                         years("1", null)))
-                .noneMatch(other -> AuditRule.answers(JOB, other));
+                .noneMatch(other -> AuditRule.answers(JOB, other, List.of()));
+    }
+
+    private static boolean answersMap(Set<Integer> losing, Set<Integer> gaining) {
+        return AuditRule.answers(
+                mapped("a"), mapped("b"), List.of(new Placing.Move(Placing.of(mapped("b")), losing, gaining)));
     }
 
     @Test

@@ -37,7 +37,7 @@ public final class MapEdits {
             return List.of();
         }
         Placing current = Placing.of(kept.job());
-        Placing.Move fromCurrent = move(current, job, map, evidence);
+        Placing.Move fromCurrent = move(current, null, job, map, evidence);
         List<Placing.Move> moves =
                 new ArrayList<>(Stream.ofNullable(fromCurrent).toList());
         kept.lastReleases().entrySet().stream()
@@ -56,7 +56,7 @@ public final class MapEdits {
                             && Collections.disjoint(fromCurrent.losing(), shards);
                     Placing.Move move = harmless
                             ? new Placing.Move(placing, Set.of(), Set.of())
-                            : move(placing, job, map, evidence);
+                            : move(placing, null, job, map, evidence);
                     if (move != null && !placing.equals(current)) {
                         moves.add(move);
                     }
@@ -64,19 +64,31 @@ public final class MapEdits {
         return moves;
     }
 
+    /**
+     * The move from a job file's placing to the kept job's, unless they cannot be compared. It reads the evidence area.
+     *
+     * @param map the job file's
+     */
+    public static List<Placing.Move> toKept(Job asked, byte @Nullable [] map, Job kept, EvidenceStore evidence) {
+        return sameShardColumn(asked, kept)
+                ? Stream.ofNullable(move(Placing.of(asked), map, kept, null, evidence))
+                        .toList()
+                : List.of();
+    }
+
     private static boolean sameShardColumn(Job before, Job after) {
         return before.shardColumn().equals(after.shardColumn())
                 && before.typeOf(before.shardColumn()) == after.typeOf(after.shardColumn());
     }
 
-    private static Placing.@Nullable Move move(Placing from, Job job, byte @Nullable [] map, EvidenceStore evidence) {
+    private static Placing.@Nullable Move move(Placing from, byte @Nullable [] fromMap, Job job, byte @Nullable [] map, EvidenceStore evidence) {
         if (from.equals(Placing.of(job))) {
             return new Placing.Move(from, Set.of(), Set.of());
         }
         try {
             ShardRule.Moves moves = ShardRule.moves(
                     job.typeOf(job.shardColumn()),
-                    from.mapSha256() == null ? null : evidence.get(from.mapSha256()),
+                    fromMap != null || from.mapSha256() == null ? fromMap : evidence.get(from.mapSha256()),
                     from.shardCount(),
                     map != null || job.mapSha256() == null ? map : evidence.get(job.mapSha256()),
                     job.shardCount());

@@ -27,7 +27,7 @@ import tools.jackson.databind.DeserializationFeature;
  * All that another deployment needs to audit a job's released shards, or to take them over. It holds the hash key, but no
  * signing key.
  *
- * @param map the job's shard map, if it has one
+ * @param map the job's shard map, if it has one that is not lost
  * @param releases by shard, oldest first
  */
 @SuppressWarnings("ArrayRecordComponent")
@@ -84,6 +84,13 @@ public record JobExport(int version, JobContext context, byte @Nullable [] map, 
     /** The same export without its map, which is large and can travel by itself. */
     public JobExport withoutMap() {
         return new JobExport(version, context, null, releases);
+    }
+
+    /** The same export, with this map if it lacks its own and this is the one that its job names. */
+    public JobExport orWithMap(byte @Nullable [] other) {
+        return map == null && other != null && Sha256.hex(other).equals(job().mapSha256())
+                ? new JobExport(version, context, other, releases)
+                : this;
     }
 
     /** The same export without the releases that were imported without their signatures. */

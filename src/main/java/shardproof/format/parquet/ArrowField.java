@@ -4,8 +4,6 @@ import static shardproof.format.parquet.FlatTable.require;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.time.DateTimeException;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -138,12 +136,7 @@ record ArrowField(String name, boolean nullable, byte kind, Annotation values, i
     }
 
     private static void checkZone(String zone) throws FileFault {
-        try {
-            // Arrow's readers know these two names, and Java does not.
-            if (!zone.isEmpty() && !zone.equals("utc") && !zone.equals("ROC")) {
-                var _ = ZoneId.of(zone, ZoneId.SHORT_IDS);
-            }
-        } catch (DateTimeException e) {
+        if (!zone.isEmpty() && !ZoneNames.mayExist(zone)) {
             throw FileFault.damaged("the footer's %s names the unknown zone %s", ArrowUnits.KEY, FileFault.quote(zone));
         }
     }

@@ -4,13 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.json.JsonReadFeature;
 
-/** DuckDB reads no row of a column that is annotated as JSON if one value is none. It takes NaN and a last comma. */
+/**
+ * DuckDB reads no row of a column that is annotated as JSON if one value is none. It takes NaN and a last comma, but
+ * neither {@code +Infinity} nor the escape of half a surrogate pair.
+ */
 final class JsonSyntax {
     private static final JsonFactory PARSERS = JsonFactory.builder()
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS, JsonReadFeature.ALLOW_TRAILING_COMMA)
@@ -36,9 +40,23 @@ final class JsonSyntax {
 
     private static boolean isValid(String text) {
         try (JsonParser parser = PARSERS.createParser(ObjectReadContext.empty(), text)) {
-            return parser.nextToken() != null && parser.skipChildren().nextToken() == null;
+            boolean escapes = text.contains("\\u");
+            do {
+                JsonToken token = parser.nextToken();
+                if (token == null
+                        || (token == JsonToken.VALUE_NUMBER_FLOAT
+                                && parser.getString().startsWith("+"))
+                        || (escapes && holdsHalfASurrogatePair(parser.getString()))) {
+                    return false;
+                }
+            } while (!parser.streamReadContext().inRoot());
+            return parser.nextToken() == null;
         } catch (JacksonException e) {
             return false;
         }
+    }
+
+    private static boolean holdsHalfASurrogatePair(String text) {
+        return text.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE);
     }
 }

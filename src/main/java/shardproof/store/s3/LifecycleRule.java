@@ -84,6 +84,10 @@ record LifecycleRule(
         return key.startsWith(prefix) && size > largerThanBytes && size < smallerThanBytes;
     }
 
+    LifecycleRule withAge(Duration other) {
+        return new LifecycleRule(prefix, largerThanBytes, smallerThanBytes, tags, other, date);
+    }
+
     /** Amazon waits for the next midnight, but not every store does. */
     Instant expiry(Instant written) {
         Instant byAge = age == null ? Instant.MAX : written.plus(age);

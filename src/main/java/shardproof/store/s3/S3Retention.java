@@ -2,6 +2,7 @@ package shardproof.store.s3;
 
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
@@ -25,6 +26,8 @@ import shardproof.store.s3.HttpTransport.Response;
  */
 final class S3Retention implements Retention {
     private static final Pattern EXPIRY_DATE = Pattern.compile("^expiry-date=\"([^\"]*)\"");
+    private static final List<Integer> LIFETIME_UNITS_DAYS = List.of(1, 7, 30, 365);
+    private static final int MAX_LIFETIME_UNITS = 255;
 
     private final S3Client client;
 
@@ -100,10 +103,32 @@ final class S3Retention implements Retention {
         List<Instant> dates = new ArrayList<>(Stream.ofNullable(announced).toList());
         for (LifecycleRule rule : candidates) {
             if (tags.entrySet().containsAll(rule.tags().entrySet())) {
-                dates.add(rule.expiry(S3Version.timeOf(file)));
+                dates.add((announces(path) ? rule : asSeaweedFsKeeps(rule, file)).expiry(S3Version.timeOf(file)));
             }
         }
         return dates.stream().min(Comparator.naturalOrder()).orElse(null);
+    }
+
+    /**
+     * SeaweedFS keeps a lifetime as up to 255 days, weeks, months or years, rounded down, and then as seconds in 32 bits.
+     * A store of unknown make may be SeaweedFS behind a proxy.
+     */
+    private static LifecycleRule asSeaweedFsKeeps(LifecycleRule rule, StoredFile file) throws UnknownExpiryException {
+        Duration age = rule.age();
+        if (age == null) {
+            return rule;
+        }
+        if (age.toSeconds() > Integer.MAX_VALUE) {
+            throw new UnknownExpiryException(file.path() + ": lies under a lifecycle rule of " + age.toDays()
+                    + " days, which SeaweedFS cannot count, so it may delete the file at any time. Copy the archive to"
+                    + " a bucket without that rule");
+        }
+        long days = age.toDays();
+        int unit = LIFETIME_UNITS_DAYS.stream()
+                .filter(each -> days / each <= MAX_LIFETIME_UNITS)
+                .min(Comparator.comparing(each -> days % each != 0))
+                .orElseThrow();
+        return rule.withAge(Duration.ofDays(days - days % unit));
     }
 
     /** The date in an answer to a HEAD. Its absence alone proves nothing. */

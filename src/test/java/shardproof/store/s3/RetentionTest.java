@@ -169,6 +169,33 @@ class RetentionTest {
         assertThatThrownBy(this::expiry).hasMessageContaining("s3:GetLifecycleConfiguration");
     }
 
+    /** The lifetimes are those that SeaweedFS 4.18 records for its files. */
+    @ParameterizedTest
+    @CsvSource({"255, 255", "256, 252", "270, 270", "400, 399", "2555, 2555", "2557, 2550", "7300, 7300", "9000, 8760"})
+    void seaweedFsRoundsALifetimeDown(int days, int kept) throws IOException {
+        Instant written = TENTH_DAY.minus(Duration.ofDays(10));
+        enable("<Expiration><Days>" + days + "</Days></Expiration>");
+        for (String name : List.of("SeaweedFS 30GB 4.18", "nginx")) {
+            vendor = name;
+            assertThat(expiry()).isEqualTo(written.plus(Duration.ofDays(kept)));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2557, 36_500})
+    void minioKeepsALifetimeAsItIs(int days) throws IOException {
+        vendor = "MinIO";
+        enable("<Expiration><Days>" + days + "</Days></Expiration>");
+        assertThat(expiry()).isEqualTo(TENTH_DAY.plus(Duration.ofDays(days - 10L)));
+    }
+
+    @Test
+    void aLifetimeThatOverflowsOnSeaweedFsIsUnknown() {
+        vendor = "SeaweedFS 30GB 4.18";
+        enable("<Expiration><Days>36500</Days></Expiration>");
+        assertThatThrownBy(this::expiry).isInstanceOf(UnknownExpiryException.class);
+    }
+
     @Test
     void aRemovedRuleStillCountsOnSeaweedFs() throws IOException {
         enable();
