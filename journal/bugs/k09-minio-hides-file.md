@@ -1,20 +1,23 @@
-# MinIO hides `a/b` beside an object `a` (open)
+# MinIO hides `a/b` beside an object `a` (narrowed, still open)
 
 **Found by** the tester of the stores (a model).
 
-**How it showed.** An archive with a duplicate and an extra key in `ws=0/a/b` is VERIFIED.
+**How it showed.** An archive with a duplicate and an extra key in `ws=0/a/b` was VERIFIED.
 
-**Cause.** MinIO's walk takes a directory that holds an object's metadata for that object, and never enters it.
+**Cause.** MinIO's `WalkDir` takes a directory that holds `xl.meta` for an object, and never enters it. A prefix that starts in that directory is answered
+as absent. So every object can hide a folder, whatever its name or size, and so can a delete marker or an old version. Only `a/` itself cannot.
 
-**Fix.** None was found. On MinIO of January 2025, with and without versioning, ListObjects, ListObjectsV2 and ListObjectVersions were
-each asked with the prefixes `p/`, `p/a`, `p/a/` and `p/a/b`, with a delimiter, and from a marker inside `a/`. None showed `p/a/b`.
-Only the prefix `p/a/c/` showed `p/a/c/d`, which takes knowing the name. HEAD and GET of `a/` give 404 whether or not keys are hidden.
-In a versioned bucket a deleted `a` still hides the folder, so that nothing at all is listed.
+**Fix.** No request shows the files, so a listing refuses its side where an object's name could be that of a folder which the job reads. Deleted
+objects are found by ListObjectVersions, for which MinIO accepts `s3:ListBucket`. Hidden names, skipped names and the names that writers make up pass.
+A name such as `t.parquet` passes unless `t.parquet/_SUCCESS` answers a HEAD, which is how Spark's folders of that name show.
 
-**Wrong turns.** Probing `a/` for each object `a` was the plan, but MinIO answers that prefix with nothing. Refusing files without an
-extension would refuse what Hive and Athena write, and miss a folder `t.parquet/` beside a file `t.parquet`.
+**Still open.** A folder with a data file's name and no `_SUCCESS`. A pattern reads folders of any name at any depth, so closing that would refuse every file on MinIO.
 
-**Cost.** No client that lists can see the hidden file, and no list of files to delete names it. A hidden source file is neither
-compared nor archived.
+**Wrong turns.** On MinIO of January 2025, ListObjects, ListObjectsV2 and ListObjectVersions were asked with the prefixes `p/`, `p/a`, `p/a/` and
+`p/a/b`, with a delimiter, and from a marker inside `a/`. None showed `p/a/b`. By the source, an object `a/` would let a longer prefix through, but
+that takes a write to the input. Refusing every file without an extension would refuse what Hive and Trino write.
 
-**Test.** `listsAFolderThatHasAnObjectsName` in `MinioStoreTest`, marked as expected to fail.
+**Cost.** On MinIO, data files with neither a usual extension nor a writer's name are refused. Each listing sends one HEAD for each file that no writer
+named, and lists a versioned bucket twice.
+
+**Test.** `BlindSpotsTest`. What is open is `listsOrNamesAFolderThatHasADataFilesName` in `MinioStoreTest`, marked as expected to fail.

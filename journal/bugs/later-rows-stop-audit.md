@@ -6,6 +6,6 @@
 
 **Cause.** Every row was converted before the range was applied.
 
-**Fix.** In an archive, a flat column's value outside the range is no fault. A file that fails by its columns or values is read again by `RangeProbe`, for its range column and key alone, and is excused if no row lies inside. That costs a second pass over those columns of such files. Still refused is a file that mixes compared rows with a changed struct, list or map; and `explain` cannot show the rows of a mixed file with a value that does not fit.
+**Fix.** In an archive, a flat column's value outside the range is no fault. A file that fails by its columns or values is read again by `RangeProbe`, for its range column and key alone, and is excused if no row lies inside. That costs a second pass over those columns of such files. In a file with rows on both sides, a struct, list or map that does not fit is walked to its end and stands as NULL, and its fault is raised only if the row is compared. A struct's unlisted field is such a fault wherever it is not NULL. Those columns are read one value at a time, which is slower.
 
 **Test.** `LaterRowsTest`.

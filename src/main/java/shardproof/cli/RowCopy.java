@@ -9,17 +9,17 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import shardproof.format.FileContent;
 import shardproof.format.FileFault;
+import shardproof.format.PathValues;
 import shardproof.format.ReadOptions;
+import shardproof.format.RowReader;
 import shardproof.format.parquet.ParquetReader;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.job.Layout;
 import shardproof.reconcile.Offender;
-import shardproof.row.Column;
-import shardproof.row.Values;
 import shardproof.store.PathRange;
 import shardproof.store.Store;
 import shardproof.store.StoredFile;
@@ -51,7 +51,6 @@ record RowCopy(String side, String file, long row, List<byte[]> values) {
     /** Reads the files that the offender names, as they are now. */
     static Found find(Job job, Offender offender) throws IOException {
         var layout = new Layout(job);
-        Predicate<List<byte[]>> hasKey = hasKey(job.columns(), offender.key());
         List<RowCopy> copies = new ArrayList<>();
         var omitted = new AtomicLong();
         try (Store stores = Stores.open();
@@ -64,21 +63,28 @@ record RowCopy(String side, String file, long row, List<byte[]> values) {
                 }
                 String side = data.owner() == FileRole.ARCHIVE ? "archive" : "source";
                 int limit = copies.size() + MAX_COPIES_PER_FILE;
-                var row = new AtomicLong();
                 try (Arena arena = Arena.ofConfined()) {
                     MemorySegment content = arena.allocate(file.size());
                     store.read(file, content);
-                    reader.readRows(content, ReadOptions.of(job, data.owner()), data.pathValues(), values -> {
-                        row.incrementAndGet();
-                        if (!hasKey.test(values)) {
-                            return;
-                        }
-                        if (copies.size() < limit || differsAnew(copies, values)) {
-                            copies.add(new RowCopy(side, path, row.get(), List.copyOf(values)));
-                        } else {
-                            omitted.incrementAndGet();
-                        }
-                    });
+                    // Only the key's rows are converted, since one outside the job's range need not fit its types.
+                    var rows = new KeyRows(job.columns(), offender.key());
+                    reader.readAgain(
+                            FileContent.of(content),
+                            ReadOptions.of(job, data.owner()),
+                            new PathValues(data.pathValues(), Map.of()),
+                            RowReader.RowGroups.ALL,
+                            rows,
+                            batch -> {
+                                for (int row = 0; row < batch.size(); row++) {
+                                    List<byte[]> values = rows.values(batch, row);
+                                    long number = rows.nextNumber();
+                                    if (copies.size() < limit || differsAnew(copies, values)) {
+                                        copies.add(new RowCopy(side, path, number, values));
+                                    } else {
+                                        omitted.incrementAndGet();
+                                    }
+                                }
+                            });
                 } catch (FileFault fault) {
                     throw new IOException(path + ": " + fault.getMessage(), fault);
                 }
@@ -92,19 +98,6 @@ record RowCopy(String side, String file, long row, List<byte[]> values) {
         List<byte[]> first = copies.getFirst().values();
         return IntStream.range(0, values.size())
                 .anyMatch(column -> !Arrays.equals(first.get(column), values.get(column)) && !differ(copies, column));
-    }
-
-    /** Compares as text, since the text of a key that is not UTF-8 does not parse back to its bytes. */
-    private static Predicate<List<byte[]>> hasKey(List<Column> columns, Map<String, String> key) {
-        Predicate<List<byte[]>> matches = _ -> true;
-        for (Column column : columns) {
-            String wanted = key.get(column.name());
-            int position = columns.indexOf(column);
-            if (wanted != null) {
-                matches = matches.and(values -> wanted.equals(Values.text(column.type(), values.get(position))));
-            }
-        }
-        return matches;
     }
 
     private static StoredFile list(Store store, String path) throws IOException {

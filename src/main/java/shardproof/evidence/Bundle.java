@@ -58,7 +58,8 @@ public final class Bundle implements AutoCloseable {
      * @param map the job file's shard map, which stands in for one that the work store has lost
      * @param warnings is told what the bundle lacks
      */
-    public static List<Integer> write(Path file, Api api, String job, byte @Nullable [] map, String passphrase, Consumer<String> warnings)
+    public static List<Integer> write(
+            Path file, Api api, String job, byte @Nullable [] map, String passphrase, Consumer<String> warnings)
             throws IOException {
         JobExport whole;
         try {

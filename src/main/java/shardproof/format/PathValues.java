@@ -9,7 +9,8 @@ import shardproof.common.Refusal;
  * An empty array stands for a text that is no value of the column's type.
  *
  * @param bound the values of the columns that the file may leave out
- * @param unbound values of folders {@code name=value} that every row must hold, since query engines take them from there
+ * @param unbound values of folders {@code name=value} that every row must hold, since query engines take them from there.
+ *     Where a name can stand for several values, their encodings follow one another.
  * @param fault what is wrong with a folder's name
  */
 public record PathValues(

@@ -17,6 +17,7 @@ import shardproof.job.SideSettings;
  * @param formerMeanings whether a stored infinity and Hive's old dates are read as 0.3.0 read them, to compare
  *     the archive with a digest that a release kept then
  * @param ignoresOthers whether the files may hold any further columns
+ * @param holdsLaterRows whether the files may hold rows outside the job's range, which may follow a later schema
  */
 public record ReadOptions(
         Map<String, String> names,
@@ -24,7 +25,8 @@ public record ReadOptions(
         Set<String> optional,
         boolean archive,
         boolean formerMeanings,
-        boolean ignoresOthers) {
+        boolean ignoresOthers,
+        boolean holdsLaterRows) {
     /** The files hold exactly the job's columns. */
     public static final ReadOptions PLAIN = new ReadOptions(Map.of(), Set.of(), Set.of(), false);
 
@@ -35,22 +37,29 @@ public record ReadOptions(
     }
 
     public ReadOptions(Map<String, String> names, Set<String> uncompared, Set<String> optional, boolean archive) {
-        this(names, uncompared, optional, archive, false, false);
+        this(names, uncompared, optional, archive, false, false, false);
     }
 
     /** For the files of one {@link FileRole#owner}. */
     public static ReadOptions of(Job job, int owner) {
         SideSettings side = job.settingsOf(owner);
+        boolean archive = owner == FileRole.ARCHIVE;
         return new ReadOptions(
-                side.names(), Set.copyOf(side.uncompared()), Set.copyOf(job.optional()), owner == FileRole.ARCHIVE);
+                side.names(),
+                Set.copyOf(side.uncompared()),
+                Set.copyOf(job.optional()),
+                archive,
+                false,
+                false,
+                archive && job.range() != null);
     }
 
     public ReadOptions withFormerMeanings() {
-        return new ReadOptions(names, uncompared, optional, archive, true, ignoresOthers);
+        return new ReadOptions(names, uncompared, optional, archive, true, ignoresOthers, holdsLaterRows);
     }
 
     /** For a look at only some of the job's columns. */
     public ReadOptions ignoringOthers() {
-        return new ReadOptions(names, uncompared, optional, archive, formerMeanings, true);
+        return new ReadOptions(names, uncompared, optional, archive, formerMeanings, true, holdsLaterRows);
     }
 }

@@ -38,7 +38,7 @@ public interface RowReader extends AutoCloseable {
         }
 
         /**
-         * Marks the rows whose values nobody needs. In a flat column that is asked for afterwards, those rows may be
+         * Marks the rows whose values nobody needs. In a column that is asked for afterwards, those rows may be
          * NULL, so that a value that cannot be read there is no fault.
          */
         default void leaveOut(boolean[] rows) {}

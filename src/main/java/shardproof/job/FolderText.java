@@ -1,11 +1,16 @@
 package shardproof.job;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
+import com.google.common.primitives.Floats;
 import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import shardproof.row.ColumnType;
 import shardproof.row.Encoder;
@@ -18,6 +23,7 @@ public final class FolderText {
     public static final String NULL_FOLDER = "__HIVE_DEFAULT_PARTITION__";
 
     private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
+    private static final Pattern BYTE_ESCAPE = Pattern.compile("\\\\x(\\p{XDigit}{2})");
 
     private FolderText() {}
 
@@ -52,6 +58,38 @@ public final class FolderText {
         String decoded = percentDecode(text);
         boolean exact = decoded != null && (decoded.equals(NULL_FOLDER) || Values.losesNothing(type, decoded));
         return exact ? asEnginesRead(type, text) : null;
+    }
+
+    /**
+     * Each value for which a writer would make this folder, one encoding after another. A float of 32 bits is written in
+     * its own shortest form. Bytes are written in hex, as the text that they spell, or with DuckDB's escapes.
+     */
+    static byte[] meanings(ColumnType type, String text) {
+        Encoder values = new Encoder();
+        byte[] usual = asEnginesRead(type, text);
+        if (usual != null) {
+            values.putEncoded(usual, 0);
+        }
+        String decoded = percentDecode(text);
+        if (decoded == null || decoded.equals(NULL_FOLDER)) {
+            return values.toByteArray();
+        }
+        if (type == ColumnType.FLOAT && usual != null) {
+            Float narrow = Floats.tryParse(decoded);
+            if (narrow != null && Arrays.equals(usual, Values.parse(type, Float.toString(narrow)))) {
+                values.putFloat(narrow);
+            }
+        } else if (type == ColumnType.BYTES) {
+            byte[] spelt = decoded.getBytes(UTF_8);
+            byte[] unescaped = BYTE_ESCAPE
+                    .matcher(new String(spelt, ISO_8859_1))
+                    .replaceAll(escape ->
+                            Matcher.quoteReplacement(Character.toString(HexFormat.fromHexDigits(escape.group(1)))))
+                    .getBytes(ISO_8859_1);
+            values.putBytes(type, spelt, 0, spelt.length);
+            values.putBytes(type, unescaped, 0, unescaped.length);
+        }
+        return values.toByteArray();
     }
 
     /** Only the spelling that printf gives: the application would never look for a row under another. */

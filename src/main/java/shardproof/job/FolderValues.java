@@ -18,6 +18,7 @@ final class FolderValues {
 
     private final PathPattern pattern;
     private final Set<String> uncompared;
+    private final Set<String> optional;
     private final Map<String, Column> byName = new HashMap<>();
 
     /** Engines match names in any letter case. */
@@ -29,6 +30,7 @@ final class FolderValues {
     FolderValues(Job job, SideSettings side, PathPattern pattern) {
         this.pattern = pattern;
         uncompared = Set.copyOf(side.uncompared());
+        optional = Set.copyOf(job.optional());
         job.columns().forEach(column -> add(column.name(), column));
         job.columns().forEach(column -> add(side.nameInFiles(column.name()), column));
         bound = pattern.boundFolders(spelt -> column(NamedFolder.decoded(spelt)));
@@ -81,9 +83,11 @@ final class FolderValues {
             Column column = column(folder.name());
             boolean speltOut = pattern.spellsOut(folder.depth());
             if (column != null) {
-                put(supplied, column, FolderText.exactly(column.type(), folder.text()));
+                if (!speltOut || !optional.contains(column.name())) {
+                    put(supplied, column, FolderText.exactly(column.type(), folder.text()));
+                }
                 if (!speltOut) {
-                    put(expected, column, FolderText.asEnginesRead(column.type(), folder.text()));
+                    put(expected, column, FolderText.meanings(column.type(), folder.text()));
                 }
             } else if (!speltOut && fault == null) {
                 fault = new Refusal(

@@ -20,7 +20,10 @@ import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.job.ListingFindings.Folder;
+import shardproof.store.BlindSpot;
 import shardproof.store.FileChangedException;
+import shardproof.store.Listing;
+import shardproof.store.PathRange;
 import shardproof.store.Store;
 import shardproof.store.StoreAccessException;
 import shardproof.store.StoredFile;
@@ -133,6 +136,36 @@ public final class ListingCheck {
     private boolean mayBeBatch(int shard, String folder) {
         return !layout.skips(shard, folder)
                 || DIGIT.matchesAllOf(folder.substring(parentOf(folder).length(), folder.length() - 1));
+    }
+
+    /**
+     * Refuses the sides in which the store may have kept files from the listing.
+     *
+     * @param shown the paths of all the files in {@code range}
+     */
+    public void findBlindSpots(Listing listing, String topFolder, PathRange range, List<String> shown)
+            throws IOException {
+        PathPattern archive =
+                PathPattern.archive(layout.job().archivePath(), layout.job().columns());
+        for (BlindSpot spot : listing.blindSpots(
+                topFolder, range, shown, folder -> !readersOf(folder, archive).isEmpty())) {
+            Refusal refusal = new Refusal(Code.PATH_HIDDEN, spot.folder() + ": " + spot.cause());
+            readersOf(spot.folder(), archive).forEach(owner -> found.refuse(owner, refusal));
+        }
+    }
+
+    /** The shards, or else the archive, whose rows could lie in a folder. No query engine reads a hidden one. */
+    private List<Integer> readersOf(String folder, PathPattern archive) {
+        if (!folder.startsWith(archive.root())) {
+            return layout.sourceFolders().overlapping(folder).stream()
+                    .filter(shard -> !layout.skips(shard, folder))
+                    .boxed()
+                    .toList();
+        }
+        boolean read = folder.indexOf("/.", archive.root().length() - 1) < 0
+                && !layout.skips(ARCHIVE, folder)
+                && !archive.matchOrAbove(folder).isEmpty();
+        return read ? List.of(ARCHIVE) : List.of();
     }
 
     /**

@@ -1,6 +1,7 @@
 package shardproof.store;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
@@ -20,5 +21,16 @@ public interface Listing {
     default void visitWithStorage(String folder, PathRange range, BiPredicate<StoredFile, Storage> visitor)
             throws IOException {
         visit(folder, range, file -> visitor.test(file, Storage.STANDARD));
+    }
+
+    /**
+     * Where the store may have kept files from a visit.
+     *
+     * @param shown all the paths that the visit of {@code range} saw
+     * @param matters whether the caller would read the files of a folder
+     */
+    default List<BlindSpot> blindSpots(String folder, PathRange range, List<String> shown, Predicate<String> matters)
+            throws IOException {
+        return List.of();
     }
 }

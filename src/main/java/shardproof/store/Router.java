@@ -3,6 +3,7 @@ package shardproof.store;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -60,6 +61,12 @@ final class Router implements Store {
             public void visitWithStorage(String folder, PathRange range, BiPredicate<StoredFile, Storage> visitor)
                     throws IOException {
                 listingOf(folder).visitWithStorage(folder, range, visitor);
+            }
+
+            @Override
+            public List<BlindSpot> blindSpots(
+                    String folder, PathRange range, List<String> shown, Predicate<String> matters) throws IOException {
+                return listingOf(folder).blindSpots(folder, range, shown, matters);
             }
 
             private Listing listingOf(String folder) throws IOException {

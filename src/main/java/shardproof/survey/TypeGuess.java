@@ -59,8 +59,8 @@ record TypeGuess(Column column, @Nullable Column asText, String remark) {
                 .map(name -> {
                     String original = originalTypes.getOrDefault(name, "").toLowerCase(Locale.ROOT);
                     List<ColumnSample> samples = Excerpt.samples(source, name);
-                    Column type =
-                            type(samples, Excerpt.samples(archive, name), original).named(name);
+                    Column type = type(samples, Excerpt.samples(archive, name), original)
+                            .named(name);
                     return new TypeGuess(
                             type,
                             type.type() == EXPORTED_AS_TEXT.get(original) ? null : textAtRisk(samples, type),

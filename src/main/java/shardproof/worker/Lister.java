@@ -114,6 +114,8 @@ final class Lister {
                 strays.add(file.path());
             }
         }
+        PathRange visited = stopped ? new PathRange(task.range().after(), seen.getLast()) : task.range();
+        check.findBlindSpots(context.listing(task.pass()), task.folder(), visited, seen);
         return check.finish(task.folder(), task.range().after() == null);
     }
 

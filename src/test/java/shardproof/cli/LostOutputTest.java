@@ -17,11 +17,7 @@ class LostOutputTest {
     private static final String ON_A_FULL_DISK = "set -o pipefail; prlimit --fsize=100 \"$0\" $1 2>&1 | cat";
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "manifest job.yaml --shard 0 --state state --out saved",
-                "init src arc --out saved"
-            })
+    @ValueSource(strings = {"manifest job.yaml --shard 0 --state state --out saved", "init src arc --out saved"})
     void outputThatCannotBeSavedExitsAboveThree(String command, @TempDir Path temporary)
             throws IOException, SQLException, InterruptedException {
         var site = new SqlSite(temporary.toRealPath());

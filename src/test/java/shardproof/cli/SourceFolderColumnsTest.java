@@ -51,6 +51,36 @@ class SourceFolderColumnsTest {
         assertThat(site.outcome()).isEqualTo(verdict);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            0.1::FLOAT | float | 0.1 | VERIFIED
+            0.1::DOUBLE | float | 0.1 | VERIFIED
+            1e-7::FLOAT | float | 1e-07 | VERIFIED
+            0.1::FLOAT | float | 0.10000000001 | columns-differ
+            0.2::FLOAT | float | 0.1 | columns-differ
+            'ab'::BLOB | bytes | 6162 | VERIFIED
+            'ab'::BLOB | bytes | ab | VERIFIED
+            unhex('61ff') | bytes | a%5CxFF | VERIFIED
+            'ab'::BLOB | bytes | ac | columns-differ
+            """)
+    void aFolderAgreesWithItsFileInAnyWritersSpelling(String value, String type, String folder, String outcome)
+            throws IOException, SQLException {
+        site.write("src/shard=0/v=" + folder + "/a.parquet", "SELECT 1 AS id, " + value + " AS v");
+        site.write("arc/a.parquet", "SELECT 1 AS id, " + value + " AS v");
+        site.describe("v: " + type);
+        assertThat(site.outcome()).isEqualTo(outcome);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"NULL, VERIFIED", "2, MISMATCH"})
+    void aFolderThatThePatternSpellsOutFillsNoOptionalColumn(String archived, String verdict)
+            throws IOException, SQLException {
+        site.write("src/version=2/shard=0/a.parquet", "SELECT 1 AS id");
+        site.write("arc/a.parquet", "SELECT 1 AS id, " + archived + "::INT AS version");
+        site.describe("version: int", "path: 'src/version=2/shard={shard}/'", "path: arc/", "optional: [version]");
+        assertThat(site.outcome()).isEqualTo(verdict);
+    }
+
     @Test
     void initSaysThatTheArchiveLacksAFoldersColumn() throws IOException, SQLException {
         writeRegions();

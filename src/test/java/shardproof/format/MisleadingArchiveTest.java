@@ -120,7 +120,9 @@ class MisleadingArchiveTest {
 
     @Test
     void whatIsAnnotatedAsJsonIsJson() throws FileFault {
-        sound(new TestFile(text("v", "{\"a\": [1e999, NaN]}", " 1 ", NULL).as(ConvertedType.JSON)).bytes());
+        sound(new TestFile(text("v", "{\"a\": [1e999, NaN, nan,-inf]}", "INF", " 1 ", NULL)
+                        .as(ConvertedType.JSON))
+                .bytes());
         sound(new TestFile(text("v", "{\"\\ud83d\\ude00\": [\"\\\\ud83d\", \"\\u00e9\", 1e+5, -Infinity, {}]}")
                         .as(ConvertedType.JSON))
                 .bytes());
@@ -133,6 +135,8 @@ class MisleadingArchiveTest {
                 "[\"cut \\ud83d\"]",
                 "{\"\\ude00\": 1}",
                 "+INF",
+                "nano",
+                "{nan: 1}",
                 "[+Infinity]")) {
             refused(new TestFile(text("v", "{}", value).as(ConvertedType.JSON)).bytes(), "JSON");
         }

@@ -1,12 +1,12 @@
 package shardproof.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static shardproof.format.TestColumn.longs;
 import static shardproof.format.TestColumn.text;
 
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -19,7 +19,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import shardproof.common.KnownBug;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import shardproof.format.FileContent;
 import shardproof.format.FileFault;
 import shardproof.format.RowReader;
@@ -100,28 +101,59 @@ class LaterRowsTest {
         }
     }
 
-    @Test
-    @KnownBug("a struct's later field stops a file that also holds compared rows")
-    void aStructMayGainAFieldThatIsNullInsideTheRange(@TempDir Path folder) throws Exception {
+    /** Each case is the job's type, a compared value under it and under the later schema, and a later value. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            struct<n: int> | {n: i} | {n: i, unit: NULL} | {n: i, unit: 'kg'}
+            struct<n: int> | {n: i} | {day: NULL, n: i, w: NULL} | {day: DATE '2026-01-01', n: i, w: i / 3}
+            struct<n: int> | {n: i} | {more: NULL, n: i} | {more: [{a: [i, 2], b: 'x'}, NULL], n: i}
+            struct<n: int> | {n: i} | {n: i} | {n: i + 0.5}
+            list<struct<n: int>> | [{n: i}, NULL] | [{u: NULL, n: i}, NULL] | [{u: [1, 2], n: 1}, {u: [], n: 2}]
+            list<int> | [i, NULL, 2] | [i, NULL, 2] | [1, i + 0.5, 3]
+            list<list<int>> | [[i], []] | [[i], []] | [[1.5, 2], [3]]
+            map<int, int> | MAP {1: i} | MAP {1: i} | MAP {1.5: 2, 2.5: 3.5}
+            struct<n: int, a: int> | {n: i, a: NULL::INT} | {n: i, a: NULL} | {n: i, a: [[1, 2], [3]]}
+            struct<n: int, a: int> | {n: i, a: NULL::INT} | {n: i, a: NULL} | {n: i, a: {b: 1, c: [2, 3]}}
+            """)
+    void aNestedValueMustFitOnlyInsideTheRange(
+            String type, String released, String widened, String later, @TempDir Path folder) throws Exception {
         scanner.close();
-        open(folder, "'struct<amount: int>'");
-        Path path = folder.resolve("compacted.parquet");
+        open(folder, "'" + type + "'");
+        String rows = "SELECT i AS id, %s AS year, %s AS quantity FROM range(5000) t(i) WHERE %s ORDER BY i";
+        String isLater = "(i % 7 = 3 OR i BETWEEN 2000 AND 3500)";
+        String years = "if(" + isLater + ", 2026, 2024)";
+        List<Long> hashes = scan(write(folder, rows.formatted(years, released, "NOT " + isLater)), null).hashes;
+
+        String values = "if(%s, %s, %s)".formatted(isLater, later, widened);
+        MemorySegment compacted = write(folder, rows.formatted(years, values, "true"));
+        assertThat(scan(compacted, null))
+                .isEqualTo(new Scan(new RowScanner.Result(5000, 5000 - hashes.size() / 2, Map.of(), null), hashes));
+        assertThat(scan(compacted, (_, _) -> true).hashes).isEqualTo(hashes);
+
+        MemorySegment inside = write(folder, rows.formatted("if(i = 3000, 2024, " + years + ")", values, "true"));
+        assertThatThrownBy(() -> scan(inside, null))
+                .isInstanceOf(FileFault.class)
+                .hasMessageContaining("'quantity', row 3001");
+        assertThatThrownBy(() -> scan(inside, (_, _) -> true)).hasMessageContaining("'quantity', row 3001");
+    }
+
+    private static MemorySegment write(Path folder, String query) throws Exception {
+        Path path = Files.createTempFile(folder, "rows", ".parquet");
         try (Connection duckDb = Tables.duckDb();
                 Statement statement = duckDb.createStatement()) {
-            statement.execute("""
-                    COPY (FROM (VALUES (1, 2024, {amount: 3, unit: NULL}), (2, 2026, {amount: 4, unit: 'kg'}))
-                    rows(id, year, quantity)) TO '%s'
-                    """.formatted(path));
+            statement.execute("COPY (%s) TO '%s'".formatted(query, path));
         }
-        FileContent file = FileContent.of(Tables.load(path));
-        assertThatCode(() -> scanner.scan(file, ARCHIVE, RowReader.RowGroups.ALL, null, _ -> {}))
-                .doesNotThrowAnyException();
+        return Tables.load(path);
     }
 
     private Scan scan(TestFile file, RowScanner.RowFilter filter) throws FileFault {
+        return scan(file.segment(), filter);
+    }
+
+    private Scan scan(MemorySegment file, RowScanner.RowFilter filter) throws FileFault {
         List<Long> hashes = new ArrayList<>();
         RowScanner.Result result =
-                scanner.scan(FileContent.of(file.segment()), ARCHIVE, RowReader.RowGroups.ALL, filter, batch -> {
+                scanner.scan(FileContent.of(file), ARCHIVE, RowReader.RowGroups.ALL, filter, batch -> {
                     for (int word = 0; word < 2 * batch.size(); word++) {
                         hashes.add(batch.hashes()[word]);
                     }

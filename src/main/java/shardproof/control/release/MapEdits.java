@@ -81,7 +81,8 @@ public final class MapEdits {
                 && before.typeOf(before.shardColumn()) == after.typeOf(after.shardColumn());
     }
 
-    private static Placing.@Nullable Move move(Placing from, byte @Nullable [] fromMap, Job job, byte @Nullable [] map, EvidenceStore evidence) {
+    private static Placing.@Nullable Move move(
+            Placing from, byte @Nullable [] fromMap, Job job, byte @Nullable [] map, EvidenceStore evidence) {
         if (from.equals(Placing.of(job))) {
             return new Placing.Move(from, Set.of(), Set.of());
         }

@@ -151,7 +151,10 @@ public final class Codecs implements AutoCloseable {
                 while (block.byteSize() > 0 || (out.byteSize() == 0 && in.byteSize() > 0)) {
                     MemorySegment piece = in.asSlice(Integer.BYTES, in.get(BIG_INT, 0));
                     in = in.asSlice(Integer.BYTES + piece.byteSize());
-                    block = block.asSlice(lz4().decompress(piece, block));
+                    // After a large write, Hadoop ends with an empty block, which reads as a piece without bytes.
+                    if (piece.byteSize() > 0 || block.byteSize() > 0) {
+                        block = block.asSlice(lz4().decompress(piece, block));
+                    }
                 }
             }
             return out.byteSize() == 0;

@@ -15,6 +15,10 @@ sealed interface ColumnPlan {
      */
     record Flat(int leaf, Conversion conversion, @Nullable Conversion lenient) implements ColumnPlan {}
 
-    /** Plans each of the column's leaves as if it stood alone. */
-    record Nested(String name, List<Flat> leaves, NestedNode root) implements ColumnPlan {}
+    /**
+     * Plans each of the column's leaves as if it stood alone.
+     *
+     * @param holdsLaterRows whether a row that does not fit is a fault only once it is asked for
+     */
+    record Nested(String name, List<Flat> leaves, NestedNode root, boolean holdsLaterRows) implements ColumnPlan {}
 }

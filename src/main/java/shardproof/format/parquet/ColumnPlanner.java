@@ -71,7 +71,7 @@ record ColumnPlanner(Schema schema, Writer writer, ReadOptions options, Set<Stri
         }
         Pairing pairing = new Pairing(field, differences);
         NestedNode root = pairing.node(shape, column);
-        return new ColumnPlan.Nested(field.name(), List.of(pairing.leaves), root);
+        return new ColumnPlan.Nested(field.name(), List.of(pairing.leaves), root, options.holdsLaterRows());
     }
 
     private ColumnPlan.Flat flat(int leaf, Column column) {
@@ -118,7 +118,17 @@ record ColumnPlanner(Schema schema, Writer writer, ReadOptions options, Set<Stri
                     shape.repeated().repetition(),
                     firstLeaf,
                     shape.field().endLeaf() - top.firstLeaf(),
-                    children);
+                    children,
+                    unlisted(kind == NestedNode.Kind.STRUCT ? shape.parts() : List.of(), column));
+        }
+
+        /** No type fits such a field, so it is paired with one that only lets its NULLs be read. */
+        private NestedNode[] unlisted(List<Shape> fields, Column struct) {
+            List<String> listed = Column.names(struct.children());
+            return fields.stream()
+                    .filter(part -> !listed.contains(part.field().name()))
+                    .map(part -> node(part, new Column(part.field().name(), ColumnType.BYTES)))
+                    .toArray(NestedNode[]::new);
         }
 
         /** None if the type does not fit. */
@@ -158,7 +168,7 @@ record ColumnPlanner(Schema schema, Writer writer, ReadOptions options, Set<Stri
                     stored.stream().filter(name -> !listed.contains(name)).toList();
             List<String> lacking =
                     listed.stream().filter(name -> !stored.contains(name)).toList();
-            if (!unlisted.isEmpty()) {
+            if (!unlisted.isEmpty() && !options.holdsLaterRows()) {
                 differences.add(place + " has " + ColumnMatch.quote(unlisted) + ", which its type does not list");
             }
             if (!lacking.isEmpty()) {

@@ -2,6 +2,7 @@ package shardproof.format.parquet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -17,7 +18,7 @@ import tools.jackson.core.json.JsonReadFeature;
  */
 final class JsonSyntax {
     private static final JsonFactory PARSERS = JsonFactory.builder()
-            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS, JsonReadFeature.ALLOW_TRAILING_COMMA)
+            .enable(JsonReadFeature.ALLOW_TRAILING_COMMA)
             .disable(TokenStreamFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxNestingDepth(100_000)
@@ -27,11 +28,16 @@ final class JsonSyntax {
                     .build())
             .build();
 
+    /** Only where a value could stand. Inside a string, a digit in its place changes nothing. */
+    private static final Pattern NOT_FINITE =
+            Pattern.compile("(?i)(?<![^\\s\\[:,])-?(?:nan|inf|infinity)(?![^\\s\\]},])");
+
     private JsonSyntax() {}
 
     static boolean isValid(StoredValues values, int count) {
         for (int i = 0; i < count; i++) {
-            if (!isValid(new String(values.data, values.offsets[i], values.lengths[i], UTF_8))) {
+            String text = new String(values.data, values.offsets[i], values.lengths[i], UTF_8);
+            if (!isValid(text) && !isValid(NOT_FINITE.matcher(text).replaceAll("0"))) {
                 return false;
             }
         }
@@ -43,10 +49,7 @@ final class JsonSyntax {
             boolean escapes = text.contains("\\u");
             do {
                 JsonToken token = parser.nextToken();
-                if (token == null
-                        || (token == JsonToken.VALUE_NUMBER_FLOAT
-                                && parser.getString().startsWith("+"))
-                        || (escapes && holdsHalfASurrogatePair(parser.getString()))) {
+                if (token == null || (escapes && holdsHalfASurrogatePair(parser.getString()))) {
                     return false;
                 }
             } while (!parser.streamReadContext().inRoot());

@@ -97,6 +97,17 @@ final class LeafCursor {
         entry++;
     }
 
+    /** Passes over the entries of one value, which lies in lists that repeat up to the level {@code depth}. */
+    void passValue(int repetition, int depth) throws FileFault {
+        definition(repetition);
+        do {
+            moveTo(entry + 1);
+            if (entry == entries && chunk.hasEntries()) {
+                fill();
+            }
+        } while (entry < entries && window.repetitions[entry] > depth);
+    }
+
     void copyValue(Encoder out) {
         int start = out.size();
         try {

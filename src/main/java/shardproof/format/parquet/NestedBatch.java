@@ -49,7 +49,16 @@ final class NestedBatch {
     /** A column's rows, as the elements of a list. */
     static NestedBatch ofRows(NestedNode root, LeafCursor[] leaves) {
         NestedNode rows = new NestedNode(
-                NestedNode.Kind.REPEATED, root.column(), "", 0, 0, 0, 0, leaves.length, new NestedNode[] {root});
+                NestedNode.Kind.REPEATED,
+                root.column(),
+                "",
+                0,
+                0,
+                0,
+                0,
+                leaves.length,
+                new NestedNode[] {root},
+                new NestedNode[0]);
         return new NestedBatch(rows, leaves, new int[0]);
     }
 
@@ -69,6 +78,7 @@ final class NestedBatch {
             children[i] = new NestedBatch(node.children()[i], leaves, filled);
         }
         mismatched = node.kind() == NestedNode.Kind.MISMATCH
+                || node.unlisted().length > 0
                 || Arrays.stream(children).anyMatch(child -> child.mismatched);
         int room = children.length > 0 ? BATCH_ROWS + 1 : 0;
         tags = new int[room];

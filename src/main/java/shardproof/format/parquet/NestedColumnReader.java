@@ -5,6 +5,9 @@ import static shardproof.format.RowReader.BATCH_ROWS;
 
 import com.google.common.annotations.VisibleForTesting;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.format.ColumnValues;
@@ -42,6 +45,9 @@ final class NestedColumnReader implements ColumnReader {
 
     /** Where each assembled row starts in {@link #out}, and then where the last one ends. */
     private final int[] starts = new int[BATCH_ROWS + 1];
+
+    /** Why an assembled row, which then stands as NULL, does not fit the job's type. */
+    private final NavigableMap<Integer, FileFault> unfit = new TreeMap<>();
 
     private int assembled;
     private int handedOut;
@@ -131,7 +137,18 @@ final class NestedColumnReader implements ColumnReader {
     }
 
     @Override
-    public ColumnValues values(int rows, ColumnVector vector) {
+    public ColumnValues values(int rows, ColumnVector vector) throws FileFault {
+        return values(rows, vector, null);
+    }
+
+    @Override
+    public ColumnValues values(int rows, ColumnVector vector, boolean @Nullable [] leftOut) throws FileFault {
+        for (Map.Entry<Integer, FileFault> row :
+                unfit.subMap(handedOut, handedOut + rows).entrySet()) {
+            if (leftOut == null || !leftOut[row.getKey() - handedOut]) {
+                throw row.getValue().inColumn(requireNonNull(plan).name(), nextRow - assembled + row.getKey());
+            }
+        }
         StoredValues slices = context.values;
         byte[] bytes = out.array();
         int count = 0;
@@ -177,10 +194,15 @@ final class NestedColumnReader implements ColumnReader {
             usualBytes = 0;
         }
         out.clear();
+        unfit.clear();
         assembled = 0;
         handedOut = 0;
         do {
-            value(rows.children[0], 0, 0);
+            value(rows.children[0], 0, 0, 0);
+            if (unfit.containsKey(assembled)) {
+                out.truncate(starts[assembled]);
+                out.putNull();
+            }
             count();
             int start = out.size();
             starts[++assembled] = start;
@@ -203,15 +225,28 @@ final class NestedColumnReader implements ColumnReader {
      *
      * @param repetition the level that the value's first entry has in each of its leaves
      * @param least the definition level at which the value's parent was found to hold it
+     * @param depth the repetition level of the innermost list that holds the value
      */
-    private void value(NestedBatch part, int repetition, int least) throws FileFault {
+    private void value(NestedBatch part, int repetition, int least, int depth) throws FileFault {
         NestedNode node = part.node;
         LeafCursor first = leaves[node.firstLeaf()];
         int definition = first.definition(repetition);
         if (definition < node.defined()) {
             putNull(node, repetition, definition, least);
         } else if (node.kind() == NestedNode.Kind.VALUE) {
-            first.copyValue(out);
+            int start = out.size();
+            try {
+                first.copyValue(out);
+            } catch (InvalidValueException e) {
+                noteUnfit(e);
+                out.truncate(start);
+                out.putNull();
+                passValue(node, repetition, depth);
+            }
+        } else if (node.kind() == NestedNode.Kind.MISMATCH) {
+            noteUnfit(Conversion.mismatch(node.storedAs(), node.column()));
+            out.putNull();
+            passValue(node, repetition, depth);
         } else {
             group(part, first, repetition, definition);
         }
@@ -227,9 +262,6 @@ final class NestedColumnReader implements ColumnReader {
 
     private void group(NestedBatch part, LeafCursor first, int repetition, int definition) throws FileFault {
         NestedNode node = part.node;
-        if (node.kind() == NestedNode.Kind.MISMATCH) {
-            throw Conversion.mismatch(node.storedAs(), node.column());
-        }
         out.begin(node.column().type());
         if (definition < node.filled()) {
             skipAbsent(node, repetition, definition);
@@ -237,7 +269,10 @@ final class NestedColumnReader implements ColumnReader {
             int level = repetition;
             do {
                 for (NestedBatch child : part.children) {
-                    value(child, level, node.filled());
+                    value(child, level, node.filled(), node.repetition());
+                }
+                for (NestedNode field : node.unlisted()) {
+                    passUnlisted(field, level, node);
                 }
                 if (node.kind() == NestedNode.Kind.REPEATED) {
                     part.appendElements(mostAtOnce, BATCH_BYTES, out);
@@ -246,7 +281,42 @@ final class NestedColumnReader implements ColumnReader {
                 level = node.repetition();
             } while (node.kind() == NestedNode.Kind.REPEATED && first.repeats(level));
         }
-        out.end();
+        try {
+            out.end();
+        } catch (InvalidValueException e) {
+            noteUnfit(e);
+        }
+    }
+
+    private void passUnlisted(NestedNode field, int repetition, NestedNode struct) throws FileFault {
+        int definition = leaves[field.firstLeaf()].definition(repetition);
+        if (definition < struct.filled()) {
+            throw LeafCursor.disagreement();
+        }
+        if (definition < field.defined()) {
+            skipAbsent(field, repetition, definition);
+            return;
+        }
+        unfit.computeIfAbsent(
+                assembled,
+                _ -> FileFault.of(
+                        Code.COLUMNS_DIFFER,
+                        "a struct has a value in the field %s, which its type in `columns` does not list",
+                        FileFault.quote(field.column().name())));
+        passValue(field, repetition, struct.repetition());
+    }
+
+    private void noteUnfit(InvalidValueException cause) {
+        if (!requireNonNull(plan).holdsLaterRows()) {
+            throw cause;
+        }
+        unfit.computeIfAbsent(assembled, _ -> new FileFault(Code.VALUE_INVALID, String.valueOf(cause.getMessage())));
+    }
+
+    private void passValue(NestedNode node, int repetition, int depth) throws FileFault {
+        for (int leaf = node.firstLeaf(); leaf < node.endLeaf(); leaf++) {
+            leaves[leaf].passValue(repetition, depth);
+        }
     }
 
     /** A NULL or an empty list has one entry in each of its leaves. */

@@ -10,6 +10,7 @@ import shardproof.row.Column;
  * @param repetition the level of each further element of a list, or entry of a map
  * @param firstLeaf the leaves below it, counted from the column's first
  * @param children in the order of their encoding
+ * @param unlisted a struct's fields that the job's type lacks, and that must be NULL in every compared row
  */
 @SuppressWarnings("ArrayRecordComponent") // It is never compared, and the array is walked for every value.
 record NestedNode(
@@ -21,7 +22,8 @@ record NestedNode(
         int repetition,
         int firstLeaf,
         int endLeaf,
-        NestedNode[] children) {
+        NestedNode[] children,
+        NestedNode[] unlisted) {
     enum Kind {
         VALUE,
         STRUCT,

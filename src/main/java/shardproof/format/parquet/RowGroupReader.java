@@ -4,10 +4,12 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static shardproof.format.RowReader.BATCH_ROWS;
 
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.format.ColumnValues;
@@ -17,6 +19,7 @@ import shardproof.format.RowReader;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
 import shardproof.row.ColumnVector;
+import shardproof.row.Encoding;
 
 /** Cuts row groups into batches, each as long as every column can give at once. */
 final class RowGroupReader implements RowReader.Batch {
@@ -257,16 +260,13 @@ final class RowGroupReader implements RowReader.Batch {
 
     private void checkFolder(String name, ColumnVector values) throws FileFault {
         byte[] encoded = requireNonNull(path.unbound().get(name));
-        boolean same = encoded.length > 0;
-        if (same) {
-            ColumnVector expected = new ColumnVector(values.type(), 1);
-            expected.repeat(encoded, 1);
-            for (int row = 0; row < size; row++) {
-                same &= values.same(row, expected, 0);
+        ColumnVector expected = new ColumnVector(values.type(), 1);
+        for (int at = 0; at < encoded.length; at += Encoding.length(encoded, at)) {
+            expected.clear();
+            expected.repeat(Arrays.copyOfRange(encoded, at, at + Encoding.length(encoded, at)), 1);
+            if (IntStream.range(0, size).allMatch(row -> values.same(row, expected, 0))) {
+                return;
             }
-        }
-        if (same) {
-            return;
         }
         String cause = "a folder in the file's path is named after it, and a row holds another value than that folder.";
         if (!context.isArchive()) {

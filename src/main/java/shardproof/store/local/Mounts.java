@@ -25,6 +25,7 @@ record Mounts(List<Mount> mounts) {
     private static final Path TABLE = Path.of("/proc/self/mountinfo");
     private static final Pattern OCTAL_ESCAPE = Pattern.compile("\\\\([0-7]{3})");
     private static final Pattern OVERLAY_LAYERS = Pattern.compile("(?:^|,)(?:lowerdir\\+?|upperdir)=([^,]*)");
+    private static final Pattern VOLATILE = Pattern.compile("(?:^|,)(?:fsync=)?volatile(?:,|$)");
 
     /** @param root the folder of the file system that is seen at {@code point}; a bind mount has one below the top */
     record Mount(String device, String root, String point, String type, String source, String options) {
@@ -87,7 +88,16 @@ record Mounts(List<Mount> mounts) {
     }
 
     Optional<String> memoryMount(String folder) {
-        return find(folder, Mount::isInMemory);
+        return find(folder, mount -> mount.isInMemory() || isFleetingOverlay(mount));
+    }
+
+    /** A volatile overlay ignores every sync. A container's layers have its host's paths, which mean nothing here. */
+    private boolean isFleetingOverlay(Mount mount) {
+        return (mount.type.equals("overlay") && VOLATILE.matcher(mount.options).find())
+                || layers(mount)
+                        .filter(layer -> Files.isDirectory(Path.of(layer)))
+                        .anyMatch(
+                                layer -> holder(layer).filter(Mount::isInMemory).isPresent());
     }
 
     /** The point of the first mount of a kind that holds the folder or lies below it. */

@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An enabled rule of a bucket that deletes current objects. A part of a filter that is not known here is left out, so
+ * A rule of a bucket that deletes current objects. A part of a filter that is not known here is left out, so
  * the rule can only seem to cover more than it does.
  *
  * @param tags all of which an object must have
@@ -27,8 +27,12 @@ record LifecycleRule(
         @Nullable Duration age,
         @Nullable Instant date) {
 
-    /** Reads an answer to GetBucketLifecycleConfiguration. */
-    static List<LifecycleRule> parseAll(XmlElement root) throws RetryableException {
+    /**
+     * Reads an answer to GetBucketLifecycleConfiguration.
+     *
+     * @param evenDisabled for a store on which a rule goes on covering the files that were written while it was enabled
+     */
+    static List<LifecycleRule> parseAll(XmlElement root, boolean evenDisabled) throws RetryableException {
         // SeaweedFS calls the root Lifecycle. A store that does not know the request answers with a listing.
         if (!root.name().startsWith("Lifecycle")) {
             throw new RetryableException("S3 sent " + root.name() + " in place of lifecycle rules");
@@ -38,7 +42,7 @@ record LifecycleRule(
             for (XmlElement rule : root.all("Rule").toList()) {
                 // Google's rules, for one, have another form, and no status.
                 String status = rule.text("Status").orElseThrow(() -> new IllegalArgumentException("no status"));
-                if (!status.equals("Disabled")) {
+                if (evenDisabled || !status.equals("Disabled")) {
                     rule.all("Expiration")
                             .map(expiration -> parse(rule, expiration))
                             .filter(parsed -> parsed.age != null || parsed.date != null)

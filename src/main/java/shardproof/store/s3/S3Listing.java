@@ -1,10 +1,12 @@
 package shardproof.store.s3;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import shardproof.store.BlindSpot;
 import shardproof.store.Listing;
 import shardproof.store.PathRange;
 import shardproof.store.Storage;
@@ -36,6 +38,13 @@ final class S3Listing implements Listing {
     public void visitWithStorage(String folder, PathRange range, BiPredicate<StoredFile, Storage> visitor)
             throws IOException {
         visit(folder, range, WITH_RESTORE_STATUS, entry -> visitor.test(entry.file(), entry.storage()));
+    }
+
+    @Override
+    public List<BlindSpot> blindSpots(String folder, PathRange range, List<String> shown, Predicate<String> matters)
+            throws IOException {
+        PathRange within = range.within(folder);
+        return within == null ? List.of() : new BlindSpots(client, S3Path.parse(folder), within, shown, matters).find();
     }
 
     private void visit(String folder, PathRange range, Map<String, String> headers, Predicate<Entry> visitor)

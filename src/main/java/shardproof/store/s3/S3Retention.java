@@ -46,7 +46,7 @@ final class S3Retention implements Retention {
                 XmlElement configuration =
                         XmlElement.parse(client.send(request, null).body());
                 requireNoRemovedRule(bucket, configuration);
-                return LifecycleRule.parseAll(configuration);
+                return LifecycleRule.parseAll(configuration, client.vendor(bucket) == Vendor.SEAWEEDFS);
             });
         } catch (NoSuchFileException e) {
             rules = List.of();

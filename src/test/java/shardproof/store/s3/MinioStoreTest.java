@@ -6,7 +6,6 @@ import java.io.IOException;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import shardproof.common.KnownBug;
-import shardproof.store.PathRange;
 import shardproof.store.S3Server;
 
 @Tag("slow")
@@ -18,11 +17,12 @@ class MinioStoreTest extends S3Contract {
     }
 
     @Test
-    @KnownBug("MinIO shows no client the key a/b while an object a exists")
-    void listsAFolderThatHasAnObjectsName() throws IOException {
-        write("a/b", "x");
-        write("a", "x");
+    @KnownBug(
+            "MinIO hides the folder t.parquet/ behind a file t.parquet, and without a _SUCCESS in it nothing shows that")
+    void listsOrNamesAFolderThatHasADataFilesName() throws IOException {
+        write("t.parquet/x", "x");
+        write("t.parquet", "x");
 
-        assertThat(names(PathRange.ALL)).containsExactly("a", "a/b");
+        assertThat(isListedOrNamed("t.parquet/x")).isTrue();
     }
 }

@@ -54,6 +54,14 @@ abstract class S3Contract extends StoreContract {
         return server.root() + UUID.randomUUID() + "/";
     }
 
+    /** Whether a listing shows the file, or else a blind spot that holds it. */
+    boolean isListedOrNamed(String name) throws IOException {
+        List<String> shown = list(PathRange.ALL).stream().map(StoredFile::path).toList();
+        return shown.contains(folder + name)
+                || store.listing().blindSpots(folder, PathRange.ALL, shown, _ -> true).stream()
+                        .anyMatch(spot -> (folder + name).startsWith(spot.folder()));
+    }
+
     @Test
     void visitsFolderMarkersLikeAnyFile() throws IOException {
         List.of("a/", "a/x", "a-1/x", "b/", "c_$folder$").forEach(name -> write(name, ""));

@@ -3,7 +3,9 @@ package shardproof.store.s3;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import shardproof.common.KnownBug;
@@ -19,29 +21,35 @@ class SeaweedFsStoreTest extends S3Contract {
     }
 
     @Test
-    @KnownBug("SeaweedFS lists no folder that is named like its own")
-    void listsFoldersOfAnyName() throws IOException {
-        List<String> written = List.of("a.versions/x", "b/.uploads/x");
-        writeAll(written);
+    @KnownBug("SeaweedFS lists no folder whose name ends in .versions, and nothing shows that there is one")
+    void listsOrNamesAFolderThatIsNamedLikeItsVersions() throws IOException {
+        writeAll(List.of("a.versions/x", "b"));
 
-        assertThat(names(PathRange.ALL)).isEqualTo(written);
+        assertThat(isListedOrNamed("a.versions/x")).isTrue();
     }
 
     @Test
-    @KnownBug("SeaweedFS keeps the lifetime of a disabled rule on its files, and no request shows it")
-    void aFileThatWasWrittenUnderARuleStillExpires() throws IOException {
+    void aFileThatWasWrittenUnderADisabledRuleStillExpires() throws IOException {
+        assertThat(expiryAfterChanging("Enabled", "Disabled")).isNotNull();
+    }
+
+    @Test
+    @KnownBug("SeaweedFS keeps the lifetime of a replaced rule on its files, and no request shows it")
+    void aFileThatWasWrittenUnderAReplacedRuleStillExpires() throws IOException {
+        assertThat(expiryAfterChanging("old/", "other/")).isNotNull();
+    }
+
+    private @Nullable Instant expiryAfterChanging(String before, String after) throws IOException {
         String rule = """
-                <LifecycleConfiguration><Rule><ID>tidy</ID><Status>%s</Status><Filter><Prefix>old/</Prefix></Filter>
+                <LifecycleConfiguration><Rule><ID>tidy</ID><Status>Enabled</Status><Filter><Prefix>old/</Prefix></Filter>
                 <Expiration><Days>10</Days></Expiration></Rule></LifecycleConfiguration>""";
         try (BucketAdmin admin = new BucketAdmin(server)) {
             folder = admin.create();
-            admin.configure(folder, "lifecycle", rule.formatted("Enabled"));
+            admin.configure(folder, "lifecycle", rule);
             write("old/x", "x");
-            admin.configure(folder, "lifecycle", rule.formatted("Disabled"));
+            admin.configure(folder, "lifecycle", rule.replace(before, after));
         }
-
-        assertThat(store.retention(folder).expires(list(PathRange.ALL).getFirst()))
-                .isNotNull();
+        return store.retention(folder).expires(list(PathRange.ALL).getFirst());
     }
 
     @Test

@@ -1,0 +1,83 @@
+package shardproof.store.s3;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.net.URLDecoder;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import shardproof.store.PathRange;
+
+/** The latest version of each key, which unlike a listing also shows the keys that were deleted. */
+final class S3Versions {
+    record Latest(String path, boolean deleted) {}
+
+    private final S3Client client;
+
+    S3Versions(S3Client client) {
+        this.client = client;
+    }
+
+    /** False if the bucket says that it never kept versions. */
+    boolean mayBeKept(S3Path folder) throws IOException {
+        var request = new S3Request("GET", new S3Path(folder.bucket(), ""), Map.of("versioning", ""), Map.of(), null);
+        try {
+            return ask(request, "VersioningConfiguration")
+                    .text("Status")
+                    .filter(status -> !status.isEmpty())
+                    .isPresent();
+        } catch (S3Error.Rejected e) {
+            return true;
+        }
+    }
+
+    /** Visits the keys that the range may hold. */
+    void visit(S3Path folder, PathRange range, Consumer<Latest> visitor) throws IOException {
+        String after = range.after();
+        String upTo = range.upTo();
+        Map<String, String> marker = after == null
+                ? Map.of()
+                : Map.of("key-marker", S3Path.parse(after).key());
+        Set<Map<String, String>> asked = new HashSet<>();
+        while (asked.add(marker)) {
+            Map<String, String> query = new HashMap<>(marker);
+            query.putAll(Map.of("versions", "", "encoding-type", "url", "prefix", folder.key()));
+            XmlElement page = ask(
+                    new S3Request("GET", new S3Path(folder.bucket(), ""), query, Map.of(), null), "ListVersionsResult");
+            UnaryOperator<String> decode = page.text("EncodingType").orElse("").equals("url")
+                    ? key -> URLDecoder.decode(key, UTF_8)
+                    : key -> key;
+            List<Latest> keys = Stream.concat(page.all("Version"), page.all("DeleteMarker"))
+                    .filter(version -> version.text("IsLatest").orElse("").equals("true"))
+                    .map(version -> new Latest(
+                            folder.root() + decode.apply(version.text("Key").orElse("")),
+                            version.name().equals("DeleteMarker")))
+                    .toList();
+            keys.stream().filter(key -> range.mayHold(key.path())).forEach(visitor);
+            if (!page.text("IsTruncated").orElse("").equals("true")
+                    || (upTo != null && keys.stream().anyMatch(key -> PathRange.precedes(upTo, key.path())))) {
+                return;
+            }
+            marker = Map.of(
+                    "key-marker", decode.apply(page.text("NextKeyMarker").orElse("")),
+                    "version-id-marker", page.text("NextVersionIdMarker").orElse(""));
+        }
+        throw new IOException(folder + ": S3's listing of versions does not advance");
+    }
+
+    private XmlElement ask(S3Request request, String root) throws IOException {
+        return client.retries(request.path()).run(() -> {
+            XmlElement answer = XmlElement.parse(client.send(request, null).body());
+            if (!answer.name().equals(root)) {
+                throw new RetryableException("S3 sent " + answer.name() + " in place of " + root);
+            }
+            return answer;
+        });
+    }
+}

@@ -1,0 +1,169 @@
+package shardproof.store.s3;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import shardproof.common.Code;
+import shardproof.common.Parallel;
+import shardproof.common.Refusal;
+import shardproof.job.JobFile;
+import shardproof.job.Layout;
+import shardproof.job.ListingCheck;
+import shardproof.job.ListingRefusals;
+import shardproof.store.Listing;
+import shardproof.store.PathRange;
+import shardproof.store.S3Server;
+import shardproof.store.Store;
+import shardproof.store.Stores;
+
+/** Where a real server keeps files from every listing, the side is refused. Ordinary names and leftovers are not. */
+@Tag("slow")
+@Tag("tools")
+class BlindSpotsTest {
+    private static S3Server minio;
+    private static S3Server seaweedFs;
+
+    @TempDir
+    Path folder;
+
+    @BeforeAll
+    static void start() throws IOException {
+        minio = S3Server.minio();
+        seaweedFs = S3Server.seaweedFs();
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        minio.close();
+        seaweedFs.close();
+    }
+
+    /** Each case is the keys in the order of their writing, of which a minus deletes one, and the refused owners. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            arc/ws=0/a/b.parquet arc/ws=0/a | [-1]
+            arc/ws=0/a/b.parquet arc/ws=0/a -arc/ws=0/a | [-1]
+            arc/ws=0/t.parquet/part-0.parquet arc/ws=0/t.parquet/_SUCCESS arc/ws=0/t.parquet | [-1]
+            src/a/shard=1/x.parquet src/a/shard=1 src/b/shard=1/x.parquet | [1]
+            src/a/shard=1/x.parquet src/a src/b/shard=1/x.parquet | [0, 1]
+            src/a/shard=0/7/x.parquet src/a/shard=0/7 -src/a/shard=0/7 | [0]
+            src/a/shard=0/x.parquet src/a/shard=0/_SUCCESS src/a/shard=0/.x.crc src/a/shard=0/ src/a/shard=0_$folder$ | []
+            src/a/README src/notes.txt src/LOGS src/a/shard=0/LOGS src/_started arc/ws=0/LOGS | []
+            arc/ws=0/000000_0 arc/ws=0/20270107_101500_00001_abcde_1 arc/ws=0/part-00000 arc/ws=0/t.snappy.parquet | []
+            arc/ws=0/t.parquet -arc/ws=0/t.parquet arc/README -arc/README | []
+            """)
+    void minioHidesAFolderBehindAnObjectOfItsName(String keys, String refused) throws IOException {
+        try (Store store = Stores.open(minio.environment())) {
+            String bucket = bucket(minio, keys.contains(" -"));
+            for (String key : keys.split(" ", -1)) {
+                if (key.startsWith("-")) {
+                    store.delete(bucket + key.substring(1));
+                } else {
+                    write(store, bucket + key);
+                }
+            }
+            assertThat(refusals(store, bucket).keySet()).hasToString(refused);
+        }
+    }
+
+    @Test
+    void minioShowsADeletedObjectAfterManyPagesOfVersions() throws IOException {
+        try (Store store = Stores.open(minio.environment())) {
+            String bucket = bucket(minio, true);
+            Parallel.map(IntStream.range(0, 1100).boxed().toList(), 8, number -> {
+                return write(store, bucket + "arc/ws=0/a b+c=é/part-" + number + ".parquet");
+            });
+            assertThat(refusals(store, bucket)).isEmpty();
+            store.delete(write(store, bucket + "arc/ws=0/z"));
+            assertThat(refusals(store, bucket)).containsOnlyKeys(-1);
+        }
+    }
+
+    @Test
+    void seaweedFsHidesAFolderThatIsNamedLikeItsUploads() throws IOException {
+        try (Store store = Stores.open(seaweedFs.environment())) {
+            String bucket = bucket(seaweedFs, false);
+            for (String key : List.of("src/a/shard=0/x", "src/a/shard=1/b/x", "src/a/shard=1/c/x", "arc/ws=0/x")) {
+                write(store, bucket + key);
+            }
+            assertThat(refusals(store, bucket)).isEmpty();
+            write(store, bucket + "src/a/shard=1/.uploads/x");
+            assertThat(refusals(store, bucket)).containsOnlyKeys(1);
+        }
+    }
+
+    @Test
+    void seaweedFsHidesTheKeysBehindManyDeletedOnes() throws IOException {
+        try (Store store = Stores.open(seaweedFs.environment())) {
+            String bucket = bucket(seaweedFs, true);
+            String files = bucket + "arc/ws=0/";
+            write(store, files + "a");
+            write(store, files + "z");
+            deleteMany(store, files, 0, 1100);
+            assertThat(refusals(store, bucket)).isEmpty();
+            deleteMany(store, files, 1100, 20_100);
+            assertThat(refusals(store, bucket).get(-1).reason()).contains(files + "z");
+        }
+    }
+
+    /** The deletion of an absent key leaves a marker too. */
+    private static void deleteMany(Store store, String files, int from, int to) throws IOException {
+        Parallel.map(IntStream.range(from, to).boxed().toList(), 8, number -> {
+            store.delete(files + "m" + number);
+            return number;
+        });
+    }
+
+    private static String bucket(S3Server server, boolean versioned) throws IOException {
+        try (BucketAdmin admin = new BucketAdmin(server)) {
+            String bucket = admin.create();
+            if (versioned) {
+                admin.enableVersioning(bucket);
+            }
+            return bucket;
+        }
+    }
+
+    private static String write(Store store, String path) throws IOException {
+        store.write(path, MemorySegment.ofArray(new byte[0]), Store.Durability.SYNCED);
+        return path;
+    }
+
+    private Map<Integer, Refusal> refusals(Store store, String bucket) throws IOException {
+        Layout layout = new Layout(JobFile.load(Files.writeString(folder.resolve("job.yaml"), """
+                        name: j
+                        columns: {ws: int}
+                        key: [ws]
+                        shards: {count: 2, column: ws, rule: modulo}
+                        source: {path: '%1$ssrc/{*}/shard={shard}/', skip: [LOGS]}
+                        archive: {path: '%1$sarc/ws={ws}/', skip: [LOGS]}
+                        """.formatted(bucket)))
+                .job());
+        var all = new ListingRefusals();
+        for (String top : layout.roots()) {
+            Listing listing = store.listing();
+            List<String> shown = new ArrayList<>();
+            listing.visit(top, PathRange.ALL, file -> shown.add(file.path()));
+            var check = new ListingCheck(layout, store);
+            check.findBlindSpots(listing, top, PathRange.ALL, shown);
+            all.add(check.finish(top, false));
+        }
+        Map<Integer, Refusal> refusals = all.byOwner();
+        assertThat(refusals.values()).allMatch(refusal -> refusal.code() == Code.PATH_HIDDEN);
+        return refusals;
+    }
+}
