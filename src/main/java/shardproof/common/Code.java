@@ -34,6 +34,7 @@ public enum Code {
     STORE_UNAVAILABLE("store-unavailable"),
     CREDENTIALS("credentials"),
     WORK_STORE("work-store"),
+    CONTROL_FULL("control-full"),
     RESULTS_INCONSISTENT("results-inconsistent"),
 
     // Released rows

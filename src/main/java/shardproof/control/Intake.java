@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Reply;
@@ -17,6 +18,7 @@ import shardproof.control.service.JobExport;
 import shardproof.control.session.Alarms;
 import shardproof.control.session.Appender;
 import shardproof.control.session.Environment;
+import shardproof.control.session.HeapBudget;
 import shardproof.job.Job;
 import shardproof.job.Layout;
 import shardproof.ledger.Command;
@@ -31,7 +33,17 @@ import shardproof.task.JobContext;
 import shardproof.workstore.EvidenceStore;
 
 /** Brings jobs into the ledger and out of it. All that a client hands in is checked before it is committed. */
-record Intake(Environment environment, Ledger ledger, Log log, EvidenceStore evidence, Alarms alarms) {
+record Intake(
+        Environment environment,
+        Ledger ledger,
+        Log log,
+        EvidenceStore evidence,
+        Alarms alarms,
+        AtomicLong pendingBytes) {
+    Intake(Environment environment, Ledger ledger, Log log, EvidenceStore evidence, Alarms alarms) {
+        this(environment, ledger, log, evidence, alarms, new AtomicLong());
+    }
+
     /** Records the job, and returns the number of its run. */
     CompletableFuture<Long> submit(String caller, Request.Verify request, @Nullable String name) {
         Outcome earlier = ledger.answerTo(name);
@@ -45,14 +57,27 @@ record Intake(Environment environment, Ledger ledger, Log log, EvidenceStore evi
         if (kept != null && kept.temporary()) {
             throw new BadInputException("the name " + job.name() + " is in use by an audit");
         }
-        return admit(job, request.map())
+        return withRoomFor(job, () -> admit(job, request.map())
                 .thenCompose(admitted -> offLoop(() -> MapEdits.moves(kept, job, request.map(), evidence)))
                 .thenCompose(moves -> {
                     String hashKey =
                             Base64.getEncoder().encodeToString(environment.randomBytes(RowScanner.HASH_KEY_BYTES));
                     return append(
                             new Command.Submit(new JobContext(environment.randomId(), job, hashKey), run, moves), name);
-                });
+                }));
+    }
+
+    /** Counts the job's memory as taken until the ledger has it, so that jobs which come at once cannot share the last room. */
+    private <T> CompletableFuture<T> withRoomFor(Job job, Supplier<CompletableFuture<T>> commit) {
+        HeapBudget budget = new HeapBudget(ledger);
+        String refusal = budget.refusal(job, pendingBytes.get());
+        if (refusal != null) {
+            throw new BadInputException(refusal);
+        }
+        long bytes = Math.max(0, budget.growth(job));
+        CompletableFuture<T> committed = commit.get();
+        pendingBytes.addAndGet(bytes);
+        return committed.whenComplete((_, _) -> pendingBytes.addAndGet(-bytes));
     }
 
     /** The export's own id is not used: an id names a folder of the work store that will be emptied. */

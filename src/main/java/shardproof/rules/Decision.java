@@ -7,6 +7,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
+import shardproof.common.Shared;
 import shardproof.job.Job;
 import shardproof.manifest.Page;
 import shardproof.reconcile.Digest;
@@ -38,6 +39,7 @@ public record Decision(
 
     public Decision {
         code = code == null && verdict == Verdict.REFUSED ? Code.UNSPECIFIED : code;
+        statement = statement == null ? null : Shared.copyOf(statement);
     }
 
     public static Decision refused(int shard, long generation, Refusal refusal) {

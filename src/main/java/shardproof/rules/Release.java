@@ -2,6 +2,7 @@ package shardproof.rules;
 
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Shared;
 
 /**
  * The permission to delete a source, with all that it rested on.
@@ -22,7 +23,7 @@ public record Release(
 
     public Release {
         Objects.requireNonNull(basis);
-        Objects.requireNonNull(certificate);
+        certificate = Shared.copyOf(certificate);
         Objects.requireNonNull(receipt);
     }
 

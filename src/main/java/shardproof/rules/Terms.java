@@ -4,6 +4,7 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Shared;
 import shardproof.job.Job;
 import shardproof.job.SideSettings;
 import shardproof.row.Column;
@@ -30,12 +31,13 @@ public record Terms(
         SideSettings archiveSettings) {
 
     public Terms {
-        columns = List.copyOf(columns);
-        optional = List.copyOf(optional);
-        slots = List.copyOf(slots);
+        // A snapshot repeats these for each shard.
+        columns = Shared.copyOf(List.copyOf(columns));
+        optional = Shared.copyOf(List.copyOf(optional));
+        slots = Shared.copyOf(List.copyOf(slots));
         key = List.copyOf(key);
         Objects.requireNonNull(archivePath);
-        Objects.requireNonNull(archiveSettings);
+        archiveSettings = Shared.copyOf(archiveSettings);
     }
 
     public static Terms of(Job job, List<String> slots) {

@@ -16,7 +16,6 @@ import shardproof.api.Api;
 import shardproof.api.Request;
 import shardproof.common.BadInputException;
 import shardproof.common.Jvm;
-import shardproof.common.KnownBug;
 import shardproof.job.Job;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
@@ -38,7 +37,6 @@ class ManyJobsTest {
     }
 
     @Test
-    @KnownBug("a control node admits jobs until it runs out of memory")
     void aLeaderGoesOnOrRefusesAJob() throws Exception {
         assertThat(runsOutOfMemory(false)).as("the leader ran out of memory").isFalse();
     }

@@ -1,5 +1,6 @@
 package shardproof.control.verify;
 
+import com.google.common.collect.Collections2;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -15,6 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Request;
 import shardproof.api.UnavailableException;
+import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.control.listing.ChangeDetector;
 import shardproof.control.listing.Findings;
@@ -24,6 +27,7 @@ import shardproof.control.listing.ListingSnapshot;
 import shardproof.control.release.ReleaseCheck;
 import shardproof.control.release.ReleasedShard;
 import shardproof.control.session.Futures;
+import shardproof.control.session.HeapBudget;
 import shardproof.control.session.JobLog;
 import shardproof.control.session.ManifestInspector;
 import shardproof.control.session.Meter;
@@ -36,6 +40,7 @@ import shardproof.ledger.Run;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.Decision;
 import shardproof.task.Result;
+import shardproof.task.Task;
 
 /** Serves the runs that were waiting when it began, with as many {@link Round}s as their shards need. */
 public final class Verification {
@@ -133,11 +138,27 @@ public final class Verification {
                     lastListing = listing;
                     List<Integer> shards = open(listing.state());
                     Round round = new Round(session, detector, listing, meter, caller, afresh);
+                    requireRoom(listing, shards);
                     return housekeeping
                             .plan(listing, shards)
+                            // Another job may have planned its chunks meanwhile.
+                            .thenRun(() -> requireRoom(listing, shards))
                             .thenCompose(planned -> round.run(shards, listingTicks))
                             .thenCompose(done -> after(round));
                 });
+    }
+
+    /** A round that only bears out verdicts, or audits released shards, is never refused. */
+    private void requireRoom(ListingSnapshot listing, List<Integer> shards) {
+        JobState state = listing.state();
+        if (shards.stream().map(state::shard).allMatch(shard -> shard.standing() != null || shard.sourceIsReleased())) {
+            return;
+        }
+        String refusal = new HeapBudget(session.ledger)
+                .refusal(state, Collections2.transform(listing.chunks().values(), Task.Files::chunk));
+        if (refusal != null) {
+            throw new TaskFailedException(Result.Refused.of(new Refusal(Code.CONTROL_FULL, refusal)));
+        }
     }
 
     /** An audit needs only the archive, so it goes on without sources that are released and cannot be listed. */
@@ -165,8 +186,10 @@ public final class Verification {
                 .allMatch(shard -> shard.sourceFiles() == null && shard.decision() == null && shard.release() == null);
         if (pass != null && isNew && session.ledger.chunks(session.job.name()).isEmpty()) {
             Set<Integer> shards = Set.copyOf(scope);
+            var freeBytes = new AtomicLong(new HeapBudget(session.ledger).freeBytes());
             pass.tell(files -> {
-                if (files.list() != null && shards.contains(files.chunk().owner())) {
+                boolean fits = freeBytes.addAndGet(-HeapBudget.bytes(files.chunk())) >= 0;
+                if (fits && files.list() != null && shards.contains(files.chunk().owner())) {
                     session.scanAhead(files);
                 }
             });
