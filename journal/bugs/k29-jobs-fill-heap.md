@@ -1,11 +1,20 @@
-# Jobs add up until a control node runs out of memory
+# Control nodes run out of heap as jobs add up
 
 **Found by** the tester of clients, access and stress (a model).
 
-**How it shows.** A control node with a fifth of its usual heap exited with an `OutOfMemoryError` in the eighth job of 150 shards. It ran all 14 when each was forgotten.
+**How it showed.** A control node with a heap of 260 MB exited with an `OutOfMemoryError` in the eighth job of 150 shards and 990 columns.
 
-**Cause.** The ledger keeps every job on the heap, and a new job is admitted whatever room is left.
+**Cause.** The ledger keeps every job on the heap, and the leader admitted any job.
 
-**Open.** No fix has been tried.
+**Fix.** `HeapBudget` forecasts what each job takes once it is verified and released, from its job file, its chunks and its history, and holds the sum to half the heap.
+A new job that would pass that is refused at once. One whose listing shows too many files has its shards refused with `control-full`. Checks, releases, audits, bundles and restores never
+ask, and a kept job may always grow by an eighth, so that a repair is not refused. Equal statements and lists of columns are now shared, since a snapshot that was read back had up to three copies for each shard.
 
-**Test.** `ManyJobsTest.aLeaderGoesOnOrRefusesAJob`, which is marked as a known bug. It fills a heap of 80 MB with jobs that have long paths.
+**Rejected.** Measuring the heap in use: it differs between nodes and moments, and says nothing of what an admitted job will need later.
+
+**Cost.** The forecast errs high for small shards: about 13 KB each, and 2.7 KB a chunk, which is fitted to the 400 MB of a job of 120 million files. A heap of 1,300 MB takes one such job.
+
+**Left.** The leader goes by its own heap. Restores, audits of copies, a live archive's growth and the history can pass the budget. A listing is held whole before it is judged, so
+one job of several times too many files, or many large listings at once, can still exhaust the other half.
+
+**Tests.** `ManyJobsTest` and `FullServiceTest`.

@@ -1,18 +1,6 @@
-"""Known bugs of memory and of repeated work."""
+"""Known bugs of repeated work."""
 
-from story import STATE, expect, files_read, job, put, require, rows, run, verify
-
-
-def many_shards_exhaust_heap(trigger: bool) -> None:
-    """An archive file whose rows span many shards gets a verdict. Shards and heap are a fraction of the real case's."""
-    shards = 2000 if trigger else 50
-    content = [(workspace, 0, "text") for workspace in range(1_000_000)]
-    put("arc/part.parquet", content)
-    put("src/shard=0/part.parquet", content[::shards])
-    job(archive="arc/", shards=shards)
-    reply = run("verify", "job.yaml", "--shard", 0, "--json", *STATE, flags="-Xmx256m -XX:ActiveProcessorCount=2")
-    require("OutOfMemoryError" not in reply.stdout + reply.stderr, "equal sides end in an OutOfMemoryError")
-    expect(0, reply)
+from story import expect, files_read, job, put, require, rows, verify
 
 
 def repair_rescans_unchanged_files(trigger: bool) -> None:
@@ -29,4 +17,4 @@ def repair_rescans_unchanged_files(trigger: bool) -> None:
     require(read <= 5, f"the repair of 1 of 500 archive files had {read} files read")
 
 
-STORIES = [many_shards_exhaust_heap, repair_rescans_unchanged_files]
+STORIES = [repair_rescans_unchanged_files]

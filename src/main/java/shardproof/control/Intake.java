@@ -57,14 +57,18 @@ record Intake(
         if (kept != null && kept.temporary()) {
             throw new BadInputException("the name " + job.name() + " is in use by an audit");
         }
-        return withRoomFor(job, () -> admit(job, request.map())
-                .thenCompose(admitted -> offLoop(() -> MapEdits.moves(kept, job, request.map(), evidence)))
-                .thenCompose(moves -> {
-                    String hashKey =
-                            Base64.getEncoder().encodeToString(environment.randomBytes(RowScanner.HASH_KEY_BYTES));
-                    return append(
-                            new Command.Submit(new JobContext(environment.randomId(), job, hashKey), run, moves), name);
-                }));
+        return withRoomFor(
+                job,
+                () -> admit(job, request.map())
+                        .thenCompose(admitted -> offLoop(() -> MapEdits.moves(kept, job, request.map(), evidence)))
+                        .thenCompose(moves -> {
+                            String hashKey = Base64.getEncoder()
+                                    .encodeToString(environment.randomBytes(RowScanner.HASH_KEY_BYTES));
+                            return append(
+                                    new Command.Submit(
+                                            new JobContext(environment.randomId(), job, hashKey), run, moves),
+                                    name);
+                        }));
     }
 
     /** Counts the job's memory as taken until the ledger has it, so that jobs which come at once cannot share the last room. */

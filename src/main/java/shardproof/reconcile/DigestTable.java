@@ -1,14 +1,18 @@
 package shardproof.reconcile;
 
+import static java.util.Objects.requireNonNull;
 import static shardproof.scan.RowBatch.BUCKETS;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import shardproof.scan.RowBatch;
 
 /**
  * The digest and the number of misplaced rows of each cell (shard and bucket). Memory is taken for a group of cells
- * when its first row comes. The table also tells what the latest file has added to it.
+ * when its first row comes, and the groups that a full table has no room for go to its {@link DigestOverflow}. The table
+ * also tells what the latest file has added to it.
  */
 final class DigestTable {
     private static final int GROUP_BITS = 4;
@@ -24,6 +28,16 @@ final class DigestTable {
     private static final int STRIDE = 5;
     private static final int GROUP_LONGS = GROUP_CELLS * STRIDE;
 
+    /** The memory of a group, and of a shard that has rows in all its groups. */
+    static final long GROUP_BYTES = (long) GROUP_LONGS * Long.BYTES;
+
+    static final long SHARD_BYTES = SHARD_GROUPS * GROUP_BYTES;
+
+    private final @Nullable DigestOverflow overflow;
+
+    /** The size past which {@link #values} does not grow. */
+    private final int mostLongs;
+
     /** Offset 0 stays empty on each level, and stands for every shard or group that has no rows. */
     private final int[] shardOffsets;
 
@@ -36,14 +50,25 @@ final class DigestTable {
     private int mostTracked;
     private int touched;
 
+    /** Whether the current file has cells that the table had no room for. */
+    private boolean overflowed;
+
     /** For each cell that the current file has touched, the cell in the high half and its place in this list. */
     private long[] touchedCells = new long[16];
 
     /** The values that those cells had before the file. */
     private long[] before = new long[16 * STRIDE];
 
+    /** A table that grows as far as it must. */
     DigestTable(int shards) {
+        this(shards, Long.MAX_VALUE, null);
+    }
+
+    /** A table of which only {@link #inRange} gives all that was added. */
+    DigestTable(int shards, long mostBytes, @Nullable DigestOverflow overflow) {
         shardOffsets = new int[shards];
+        mostLongs = Math.clamp(mostBytes / GROUP_BYTES, 2, Integer.MAX_VALUE / GROUP_LONGS) * GROUP_LONGS;
+        this.overflow = overflow;
     }
 
     /** Begins a file, whose cells are tracked unless they are more than {@code mostCells}. */
@@ -51,6 +76,7 @@ final class DigestTable {
         file++;
         mostTracked = mostCells;
         touched = 0;
+        overflowed = false;
     }
 
     void add(RowBatch batch) {
@@ -58,18 +84,23 @@ final class DigestTable {
         long[] hashes = batch.hashes();
         int size = batch.size();
         for (int row = addReady(cells, hashes, 0, size); row < size; row = addReady(cells, hashes, row, size)) {
-            touch(cells[row]);
+            if (!touch(cells[row])) {
+                add(cells[row], 1, hashes[2 * row + 1], hashes[2 * row], 0);
+                row++;
+            }
         }
         if (batch.anyMisplaced()) {
             for (int row = 0; row < size; row++) {
-                values[offset(cells[row]) + MISPLACED] += batch.misplaced(row) ? 1 : 0;
+                if (batch.misplaced(row)) {
+                    add(cells[row], 0, 0, 0, 1);
+                }
             }
         }
     }
 
     /** The cells of the current file: with their digests up to {@code mostDigests}, and alone up to {@code mostCells}. */
     FileCells endFile(int mostDigests, int mostCells) {
-        if (touched > mostTracked || touched > Math.max(mostDigests, mostCells)) {
+        if (overflowed || touched > mostTracked || touched > Math.max(mostDigests, mostCells)) {
             return FileCells.UNKNOWN;
         }
         Arrays.sort(touchedCells, 0, touched);
@@ -97,10 +128,32 @@ final class DigestTable {
             Digest digest = new Digest(countAndFlag >>> 1, stored.getLong(), stored.getLong());
             long misplaced = (countAndFlag & 1) == 0 ? 0 : Packer.readCount(stored);
             Digest change = subtract ? Digest.EMPTY.minus(digest) : digest;
-            int at = allocate(cell);
-            addAt(at, change.count(), change.high(), change.low());
-            values[at + MISPLACED] += subtract ? -misplaced : misplaced;
+            add(cell, change.count(), change.high(), change.low(), subtract ? -misplaced : misplaced);
         }
+    }
+
+    void add(int cell, long count, long high, long low, long misplaced) {
+        if (allocate(cell)) {
+            int at = offset(cell);
+            addAt(at, count, high, low);
+            values[at + MISPLACED] += misplaced;
+        } else {
+            requireNonNull(overflow).add(cell, count, high, low, misplaced);
+        }
+    }
+
+    /** A table that has all that was added for one of the overflow's ranges of shards. */
+    DigestTable inRange(int range) throws IOException {
+        if (overflow == null || overflow.isEmpty()) {
+            return this;
+        }
+        DigestTable whole = new DigestTable(shardOffsets.length);
+        int first = range * DigestOverflow.RANGE_SHARDS;
+        for (int shard = first; shard < Math.min(first + DigestOverflow.RANGE_SHARDS, shardOffsets.length); shard++) {
+            whole.add(stored(shard), false);
+        }
+        overflow.addTo(whole, range);
+        return whole;
     }
 
     /** Passes over what follows a stored cell's number. */
@@ -145,7 +198,7 @@ final class DigestTable {
     }
 
     long rows() {
-        long rows = 0;
+        long rows = overflow == null ? 0 : overflow.rows();
         for (int at = 0; at < usedLongs; at += STRIDE) {
             rows += values[at + COUNT];
         }
@@ -178,8 +231,13 @@ final class DigestTable {
         return to;
     }
 
-    private void touch(int cell) {
-        int at = allocate(cell);
+    /** Returns false if there is no room for the cell. */
+    private boolean touch(int cell) {
+        if (!allocate(cell)) {
+            overflowed = true;
+            return false;
+        }
+        int at = offset(cell);
         values[at + LAST_FILE] = file;
         if (touched < mostTracked) {
             if (touched == touchedCells.length) {
@@ -190,6 +248,7 @@ final class DigestTable {
             System.arraycopy(values, at, before, touched * STRIDE, STRIDE);
         }
         touched++;
+        return true;
     }
 
     private void addAt(int at, long count, long high, long low) {
@@ -206,7 +265,14 @@ final class DigestTable {
         return shardOffsets[cell >> BUCKET_BITS] + (cell >> GROUP_BITS & (SHARD_GROUPS - 1));
     }
 
-    private int allocate(int cell) {
+    /** Returns whether the cell has a place now. */
+    private boolean allocate(int cell) {
+        if (groupOffsets[group(cell)] != 0) {
+            return true;
+        }
+        if (usedLongs == mostLongs) {
+            return false;
+        }
         if (shardOffsets[cell >> BUCKET_BITS] == 0) {
             if (usedGroups == groupOffsets.length) {
                 groupOffsets = Arrays.copyOf(groupOffsets, 2 * usedGroups);
@@ -214,13 +280,11 @@ final class DigestTable {
             shardOffsets[cell >> BUCKET_BITS] = usedGroups;
             usedGroups += SHARD_GROUPS;
         }
-        if (groupOffsets[group(cell)] == 0) {
-            if (usedLongs == values.length) {
-                values = Arrays.copyOf(values, 2 * usedLongs);
-            }
-            groupOffsets[group(cell)] = usedLongs;
-            usedLongs += GROUP_LONGS;
+        if (usedLongs == values.length) {
+            values = Arrays.copyOf(values, (int) Math.min(2L * usedLongs, mostLongs));
         }
-        return offset(cell);
+        groupOffsets[group(cell)] = usedLongs;
+        usedLongs += GROUP_LONGS;
+        return true;
     }
 }

@@ -2,6 +2,7 @@ package shardproof.reconcile;
 
 import static shardproof.scan.RowBatch.BUCKETS;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +19,7 @@ import shardproof.job.Job;
 import shardproof.manifest.FileEntry;
 import shardproof.scan.RowBatch;
 import shardproof.workstore.Block;
+import shardproof.workstore.Scratch;
 
 /**
  * What some files add up to, shard by shard: the bucket digests, the {@link DifferenceTable}, the first misplaced keys
@@ -38,6 +40,18 @@ public final class Summary {
 
     /** As many as a comparison asks for under any cap. */
     private static final int MOST_MISPLACED_KEYS = DifferenceTable.pastCap(Job.MAX_OFFENDER_CAP);
+
+    /** A scan's digests may always take this much, in which those of 200 shards fit. */
+    public static final long LEAST_DIGEST_BYTES = 32 << 20;
+
+    /** So many shards of an earlier scan are read at once. */
+    private static final int INHERITED_SHARDS = 256;
+
+    /** A stored cell takes at least so many bytes. */
+    private static final int STORED_CELL_BYTES = 18;
+
+    /** About the most memory that one shard takes under the default cap. */
+    private static final long MOST_SHARD_BYTES = 1 << 20;
 
     private final DigestTable digests;
     private final @Nullable Shard[] shards;
@@ -66,12 +80,40 @@ public final class Summary {
         }
     }
 
+    public interface Sink {
+        void accept(Block block) throws IOException;
+    }
+
     /** The tables that rows are added to shrink as far as is needed to stay within {@code budgetBytes}. */
     public Summary(int shardCount, int offenderCap, long budgetBytes) {
+        this(shardCount, offenderCap, budgetBytes, new DigestTable(shardCount));
+    }
+
+    /** For a scan, which cannot know how many cells it will meet. Digests past {@code digestBytes} wait in {@code own}. */
+    public Summary(int shardCount, int offenderCap, long budgetBytes, long digestBytes, Scratch own) {
+        this(
+                shardCount,
+                offenderCap,
+                budgetBytes,
+                new DigestTable(shardCount, digestBytes, new DigestOverflow(own, shardCount, digestBytes / 4)));
+    }
+
+    private Summary(int shardCount, int offenderCap, long budgetBytes, DigestTable digests) {
         this.budgetBytes = budgetBytes;
-        digests = new DigestTable(shardCount);
+        this.digests = digests;
         shards = new Shard[shardCount];
         tableBits = DifferenceTable.bitsFor(offenderCap + 1);
+    }
+
+    /** What the difference tables of so many shards may take, however far they shrink. */
+    public static long leastTableBytes(int shards) {
+        return shards * DifferenceTable.memoryBytes(DifferenceTable.LEAST_BITS);
+    }
+
+    /** About the most memory that the sum of one shard's stored blocks takes. A lone cell takes a whole group. */
+    public static long sumBytes(long storedBytes) {
+        long digests = Math.min(storedBytes / STORED_CELL_BYTES * DigestTable.GROUP_BYTES, DigestTable.SHARD_BYTES);
+        return Math.min(3 * storedBytes + 2 * digests, MOST_SHARD_BYTES);
     }
 
     /** Begins a file. If it {@code mayFail} halfway, all its cells are tracked, so that its rows can be subtracted. */
@@ -145,11 +187,13 @@ public final class Summary {
      * lost a file stays as it was, and takes none of the rows that replace it. It then names the keys that offended
      * before the repair, which are the ones to look at first.
      */
-    public void inherit(List<Block> blocks, List<FileRecord> kept, List<FileRecord> removed) {
-        for (Block block : blocks) {
-            ByteBuffer stored = block.content().duplicate();
-            digests.add(Packer.readSized(stored), false);
-            shard(block.id()).table.add(stored, 1);
+    public void inherit(Scratch.Index earlier, List<FileRecord> kept, List<FileRecord> removed) throws IOException {
+        for (int first = 0; first < shards.length; first += INHERITED_SHARDS) {
+            for (Block block : earlier.read(first, first + INHERITED_SHARDS - 1)) {
+                ByteBuffer stored = block.content().duplicate();
+                digests.add(Packer.readSized(stored), false);
+                shard(block.id()).table.add(stored, 1);
+            }
         }
         BitSet remaining = new BitSet();
         for (FileRecord file : kept) {
@@ -186,25 +230,27 @@ public final class Summary {
         shard.files = shard.files.plus(new Digest(Packer.readCount(stored), stored.getLong(), stored.getLong()));
     }
 
-    /** The stored shards, with tables that are folded until together they take {@code tableBytes} at most. */
-    public List<Block> blocks(long tableBytes) {
+    /** Hands over the stored shards, with tables that are folded until together they take {@code tableBytes} at most. */
+    public void write(long tableBytes, Sink sink) throws IOException {
         int bits = tableBits;
         while (bits > DifferenceTable.LEAST_BITS && tableBytes(bits) > tableBytes) {
             bits--;
         }
-        List<Block> blocks = new ArrayList<>();
+        DigestTable range = digests;
         for (int number = 0; number < shards.length; number++) {
+            if (number % DigestOverflow.RANGE_SHARDS == 0) {
+                range = digests.inRange(number / DigestOverflow.RANGE_SHARDS);
+            }
             Shard shard = shards[number];
             if (shard != null) {
-                Packer out = new Packer().sized(digests.stored(number));
+                Packer out = new Packer().sized(range.stored(number));
                 shard.table.write(bits, out);
                 FileRecord.writeList(List.copyOf(shard.misplaced), out, key -> key.write(out));
                 FileRecord.writeList(shard.pages, out, out::sized);
                 out.count(shard.files.count()).word(shard.files.high()).word(shard.files.low());
-                blocks.add(new Block(number, out.content()));
+                sink.accept(new Block(number, out.content()));
             }
         }
-        return blocks;
     }
 
     public long rows() {

@@ -21,7 +21,8 @@ import shardproof.reconcile.Summary;
 import shardproof.store.StoredFile;
 import shardproof.task.Result;
 import shardproof.task.Task;
-import shardproof.workstore.Block;
+import shardproof.workstore.Draft;
+import shardproof.workstore.Ref;
 import shardproof.workstore.Scratch;
 
 /**
@@ -42,12 +43,12 @@ final class ChunkScan {
     private final Summary summary;
     private final KeyIndex index;
 
-    private ChunkScan(TaskContext context, TaskStores stores, Task.Scan task) {
+    private ChunkScan(TaskContext context, TaskStores stores, Task.Scan task, SpillDirectory own) {
         this.context = context;
         this.stores = stores;
         this.task = task;
         archive = task.chunk().owner() == FileRole.ARCHIVE;
-        summary = context.newSummary();
+        summary = context.newScanSummary(own);
         index = archive
                 ? new ArchiveIndex(stores.scratch(), context.budgetBytes / 2)
                 : new SourceIndex(stores.scratch(), context.budgetBytes);
@@ -59,8 +60,8 @@ final class ChunkScan {
                 .map(FileEntry::file)
                 .toList();
         for (int attempt = 1; ; attempt++) {
-            try {
-                return new ChunkScan(context, stores, task).run(reader, files);
+            try (SpillDirectory own = context.newOwnDisk()) {
+                return new ChunkScan(context, stores, task, own).run(reader, files);
             } catch (FileScans.BadRead bad) {
                 if (attempt == ATTEMPTS) {
                     throw new RefusalException(Result.Refused.of(bad.refusal));
@@ -94,7 +95,7 @@ final class ChunkScan {
         if (!Summary.canInherit(records, removed)) {
             return Map.of();
         }
-        summary.inherit(stored.read(0, Integer.MAX_VALUE), records, removed);
+        summary.inherit(stored, records, removed);
         index.inherit(
                 base.index(),
                 removed.stream()
@@ -114,9 +115,6 @@ final class ChunkScan {
                 summary.addFiles(shard, byShard.get(shard), context.listingDigest.ofContents(byShard.get(shard)));
             }
         }
-        List<Block> blocks = new ArrayList<>();
-        blocks.add(FileRecord.block(all.stream().map(ScannedFile::record).toList()));
-        blocks.addAll(summary.blocks(Math.max(TABLE_BYTES, summary.rows())));
         return new Result.Scanned(
                 task.chunk(),
                 context.listingDigest.of(entries.stream().map(FileEntry::file).toList()),
@@ -124,10 +122,18 @@ final class ChunkScan {
                 entries.stream().mapToLong(FileEntry::rows).sum(),
                 entries.stream().mapToLong(FileEntry::outside).sum(),
                 ScanPages.put(context.job, stores, archive, entries),
-                stores.scratch().put(blocks),
+                storeSummary(all),
                 index.finish(),
                 ScanFaults.deferred(all, context.job.shardCount()),
                 otherContent);
+    }
+
+    private Ref storeSummary(List<ScannedFile> all) throws IOException {
+        try (Draft draft = context.newDraft(stores.scratch())) {
+            draft.add(FileRecord.block(all.stream().map(ScannedFile::record).toList()));
+            summary.write(Math.max(TABLE_BYTES, summary.rows()), draft::add);
+            return draft.store();
+        }
     }
 
     static Refusal refusal(StoredFile file, FileFault fault) {

@@ -33,6 +33,7 @@ import shardproof.row.Values;
 import shardproof.task.Result;
 import shardproof.task.Task;
 import shardproof.workstore.Block;
+import shardproof.workstore.Draft;
 import shardproof.workstore.EvidenceStore;
 import shardproof.workstore.ReadAhead;
 import shardproof.workstore.Ref;
@@ -40,9 +41,6 @@ import shardproof.workstore.Scratch;
 
 /** The tasks that work on what scans have left in scratch. */
 record Reconciliations(TaskContext context, Scratch scratch, EvidenceStore evidence) {
-    /** About the most memory that one shard of a summary takes under the default cap. */
-    private static final long SHARD_BYTES = 1 << 20;
-
     Result.Checked checkUnique(Task.CheckUnique task) throws IOException {
         List<Ref> runs = task.runs();
         long rows = task.shardRows();
@@ -58,24 +56,35 @@ record Reconciliations(TaskContext context, Scratch scratch, EvidenceStore evide
 
     Result.Merged merge(Task.Merge task) throws IOException {
         List<Scratch.Index> summaries = scratch.open(task.summaries());
-        int from = task.fromShard();
         int to = Math.min(task.toShard(), context.job.shardCount());
-        int shards = to - from;
-        long bytes =
-                summaries.stream().mapToLong(each -> each.bytes(from, to - 1)).sum();
-        // A sum is no larger than its parts, nor than full tables for all its shards.
-        long passes = Math.ceilDiv(Math.min(3 * bytes, shards * SHARD_BYTES) + 1, context.budgetBytes / 2);
-        int shardsPerPass = (int) Math.ceilDiv(shards, passes);
-        List<Block> blocks = new ArrayList<>();
         Map<Integer, Digest> files = new TreeMap<>();
         long rows = 0;
-        for (int first = from; first < to; first += shardsPerPass) {
-            Summary sum = sum(summaries, first, Math.min(first + shardsPerPass, to) - 1);
-            blocks.addAll(sum.blocks(Long.MAX_VALUE));
-            files.putAll(sum.fileDigests());
-            rows += sum.rows();
+        try (Draft draft = context.newDraft(scratch)) {
+            for (int first = task.fromShard(); first < to; ) {
+                int end = endOfPass(summaries, first, to);
+                Summary sum = sum(summaries, first, end - 1);
+                sum.write(Long.MAX_VALUE, draft::add);
+                files.putAll(sum.fileDigests());
+                rows += sum.rows();
+                first = end;
+            }
+            return new Result.Merged(draft.store(), rows, files);
         }
-        return new Result.Merged(scratch.put(blocks), rows, files);
+    }
+
+    /** The shard after the last one whose sum fits the budget beside those from {@code first} on. */
+    private int endOfPass(List<Scratch.Index> summaries, int first, int to) {
+        long room = context.budgetBytes / 2;
+        for (int shard = first; shard < to; shard++) {
+            int each = shard;
+            room -= Summary.sumBytes(summaries.stream()
+                    .mapToLong(index -> index.bytes(each, each))
+                    .sum());
+            if (room < 0 && shard > first) {
+                return shard;
+            }
+        }
+        return to;
     }
 
     Result.Compared compare(Task.Compare task) throws IOException {

@@ -31,6 +31,7 @@ import shardproof.store.Listing;
 import shardproof.store.Store;
 import shardproof.store.Stores;
 import shardproof.task.Chunk;
+import shardproof.workstore.Draft;
 import shardproof.workstore.EvidenceStore;
 import shardproof.workstore.Ref;
 import shardproof.workstore.Scratch;
@@ -42,6 +43,7 @@ public final class TaskContext {
 
     private static final long LEAST_BUDGET_BYTES = 8 << 20;
     private static final long MOST_BUDGET_BYTES = 512 << 20;
+    private static final long MOST_DRAFT_BYTES = 48 << 20;
     private static final long MOST_BUFFER_BYTES = 128 << 20;
 
     public final ProgressCounters counters;
@@ -108,7 +110,11 @@ public final class TaskContext {
         fileFingerprints = new FileFingerprints(context.context().hashKeyBytes());
         boolean remote =
                 Stores.isRemote(context.workFolder()) || layout.roots().stream().anyMatch(Stores::isRemote);
-        capacity = remote ? REMOTE_TASKS_PER_SLOT * slots : slots + 1;
+        // Tasks have half the heap, and a scan's tables half its budget, which must do for each shard's smallest.
+        capacity = Math.clamp(
+                heapBytes / 4 / Summary.leastTableBytes(job.shardCount()),
+                1,
+                remote ? REMOTE_TASKS_PER_SLOT * slots : slots + 1);
         budgetBytes = Math.clamp(heapBytes / 2 / capacity, LEAST_BUDGET_BYTES, MOST_BUDGET_BYTES);
         buffers = new Buffers(folder, Math.min(MOST_BUFFER_BYTES, budgetBytes / 2));
         helpers = new Semaphore(slots - 1);
@@ -172,6 +178,16 @@ public final class TaskContext {
 
     Summary newSummary() {
         return new Summary(job.shardCount(), job.offenderCap(), budgetBytes / 2);
+    }
+
+    Summary newScanSummary(SpillDirectory own) {
+        long digestBytes = Math.max(Summary.LEAST_DIGEST_BYTES, budgetBytes / 4);
+        return new Summary(job.shardCount(), job.offenderCap(), budgetBytes / 2, digestBytes, own.scratch);
+    }
+
+    /** For a summary, which has a block for each shard and one for its files. */
+    Draft newDraft(Scratch scratch) {
+        return new Draft(scratch, job.shardCount() + 1, Math.min(MOST_DRAFT_BYTES, budgetBytes / 2), folder);
     }
 
     Wanted wanted(Scratch scratch, Ref leads, Side side) throws IOException {

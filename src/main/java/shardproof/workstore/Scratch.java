@@ -52,24 +52,22 @@ public final class Scratch {
 
     /** Stores blocks whose ids ascend. */
     public Ref put(List<Block> blocks) throws IOException {
-        int indexBytes = Integer.BYTES + blocks.size() * ENTRY_BYTES;
+        IndexWriter index = new IndexWriter(blocks.size());
+        blocks.forEach(index::add);
         long total =
                 blocks.stream().mapToLong(block -> block.content().remaining()).sum();
-        ByteBuffer object = ByteBuffer.allocate(Math.toIntExact(indexBytes + total));
-        MessageDigest digest = Sha256.digest();
-        object.putInt(VERSION);
-        long previous = Long.MIN_VALUE;
-        for (Block block : blocks) {
-            Preconditions.checkArgument(block.id() > previous, "block ids must ascend");
-            previous = block.id();
-            digest.update(block.content().duplicate());
-            object.putInt(block.id()).putInt(block.content().remaining()).put(digest.digest());
-        }
+        ByteBuffer object = ByteBuffer.allocate(Math.toIntExact(index.capacity() + total));
+        object.put(index.content());
         blocks.forEach(block -> object.put(block.content().duplicate()));
-        digest.update(object.array(), 0, indexBytes);
-        Ref ref = new Ref(Sha256.hex(digest), indexBytes);
-        writer.write(folder + ref.sha256(), MemorySegment.ofArray(object.array()), Store.Durability.CACHED);
-        writtenBytes.add(object.capacity());
+        return put(index, MemorySegment.ofArray(object.array()));
+    }
+
+    /** Stores an object that begins with this index. */
+    Ref put(IndexWriter index, MemorySegment object) throws IOException {
+        ByteBuffer entries = index.content();
+        Ref ref = new Ref(Sha256.hex(MemorySegment.ofBuffer(entries)), entries.remaining());
+        writer.write(folder + ref.sha256(), object, Store.Durability.CACHED);
+        writtenBytes.add(object.byteSize());
         return ref;
     }
 
@@ -166,6 +164,33 @@ public final class Scratch {
 
     private static LostObjectException lost(Ref ref) {
         return new LostObjectException(List.of(ref.sha256()));
+    }
+
+    /** Makes an object's index. */
+    static final class IndexWriter {
+        private final MessageDigest digest = Sha256.digest();
+        private final ByteBuffer entries;
+        private long previous = Long.MIN_VALUE;
+
+        IndexWriter(int mostBlocks) {
+            entries = ByteBuffer.allocate(Integer.BYTES + mostBlocks * ENTRY_BYTES)
+                    .putInt(VERSION);
+        }
+
+        void add(Block block) {
+            Preconditions.checkArgument(block.id() > previous, "block ids must ascend");
+            previous = block.id();
+            digest.update(block.content().duplicate());
+            entries.putInt(block.id()).putInt(block.content().remaining()).put(digest.digest());
+        }
+
+        int capacity() {
+            return entries.capacity();
+        }
+
+        ByteBuffer content() {
+            return entries.slice(0, entries.position());
+        }
     }
 
     /** Where an object's blocks lie. */

@@ -35,6 +35,7 @@ import shardproof.task.Result;
 import shardproof.task.Task;
 import shardproof.worker.TaskContext;
 import shardproof.worker.TaskRunner;
+import shardproof.workstore.Block;
 import shardproof.workstore.EvidenceStore;
 import shardproof.workstore.Ref;
 import shardproof.workstore.Scratch;
@@ -168,7 +169,9 @@ final class StepTimes {
         Summary summary = new Summary(ESTATE.shards(), 1000, Long.MAX_VALUE);
         summary.beginFile(0, false);
         RandomRows.forEach(rows, shards, 0, dice, summary::add);
-        return scratch.put(summary.blocks(Long.MAX_VALUE));
+        List<Block> blocks = new ArrayList<>();
+        summary.write(Long.MAX_VALUE, blocks::add);
+        return scratch.put(blocks);
     }
 
     /** All point to one stored page, which costs a reader the same as many. */

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import shardproof.reconcile.Rows.One;
 import shardproof.rules.JoinRule;
+import shardproof.workstore.Block;
 import shardproof.workstore.MemoryStore;
 import shardproof.workstore.Ref;
 import shardproof.workstore.Scratch;
@@ -157,7 +158,7 @@ class ComparerTest {
     }
 
     @Test
-    void theTablesOfManyShardsShrinkToTheirBudget() {
+    void theTablesOfManyShardsShrinkToTheirBudget() throws IOException {
         Summary summary = new Summary(200, 1000, 4 << 20);
         summary.beginFile(0, false);
 
@@ -166,9 +167,10 @@ class ComparerTest {
         long digestBytes = IntStream.range(0, 200)
                 .mapToLong(shard -> summary.digests().stored(shard).remaining())
                 .sum();
-        long allBytes = summary.blocks(Long.MAX_VALUE).stream()
-                .mapToLong(block -> block.content().remaining())
-                .sum();
+        List<Block> blocks = new ArrayList<>();
+        summary.write(Long.MAX_VALUE, blocks::add);
+        long allBytes =
+                blocks.stream().mapToLong(block -> block.content().remaining()).sum();
         assertThat(allBytes - digestBytes).isBetween(1L << 19, 2L << 20);
     }
 
@@ -201,13 +203,13 @@ class ComparerTest {
         return new Comparer(SHARD, CAP, stored(source), stored(archive)).compare(finding.repeats(), repeated, scratch);
     }
 
-    private Summary stored(List<One> rows) {
+    private Summary stored(List<One> rows) throws IOException {
         Summary scanned = new Summary(3, CAP, AMPLE);
         scanned.beginFile(0, false);
         Lists.partition(rows, 100).forEach(batch -> scanned.add(new Rows(batch)));
         scanned.endFile(0, true, BlockChecksums.NONE, null);
         Summary sum = new Summary(3, CAP, AMPLE);
-        scanned.blocks(tableBytes).forEach(sum::add);
+        scanned.write(tableBytes, sum::add);
         return sum;
     }
 

@@ -81,7 +81,8 @@ public final class HeapBudget {
         long growth = bytes(listed) - bytes(scanned);
         return isSlight(growth, bytes(job, scanned))
                 ? null
-                : shortage(job.job(), usedBytes() - bytes(ledger.chunks(job.job().name())) + bytes(listed));
+                : shortage(
+                        job.job(), usedBytes() - bytes(ledger.chunks(job.job().name())) + bytes(listed));
     }
 
     /** It is negative if the jobs already take more than they should. */
@@ -119,9 +120,8 @@ public final class HeapBudget {
     private long bytes(JobState state, Collection<Chunk> chunks) {
         Job job = state.job();
         long permissions = Ledger.countPermissions(List.of(state));
-        long history = ledger.history(job.name()).stream()
-                .mapToLong(HeapBudget::bytes)
-                .sum();
+        long history =
+                ledger.history(job.name()).stream().mapToLong(HeapBudget::bytes).sum();
         // Each shard has room for one release, and one certificate that passed a check before it.
         long further = Math.max(0, permissions - 2L * job.shardCount());
         return bytes(job) + further * shardBytes(job) + bytes(chunks) + history;

@@ -189,7 +189,9 @@ public final class Verification {
             var freeBytes = new AtomicLong(new HeapBudget(session.ledger).freeBytes());
             pass.tell(files -> {
                 boolean fits = freeBytes.addAndGet(-HeapBudget.bytes(files.chunk())) >= 0;
-                if (fits && files.list() != null && shards.contains(files.chunk().owner())) {
+                if (fits
+                        && files.list() != null
+                        && shards.contains(files.chunk().owner())) {
                     session.scanAhead(files);
                 }
             });
