@@ -232,6 +232,9 @@ final class JobLedger {
                 Ledger.refuseIf(version >= Entry.FENCED ? EditRule.readingRefusal(before, job, releases) : null);
             }
             for (int shard = 0; shard < before.shardCount(); shard++) {
+                if (version >= Entry.FENCED) {
+                    shards.set(shard, shards.get(shard).beforeEdit(shard, before, job));
+                }
                 if (InvalidationRule.byEdit(shards.get(shard), shard, before, job, moves)) {
                     raise(shard, "the job file, its map or its counts changed", run.stamp());
                 }

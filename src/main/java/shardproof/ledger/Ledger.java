@@ -1,5 +1,7 @@
 package shardproof.ledger;
 
+import java.util.ArrayList;
+import shardproof.rules.Clearance;
 import com.google.common.collect.Maps;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -62,6 +64,9 @@ public final class Ledger implements Machine {
     /** The names of the removed jobs whose scratch may still exist, by their ids. */
     private final Map<String, String> unswept = new TreeMap<>();
 
+    /** What the removed jobs had certified. Those sources may be gone. */
+    private final List<Clearance> bequeathed = new ArrayList<>();
+
     private Deliveries deliveries = new Deliveries(Deliveries.Stored.NONE);
     private @Nullable Deployment deployment;
     private boolean restored;
@@ -94,7 +99,8 @@ public final class Ledger implements Machine {
             long firstNumber,
             @Nullable List<String> removed,
             @Nullable Map<String, String> unswept,
-            Deliveries.@Nullable Stored deliveries) {}
+            Deliveries.@Nullable Stored deliveries,
+ @Nullable List<Clearance> bequeathed) {}
 
     public static byte[] encode(Command command) {
         return Entry.of(command).encode();
@@ -164,6 +170,7 @@ public final class Ledger implements Machine {
         forgotten.clear();
         removed.clear();
         unswept.clear();
+        bequeathed.clear();
         Snapshot snapshot = Json.MAPPER
                 .readerFor(Snapshot.class)
                 .without(StreamReadFeature.AUTO_CLOSE_SOURCE)
@@ -178,6 +185,7 @@ public final class Ledger implements Machine {
         firstNumber = snapshot.firstNumber();
         removed.addAll(Objects.requireNonNullElse(snapshot.removed(), List.of()));
         unswept.putAll(Objects.requireNonNullElse(snapshot.unswept(), Map.of()));
+        bequeathed.addAll(Objects.requireNonNullElse(snapshot.bequeathed(), List.of()));
         deliveries = new Deliveries(Objects.requireNonNullElse(snapshot.deliveries(), Deliveries.Stored.NONE));
     }
 
@@ -223,6 +231,11 @@ public final class Ledger implements Machine {
     /** The names of the removed jobs whose scratch may still exist, by their ids. */
     public synchronized Map<String, String> unswept() {
         return new TreeMap<>(unswept);
+    }
+
+    /** What the removed jobs had certified. Those sources may be gone. */
+    public synchronized List<Clearance> bequeathed() {
+        return List.copyOf(bequeathed);
     }
 
     /** Whether a job of this name has been removed, and none is kept now. */
@@ -538,6 +551,7 @@ public final class Ledger implements Machine {
             }
             if (version >= Entry.FENCED) {
                 removed.add(name);
+                bequeathed.addAll(Clearance.leftBy(state.job(), state.shards(), state.permits()));
             }
         }
         drop(name, version);
@@ -593,7 +607,8 @@ public final class Ledger implements Machine {
                 firstNumber,
                 List.copyOf(removed),
                 new TreeMap<>(unswept),
-                deliveries.stored());
+                deliveries.stored(),
+ List.copyOf(bequeathed));
     }
 
     private static void write(Snapshot snapshot, OutputStream out) {

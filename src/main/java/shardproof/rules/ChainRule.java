@@ -1,5 +1,6 @@
 package shardproof.rules;
 
+import java.util.Objects;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -29,7 +30,7 @@ public record ChainRule(Job job, SideSettings source, Clearance earlier) {
         SAME,
         /** That archive's manifest is lost. */
         MANIFEST_LOST,
-        /** Its folder holds no file any more, so it may have been rewritten into this source. */
+        /** Some of its files have left its folder, so they may have been rewritten into this source. */
         VANISHED,
         ELSEWHERE
     }
@@ -39,13 +40,51 @@ public record ChainRule(Job job, SideSettings source, Clearance earlier) {
         return sharesColumn(job, source, earlier) && lostColumn() != null;
     }
 
-    /** Null if the source may go. Where nothing is known, only a job that could read that archive's files is stopped. */
+    /**
+     * The source files that are no archive, even if they were copied there byte for byte: those that the earlier job has
+     * compared with it on the same terms. Under other terms, that job may have taken its own archive for a source.
+     *
+     * @param all the clearances of that job
+     * @return the ids of their spans
+     */
+    public Set<String> knownSources(List<Clearance> all) {
+        return all.stream()
+                .filter(other -> other.kind().terms().equals(earlier.kind().terms()))
+                .flatMap(other -> other.pages().stream())
+                .map(page -> page.span().id())
+                .collect(Collectors.toSet());
+    }
+
+    /** Whether the answer depends on the earlier archive being whole. */
+    public boolean needsListing(boolean sharesFile) {
+        return sharesFile || heedsDoubts();
+    }
+
+    /**
+     * Judges a source in another folder than the earlier archive's.
+     *
+     * @param path the source's pattern
+     * @param sharesFile whether it has the bytes of one of that archive's files
+     * @param archiveWhole whether that archive's folder still has each file in which the earlier rows were last seen
+     */
+    public Finding finding(@Nullable String path, boolean sharesFile, boolean archiveWhole) {
+        boolean sameExport = earlier.sources().stream().anyMatch(each -> Objects.equals(each.path(), path));
+        if (sharesFile) {
+            // The archive was copied from these files, and is still there.
+            return sameExport && archiveWhole ? Finding.ELSEWHERE : Finding.SAME;
+        }
+        // A job whose columns were edited has both of its sides written anew.
+        boolean redone = sameExport && job.name().equals(earlier.job().name());
+        return archiveWhole || redone ? Finding.ELSEWHERE : Finding.VANISHED;
+    }
+
+    /** Null if the source may go. */
     public @Nullable Refusal refusal(Finding finding) {
-        if (!needsFinding() || finding == Finding.ELSEWHERE || (finding != Finding.SAME && !couldReadArchive())) {
+        if (!needsFinding() || finding == Finding.ELSEWHERE || (finding != Finding.SAME && !heedsDoubts())) {
             return null;
         }
         String other = earlier.job().name();
-        String doubt = finding == Finding.VANISHED ? "whose archive has left its folder" : "whose manifest is lost";
+        String doubt = finding == Finding.VANISHED ? "whose archive files have changed or left their folder" : "whose manifest is lost";
         return new Refusal(
                 Code.RELEASED_ROWS_AT_RISK,
                 "the source " + (finding == Finding.SAME ? "holds" : "may hold") + " the archive of rows that "
@@ -53,8 +92,8 @@ public record ChainRule(Job job, SideSettings source, Clearance earlier) {
                         + lostColumn() + " is not compared here as it was there; keep these files, or compare it"
                         + (finding == Finding.SAME
                                 ? ""
-                                : ". If that archive lies elsewhere, give the job " + other
-                                        + " its path, and verify that job"));
+                                : ". If that archive is another, verify the job " + other
+                                        + " on its present path"));
     }
 
     /** Whether one file could be read both on a side of {@code job} and as a file of the earlier archive. */
@@ -118,6 +157,14 @@ public record ChainRule(Job job, SideSettings source, Clearance earlier) {
                         !earlier.kind().terms().archiveSettings().uncompared().contains(name)
                                 && !earlier.job().archiveSettings().uncompared().contains(name))
                 .toList();
+    }
+
+    /**
+     * Where nothing is known, only a job that could read that archive's files is stopped. Nobody could end a doubt about a
+     * job that is forgotten.
+     */
+    private boolean heedsDoubts() {
+        return earlier.kind().grounds() != Clearance.Grounds.FORGOTTEN && couldReadArchive();
     }
 
     private boolean couldReadArchive() {

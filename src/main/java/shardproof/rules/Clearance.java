@@ -1,5 +1,7 @@
 package shardproof.rules;
 
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,7 +25,7 @@ import shardproof.row.Column;
  * Sources of one job that may have been deleted, or may be at any time, all on the same grounds and terms. Their files
  * count as no archive, and their archive may be the only copy of their rows.
  *
- * @param job as it is now
+ * @param job as it is now, or as it was when it was forgotten
  */
 public record Clearance(Job job, Kind kind, List<Source> sources) {
     /** Why a source may go. */
@@ -32,7 +34,9 @@ public record Clearance(Job job, Kind kind, List<Source> sources) {
         /** A certificate was handed out, or passed a check. */
         PERMIT("has certified for deletion"),
         /** Nobody is known to have asked for the certificate, but any reader can have it. */
-        VERDICT("has verified");
+        VERDICT("has verified"),
+        /** A certificate was handed out, and has been taken back with its job. The source may have gone before. */
+        FORGOTTEN("had certified for deletion before it was forgotten");
 
         final String deed;
 
@@ -52,10 +56,14 @@ public record Clearance(Job job, Kind kind, List<Source> sources) {
     /**
      * One shard's source.
      *
+     * @param path the pattern under which it was read
      * @param pages null if only the manifest knows them
-     * @param archiveNodes of the archive as it was last seen with these rows. A manifest stands for its archive's node.
+     * @param archiveNodes first of the archive as it was last seen with these rows, and then of any other. A manifest
+     *     stands for its archive's node.
      */
     public record Source(
+            int shard,
+            @Nullable String path,
             String manifest,
             @Nullable List<Page> pages,
             List<String> archiveNodes,
@@ -73,16 +81,29 @@ public record Clearance(Job job, Kind kind, List<Source> sources) {
         for (int shard = 0; shard < shards.size(); shard++) {
             ShardState state = shards.get(shard);
             List<Permit> own = permitsByShard.getOrDefault(shard, List.of());
-            SideSettings settings = shard < job.shardCount() ? job.settingsOf(shard) : SideSettings.NONE;
-            var unrecorded =
-                    new Kind(checked && own.isEmpty() ? Grounds.PERMIT : Grounds.VERDICT, today, true, settings);
-            Stream.of(releases(state, today), permits(state, own), lastVerified(state, own, unrecorded))
+            Job.Source export = shard < job.shardCount() ? job.sources().get(shard) : new Job.Source(null, null, null);
+            Grounds unrecorded = checked && own.isEmpty() ? Grounds.PERMIT : Grounds.VERDICT;
+            var history = new History(shard, state, own);
+            Stream.of(
+                            history.releases(today),
+                            history.permitted(),
+                            history.formers(unrecorded),
+                            history.lastVerified(new Kind(unrecorded, today, true, export.settings()), export))
                     .flatMap(each -> each)
                     .forEach(entry -> found.computeIfAbsent(entry.getKey(), _ -> new ArrayList<>())
                             .add(entry.getValue()));
         }
         return found.entrySet().stream()
                 .map(entry -> new Clearance(job, entry.getKey(), entry.getValue()))
+                .toList();
+    }
+
+    /** What has to outlast a job that is forgotten. */
+    public static List<Clearance> leftBy(Job job, List<ShardState> shards, List<Permit> permits) {
+        return of(job, shards, permits, false).stream()
+                .filter(each -> each.kind.grounds == Grounds.PERMIT)
+                .map(each -> new Clearance(
+                        job, new Kind(Grounds.FORGOTTEN, each.kind.terms, true, each.kind.settings), each.sources))
                 .toList();
     }
 
@@ -106,6 +127,15 @@ public record Clearance(Job job, Kind kind, List<Source> sources) {
                 .flatMap(source -> source.archiveNodes().stream())
                 .distinct()
                 .toList();
+    }
+
+    /** The nodes of the archive as it was last seen with these rows, each with the shards for which it was. */
+    public SortedMap<String, List<Integer>> lastSeen() {
+        return sources.stream()
+                .collect(Collectors.groupingBy(
+                        source -> source.archiveNodes().getFirst(),
+                        TreeMap::new,
+                        Collectors.mapping(Source::shard, Collectors.toList())));
     }
 
     /** The archive's path today, and as it was when the sources were cleared. */
@@ -151,61 +181,105 @@ public record Clearance(Job job, Kind kind, List<Source> sources) {
         }
     }
 
-    private static Stream<Map.Entry<Kind, Source>> releases(ShardState state, Terms today) {
-        Release last = state.release();
-        if (last == null) {
-            return Stream.empty();
+    /** What the ledger has of one shard. */
+    private record History(int shard, ShardState state, List<Permit> permits) {
+        Stream<Map.Entry<Kind, Source>> releases(Terms today) {
+            Release last = state.release();
+            if (last == null) {
+                return Stream.empty();
+            }
+            ShardState.Holding holding = state.holding();
+            String archive =
+                    holding != null ? holding.archiveNode() : last.basis().archiveNode();
+            return state.releases().stream()
+                    .map(release -> Map.entry(
+                            new Kind(
+                                    Grounds.RELEASE,
+                                    Objects.requireNonNullElse(release.terms(), today),
+                                    release.terms() != null,
+                                    release.source().export().settings()),
+                            source(release.basis(), archive, release.certificate())));
         }
-        ShardState.Holding holding = state.holding();
-        String archive = holding != null ? holding.archiveNode() : last.basis().archiveNode();
-        return state.releases().stream()
-                .map(release -> Map.entry(
-                        new Kind(
-                                Grounds.RELEASE,
-                                Objects.requireNonNullElse(release.terms(), today),
-                                release.terms() != null,
-                                release.source().export().settings()),
-                        source(release.basis(), archives(state, archive), release.certificate())));
-    }
 
-    /** A release of the same files, under the same columns, says all that their permit does. */
-    private static Stream<Map.Entry<Kind, Source>> permits(ShardState state, List<Permit> permits) {
-        return permits.stream()
-                .filter(permit -> !state.hasReleased(permit.basis().source()))
-                .map(permit -> Map.entry(
-                        new Kind(
-                                Grounds.PERMIT,
-                                permit.terms(),
-                                true,
-                                permit.basis().source().export().settings()),
-                        source(permit.basis(), archives(state, permit.basis().archiveNode()), permit.certificate())));
-    }
-
-    private static Stream<Map.Entry<Kind, Source>> lastVerified(ShardState state, List<Permit> permits, Kind kind) {
-        ShardState.Verified verified = state.verified();
-        if (verified == null
-                || EarlierRows.onlyReleasedRows(state)
-                || permits.stream().anyMatch(permit -> permit.basis().manifest().equals(verified.manifest()))) {
-            return Stream.empty();
+        Stream<Map.Entry<Kind, Source>> permitted() {
+            return permits.stream()
+                    .filter(permit -> !isReleased(permit))
+                    .map(permit -> Map.entry(
+                            new Kind(
+                                    Grounds.PERMIT,
+                                    permit.terms(),
+                                    true,
+                                    permit.basis().source().export().settings()),
+                            source(permit.basis(), lastArchive(permit.basis()), permit.certificate())));
         }
-        Decision decision = state.decision();
-        if (decision == null || decision.verdict() != Verdict.VERIFIED) {
-            String manifest = verified.manifest();
-            return Stream.of(Map.entry(kind, new Source(manifest, null, archives(state, manifest), null)));
+
+        Stream<Map.Entry<Kind, Source>> formers(Grounds grounds) {
+            return Stream.ofNullable(state.verified())
+                    .flatMap(verified -> verified.formers().stream())
+                    .filter(former -> !isPermitted(former.manifest()))
+                    .map(former -> Map.entry(
+                            new Kind(grounds, former.terms(), true, former.export().settings()),
+                            source(former.export(), former.manifest(), former.pages())));
         }
-        Decision.Basis basis = Objects.requireNonNull(decision.basis());
-        return state.hasReleased(basis.source())
-                ? Stream.empty()
-                : Stream.of(Map.entry(kind, source(basis, List.of(basis.archiveNode()), decision.statement())));
-    }
 
-    private static Source source(Decision.Basis basis, List<String> archiveNodes, @Nullable String certificate) {
-        return new Source(basis.manifest(), basis.source().pages(), archiveNodes, certificate);
-    }
+        Stream<Map.Entry<Kind, Source>> lastVerified(Kind kind, Job.Source export) {
+            ShardState.Verified verified = state.verified();
+            if (verified == null
+                    || verified.isFormer()
+                    || EarlierRows.onlyReleasedRows(state)
+                    || isPermitted(verified.manifest())) {
+                return Stream.empty();
+            }
+            Decision.Basis basis = state.verifiedBasis();
+            if (basis == null) {
+                return Stream.of(Map.entry(kind, source(export, verified.manifest(), null)));
+            }
+            String certificate = Objects.requireNonNull(state.decision()).statement();
+            return state.hasReleased(basis.source())
+                    ? Stream.empty()
+                    : Stream.of(Map.entry(kind, source(basis, basis.archiveNode(), certificate)));
+        }
 
-    /** The last verdict may have seen the same rows in rewritten files. */
-    private static List<String> archives(ShardState state, String node) {
-        Decision.Basis last = state.decision() == null ? null : state.decision().basis();
-        return last == null ? List.of(node) : List.of(node, last.archiveNode());
+        /** A release of the same files, under the same columns, says all that their permit does. */
+        private boolean isReleased(Permit permit) {
+            return state.hasReleased(permit.basis().source())
+                    && Stream.ofNullable(Objects.requireNonNull(state.release()).terms())
+                            .anyMatch(terms -> terms.columns().containsAll(permit.terms().columns()));
+        }
+
+        private boolean isPermitted(String manifest) {
+            return permits.stream().anyMatch(permit -> permit.basis().manifest().equals(manifest));
+        }
+
+        /** A later VERIFIED may have seen the same rows in rewritten files. */
+        private String lastArchive(Decision.Basis basis) {
+            Decision.Basis later = state.verifiedBasis();
+            return later != null && later.source().rows().equals(basis.source().rows())
+                    ? later.archiveNode()
+                    : basis.archiveNode();
+        }
+
+        private Source source(Job.Source export, String manifest, @Nullable List<Page> pages) {
+            return new Source(shard, export.path(), manifest, pages, archives(manifest), null);
+        }
+
+        private Source source(Decision.Basis basis, String archiveNode, @Nullable String certificate) {
+            Decision.Source read = basis.source();
+            return new Source(
+                    shard,
+                    read.export().path(),
+                    basis.manifest(),
+                    read.pages(),
+                    archives(archiveNode, basis.archiveNode()),
+                    certificate);
+        }
+
+        /** The last verdict, even a MISMATCH, may have seen these rows in other files. */
+        private List<String> archives(String... nodes) {
+            Stream<String> last = Stream.ofNullable(state.decision())
+                    .flatMap(decision -> Stream.ofNullable(decision.basis()))
+                    .map(Decision.Basis::archiveNode);
+            return Stream.concat(Stream.of(nodes), last).distinct().toList();
+        }
     }
 }

@@ -1,5 +1,6 @@
 package shardproof.rules;
 
+import java.util.Objects;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -16,11 +17,11 @@ import shardproof.store.Stores;
 public record ClearedFileRule(Job job, Clearance earlier) {
     /**
      * Whether the archive has to be searched for those files. A bare verdict clears none, or two jobs with swapped sides
-     * would stop each other for good. To move a file into its own archive is a repair.
+     * would stop each other for good, and nor does a certificate that was taken back. To move a file into its own archive is a repair.
      */
     public boolean needsSearch() {
         Clearance.Kind kind = earlier.kind();
-        return kind.grounds() != Clearance.Grounds.VERDICT
+        return (kind.grounds() == Clearance.Grounds.RELEASE || kind.grounds() == Clearance.Grounds.PERMIT)
                 && !isOwnArchive()
                 && !Collections.disjoint(
                         namesHere(), ChainRule.knownNames(kind.terms().columns(), kind.settings()));
@@ -39,14 +40,19 @@ public record ClearedFileRule(Job job, Clearance earlier) {
         return new Refusal(
                 Code.RELEASED_FILE_IN_ARCHIVE,
                 path + ": is a file that " + earlier.deed() + ", so it cannot count as an archive file."
-                        + " If it is meant to stay, put a copy under another name in its place");
+                        + " If it is meant to stay, put a copy under another name in its place, or give the archive another"
+                        + " folder: a list of files to delete may still name this path");
     }
 
-    /** Whether a lost manifest leaves a doubt. It leaves none about a job that could not read those files. */
-    public boolean couldReadSource() {
+    /**
+     * Whether a lost manifest leaves a doubt about a shard. It leaves none if the job could not read those files, or if they
+     * hold only the rows of its own other shards, and so cannot stand in for this one's.
+     */
+    public boolean doubts(int shard) {
         Set<String> known = namesHere();
-        return ChainRule.certainColumns(earlier)
-                .allMatch(column -> known.contains(earlier.kind().settings().nameInFiles(column.name())));
+        return !ofOtherShards(shard)
+                && ChainRule.certainColumns(earlier)
+                        .allMatch(column -> known.contains(earlier.kind().settings().nameInFiles(column.name())));
     }
 
     /**
@@ -65,6 +71,17 @@ public record ClearedFileRule(Job job, Clearance earlier) {
                         suspect + ": may be among the files that " + earlier.deed() + ", whose manifest is lost."
                                 + " Copy the files of its manifest/, as `manifest --out` or a bundle saved them, into"
                                 + " the work store's evidence/. Or copy this archive to a new folder, and verify that");
+    }
+
+    /** No edit moves released rows to another shard, if their placing is known. */
+    private boolean ofOtherShards(int shard) {
+        Terms terms = earlier.kind().terms();
+        boolean placedAlike = earlier.kind().grounds() == Clearance.Grounds.RELEASE
+                ? earlier.kind().exact() && terms.placing() != null
+                : Placing.of(job).equals(terms.placing()) && Objects.equals(job.range(), terms.range());
+        return job.name().equals(earlier.job().name())
+                && placedAlike
+                && earlier.sources().stream().noneMatch(source -> source.shard() == shard);
     }
 
     private boolean isOwnArchive() {

@@ -1,7 +1,10 @@
 package shardproof.rules;
 
+import java.util.stream.Stream;
+import shardproof.row.Column;
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -52,8 +55,25 @@ public record ShardState(
      * The last VERIFIED, void or not. An operator may have deleted its source without a release.
      *
      * @param rows the digest of its rows; null if an earlier VERIFIED had other rows, which its files may lack
+     * @param formers those under earlier job files, which may include the last
      */
-    public record Verified(String manifest, @Nullable Digest rows) {}
+    public record Verified(
+            String manifest,
+            @Nullable Digest rows,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<FormerVerdict> formers) {
+        public Verified {
+            formers = List.copyOf(Objects.requireNonNullElse(formers, List.of()));
+        }
+
+        public Verified(String manifest, @Nullable Digest rows) {
+            this(manifest, rows, List.of());
+        }
+
+        /** Whether the last one is among the {@code formers}. */
+        boolean isFormer() {
+            return formers.stream().anyMatch(former -> former.manifest().equals(manifest));
+        }
+    }
 
     public static ShardState initial(long generation) {
         return new ShardState(generation, null, null, null, null, null, List.of(), null, null);
@@ -183,8 +203,50 @@ public record ShardState(
 
     /** Remembers a VERIFIED on these rows, which are null if they are not known. */
     public ShardState withVerified(String manifest, @Nullable Digest rows) {
-        Verified last = new Verified(manifest, verified == null || Objects.equals(verified.rows(), rows) ? rows : null);
+        if (verified == null) {
+            return with(new Verified(manifest, rows));
+        }
+        Decision.Basis basis = verifiedBasis();
+        return with(new Verified(
+                manifest,
+                Objects.equals(verified.rows(), rows) ? rows : null,
+                verified.formers().stream()
+                        .filter(former -> basis == null || !former.givesWayTo(basis))
+                        .toList()));
+    }
+
+    /** Keeps the terms of the last VERIFIED, if the job is about to get other columns or another archive. */
+    public ShardState beforeEdit(int shard, Job before, Job after) {
+        if (verified == null
+                || verified.isFormer()
+                || EarlierRows.onlyReleasedRows(this)
+                || archiveOf(before).equals(archiveOf(after))) {
+            return this;
+        }
+        Decision.Basis basis = verifiedBasis();
+        var former = new FormerVerdict(
+                verified.manifest(),
+                basis == null ? verified.rows() : basis.source().rows(),
+                basis == null ? null : basis.source().pages(),
+                before.sources().get(shard),
+                Terms.of(before, Column.names(before.columns())));
+        return with(new Verified(
+                verified.manifest(),
+                verified.rows(),
+                Stream.concat(verified.formers().stream(), Stream.of(former)).toList()));
+    }
+
+    /** The basis of the last decision, void or not, if that was VERIFIED. */
+    Decision.@Nullable Basis verifiedBasis() {
+        return decision != null && decision.verdict() == Verdict.VERIFIED ? decision.basis() : null;
+    }
+
+    private ShardState with(Verified last) {
         return new ShardState(
                 generation, sourceFiles, archiveFiles, dataFiles, decision, raisedBecause, releases, holding, last);
+    }
+
+    private static List<?> archiveOf(Job job) {
+        return List.of(job.columns(), job.optional(), job.archivePath(), job.archiveSettings());
     }
 }

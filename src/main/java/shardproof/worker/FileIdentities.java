@@ -1,5 +1,6 @@
 package shardproof.worker;
 
+import shardproof.store.StoredFile;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -19,6 +20,8 @@ import shardproof.task.Task;
 
 /** The marks by which a file is known again, each as a 64-bit hash, and what a local file says of itself today. */
 final class FileIdentities {
+    private static final long NANOS_PER_MILLI = 1_000_000;
+
     private FileIdentities() {}
 
     /** A file with this mark may be the same as another with it, in the sense of {@code by}. */
@@ -35,6 +38,14 @@ final class FileIdentities {
                         entry.path().substring(Layout.folderOf(entry.path()).length()) + " " + entry.sha256() + " "
                                 + writtenMillis(entry).map(String::valueOf).orElse(entry.path());
                 });
+    }
+
+    /** What a listing shows of a file that outlasts a rename and a change of mode. */
+    static long listed(StoredFile file) {
+        String identity = LocalVersion.of(file)
+                .map(version -> version.inode() + " " + version.modifiedNanos())
+                .orElseGet(() -> ObjectTime.without(file));
+        return hash(file.size() + " " + identity);
     }
 
     static long path(FileEntry entry) {
@@ -63,12 +74,13 @@ final class FileIdentities {
         }
     }
 
-    /** A download is often given its object's time afterwards, so a local time counts only if nothing came after it. */
+    /** A download is often given its object's time afterwards. That leaves a later time of change, and whole milliseconds. */
     private static Optional<Long> writtenMillis(FileEntry entry) {
         Optional<Instant> written = Stores.isRemote(entry.path())
                 ? ObjectTime.of(entry.file())
                 : LocalVersion.of(entry.file())
-                        .filter(version -> version.changedNanos() == version.modifiedNanos())
+                        .filter(version -> version.changedNanos() == version.modifiedNanos()
+ || version.modifiedNanos() % NANOS_PER_MILLI != 0)
                         .map(LocalVersion::modified);
         return written.map(Instant::toEpochMilli);
     }

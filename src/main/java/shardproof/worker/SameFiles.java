@@ -1,5 +1,14 @@
 package shardproof.worker;
 
+import shardproof.workstore.LostObjectException;
+import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import org.slf4j.LoggerFactory;
+import shardproof.store.PathRange;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -37,62 +46,145 @@ record SameFiles(TaskContext context, Manifests manifests) {
         }
     }
 
+    /** Takes the files that are searched, each with its number among them. */
+    private interface Visitor {
+        void accept(FileEntry entry, int number) throws IOException;
+    }
+
     Result.Recognized recognize(Task.Recognize task) throws IOException {
         List<Changes.Part> now = Stream.concat(
                         task.now().stream().map(manifests::part),
-                        manifests.parts(pages(List.of(), task.nowNodes(), task.by())).stream())
+                        manifests.parts(pages(List.of(), task.nowNodes(), false)).stream())
                 .toList();
+        Result.Recognized found = search(task, now, new BitSet());
+        try {
+            return found.paths().isEmpty() || task.ownArchives().isEmpty()
+                    ? found
+                    : search(task, now, filesOf(task.ownArchives(), now));
+        } catch (LostObjectException e) {
+            // Nothing excuses the files that were found.
+            return found;
+        }
+    }
+
+    /** A folder that cannot be listed shows no file. */
+    Result.Recognized remains(Task.Remains task) throws IOException {
+        Map<Page, Set<Integer>> shardsByPage = new LinkedHashMap<>();
+        for (var node : task.shardsByNode().entrySet()) {
+            pages(List.of(), List.of(node.getKey()), true)
+                    .forEach(page -> shardsByPage
+                            .computeIfAbsent(page, _ -> new HashSet<>(Set.of(FileEntry.ANY_SHARD)))
+                            .addAll(node.getValue()));
+        }
+        for (List<Page> pages : batches(List.copyOf(shardsByPage.keySet()))) {
+            Batch earlier = read(
+                    pages,
+                    (page, entry) -> Objects.requireNonNull(shardsByPage.get(page)).contains(entry.shard())
+                            ? LongStream.of(FileIdentities.listed(entry.file()))
+                            : LongStream.empty());
+            BitSet found = new BitSet();
+            task.folders().forEach(folder -> list(folder, task.profiles(), earlier, found));
+            if (found.cardinality() < earlier.marks().length) {
+                return new Result.Recognized(List.of(), false);
+            }
+        }
+        return new Result.Recognized(List.of(), true);
+    }
+
+    private void list(String folder, Map<String, String> profiles, Batch earlier, BitSet found) {
+        try {
+            context.store.withProfiles(profiles).listing().visit(folder, PathRange.ALL, file -> {
+                context.counters.listed(1);
+                int index = earlier.indexOf(FileIdentities.listed(file));
+                if (index >= 0) {
+                    found.set(index);
+                }
+                return true;
+            });
+        } catch (IOException e) {
+            LoggerFactory.getLogger(SameFiles.class).debug("Another job's archive cannot be listed", e);
+        }
+    }
+
+    /** The files whose numbers are {@code archived} do not count for their paths alone. */
+    private Result.Recognized search(Task.Recognize task, List<Changes.Part> now, BitSet archived) throws IOException {
+        By by = task.by();
         Set<String> names = new LinkedHashSet<>();
         boolean all = true;
-        for (List<Page> pages : batches(pages(task.pages(), task.nodes(), task.by()))) {
-            Batch earlier = read(pages, task.by());
+        for (List<Page> pages : batches(pages(task.pages(), task.nodes(), by == By.CONTENT))) {
+            Batch earlier = read(pages, (_, entry) -> marksOf(entry, by));
             BitSet found = new BitSet();
-            context.evidence
-                    .readAhead()
-                    .forEach(
-                            now,
-                            part -> part.span().files() * Manifests.ENTRY_BYTES,
-                            part -> part.source().read(),
-                            (_, entries) -> {
-                                for (FileEntry entry : entries) {
-                                    int index = earlier.indexOf(FileIdentities.mark(entry, task.by()));
-                                    if (index >= 0) {
-                                        found.set(index);
-                                    }
-                                    if (names.size() < Changes.MAX_NAMES && counts(entry, task, earlier, index)) {
-                                        names.add(entry.path());
-                                    }
-                                }
-                            });
+            forEach(now, (entry, number) -> {
+                int index = earlier.indexOf(FileIdentities.mark(entry, by));
+                if (index >= 0) {
+                    found.set(index);
+                }
+                // A hard link in the archive is the cleared file too, if it has that file's path.
+                boolean byPath = by == By.SAME_FILE
+                        && earlier.indexOf(FileIdentities.path(entry)) >= 0
+                        && (index >= 0 || !archived.get(number));
+                if (names.size() < Changes.MAX_NAMES && (byPath || counts(entry, task, earlier, index))) {
+                    names.add(entry.path());
+                }
+            });
             all &= found.cardinality() == earlier.marks().length;
         }
         return new Result.Recognized(List.copyOf(names), all);
+    }
+
+    /** The numbers of those of {@code now} that are the very files of some archives. */
+    private BitSet filesOf(List<String> archives, List<Changes.Part> now) throws IOException {
+        BitSet numbers = new BitSet();
+        for (List<Page> pages : batches(pages(List.of(), archives, true))) {
+            Batch archive = read(pages, (_, entry) -> LongStream.of(FileIdentities.mark(entry, By.SAME_FILE)));
+            forEach(now, (entry, number) -> {
+                int index = archive.indexOf(FileIdentities.mark(entry, By.SAME_FILE));
+                if (index >= 0 && isAsOld(entry, archive, index)) {
+                    numbers.set(number);
+                }
+            });
+        }
+        return numbers;
+    }
+
+    private void forEach(List<Changes.Part> now, Visitor visitor) throws IOException {
+        AtomicInteger numbers = new AtomicInteger();
+        context.evidence
+                .readAhead()
+                .forEach(
+                        now,
+                        part -> part.span().files() * Manifests.ENTRY_BYTES,
+                        part -> part.source().read(),
+                        (_, entries) -> {
+                            for (FileEntry entry : entries) {
+                                visitor.accept(entry, numbers.getAndIncrement());
+                            }
+                        });
     }
 
     private static boolean counts(FileEntry entry, Task.Recognize task, Batch earlier, int index) throws IOException {
         if (task.madeBefore() != null && entry.rows() > 0 && FileIdentities.madeBy(entry, task.madeBefore())) {
             return true;
         }
-        if (task.by() == By.SAME_FILE && earlier.indexOf(FileIdentities.path(entry)) >= 0) {
-            return true;
-        }
         return index >= 0
                 && switch (task.by()) {
                     case CONTENT, SERVED_FILE -> true;
                     case LOCAL_VERSION -> FileIdentities.hasOneName(entry);
-                    // A copy may have been given the inode's number after the deletion.
-                    case SAME_FILE ->
-                        FileIdentities.madeBy(entry, Instant.EPOCH.plusNanos(earlier.changedNanos()[index]))
-                                && FileIdentities.hasOneName(entry);
+                    case SAME_FILE -> isAsOld(entry, earlier, index) && FileIdentities.hasOneName(entry);
                 };
     }
 
-    /** In a search for copies, a manifest's root stands for its archive, and otherwise for its source. */
-    private List<Page> pages(List<Page> given, List<String> nodes, By by) throws IOException {
+    /** A copy may have been given the inode's number after the deletion. */
+    private static boolean isAsOld(FileEntry entry, Batch earlier, int index) throws IOException {
+        return FileIdentities.madeBy(entry, Instant.EPOCH.plusNanos(earlier.changedNanos()[index]));
+    }
+
+    /** A manifest's root stands for its archive if {@code ofArchive} is set, and otherwise for its source. */
+    private List<Page> pages(List<Page> given, List<String> nodes, boolean ofArchive) throws IOException {
         Set<Page> pages = new LinkedHashSet<>(given);
         for (String name : nodes) {
             Node node = Node.parse(context.evidence.get(name));
-            String archive = by == By.CONTENT ? node.facts().get(Node.ARCHIVE) : null;
+            String archive = ofArchive ? node.facts().get(Node.ARCHIVE) : null;
             pages.addAll((archive == null ? node : Node.parse(context.evidence.get(archive))).pages());
         }
         return List.copyOf(pages);
@@ -113,7 +205,7 @@ record SameFiles(TaskContext context, Manifests manifests) {
         return batches;
     }
 
-    private Batch read(List<Page> pages, By by) throws IOException {
+    private Batch read(List<Page> pages, BiFunction<Page, FileEntry, LongStream> marksOf) throws IOException {
         LongStream.Builder marks = LongStream.builder();
         LongStream.Builder times = LongStream.builder();
         context.evidence
@@ -122,11 +214,11 @@ record SameFiles(TaskContext context, Manifests manifests) {
                         pages,
                         page -> page.span().files() * Manifests.ENTRY_BYTES,
                         page -> manifests.page(page.sha256()),
-                        (_, entries) -> entries.stream()
+                        (page, entries) -> entries.stream()
                                 .filter(entry -> entry.rows() > 0)
-                                .forEach(entry -> marksOf(entry, by).forEach(mark -> {
+                                .forEach(entry -> marksOf.apply(page, entry).forEach(mark -> {
                                     marks.add(mark);
-                                    times.add(changedNanos(entry, by));
+                                    times.add(changedNanos(entry));
                                 })));
         long[] asRead = marks.build().toArray();
         long[] changed = times.build().toArray();
@@ -143,10 +235,8 @@ record SameFiles(TaskContext context, Manifests manifests) {
         return Arrays.stream(marks).sorted().distinct().toArray();
     }
 
-    private static long changedNanos(FileEntry entry, By by) {
-        return by == By.SAME_FILE
-                ? LocalVersion.of(entry.file()).map(LocalVersion::changedNanos).orElse(0L)
-                : 0;
+    private static long changedNanos(FileEntry entry) {
+        return LocalVersion.of(entry.file()).map(LocalVersion::changedNanos).orElse(0L);
     }
 
     private static LongStream marksOf(FileEntry entry, By by) {

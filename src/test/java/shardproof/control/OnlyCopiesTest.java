@@ -67,8 +67,160 @@ class OnlyCopiesTest extends OnSite {
         assertThat(release(lossy("compact/"))).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
     }
 
+    @ParameterizedTest
+    @EnumSource(Way.class)
+    void orWhoseOldFolderHasBeenGivenALateFile(Way way) throws IOException {
+        clear(way);
+        compact();
+        site.write("archive/workspace=0/late", List.of(Row.of(0, 9)));
+
+        assertThat(release(lossy("compact/"))).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
     @Test
-    void soDoesOneWhoseCertificateWasOnlyRead() throws IOException {
+    void orOfWhichOnlyAPartWasMoved() throws IOException {
+        site.verifyAndRelease();
+        site.delete("source");
+        site.delete(archive(4));
+        site.write("compact/all", Row.all(4).reversed());
+        site.write("cold/all", Row.all(4));
+
+        assertThat(release(lossy("compact/"))).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void orWhoseJobHasBeenEditedSince(boolean certified) throws IOException {
+        site.verifyAs(job("notes", FAITHFUL, "path: source/, uncompared: [shard]", "path: archive/"));
+        if (certified) {
+            site.certificate(0);
+        }
+        compact();
+        site.write("elsewhere/all", withoutBody(1));
+        site.write("later/all", withoutBody(1));
+        assertThat(verdicts(site.verifyAs(job("notes", COLUMNS, "path: later/", "path: elsewhere/"))))
+                .containsOnly(VERIFIED);
+
+        assertThat(release(lossy("compact/"))).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+        assertThat(release(lossy("compact/").replace("lossy", "notes"))).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aJobMayStillDropAColumnAndWriteBothSidesAnew(boolean certified) throws IOException {
+        String source = "path: source/, uncompared: [shard]";
+        site.verifyAs(job("notes", FAITHFUL, source, "path: archive/"));
+        if (certified) {
+            site.certificate(0);
+        }
+        site.delete("source");
+        site.delete("archive");
+        site.write("source/all", List.of(Row.of(0, 1)));
+        site.write("archive/all", withoutBody(1));
+
+        assertThat(release(job("notes", COLUMNS, source.replace("shard", "body"), "path: archive/")))
+                .isNull();
+    }
+
+    @Test
+    void aCertifiedArchiveKeepsItsColumnsAfterItsJobIsForgotten() throws IOException {
+        clear(Way.CERTIFICATE);
+        site.delete("source");
+        site.call(new Request.Forget("notes"));
+        site.close();
+        site.move("archive", "old");
+        site.write("cold/all", allRows());
+
+        assertThat(release(lossy("old/"))).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+        assertThat(release(job("faithful", FAITHFUL, "path: old/", "path: cold/")))
+                .isNull();
+    }
+
+    @Test
+    void butAForgottenTrialStopsNeitherTheRealJobNorTheOtherDirection() throws IOException {
+        clear(Way.CERTIFICATE);
+        site.call(new Request.Forget("notes"));
+        site.write("job.yaml", job("swapped", FAITHFUL, "path: archive/", "path: source/"));
+        site.verify();
+        assertThat(site.fetch(0).code()).isNull();
+        site.call(new Request.Forget("swapped"));
+        site.delete("source");
+        site.delete("archive");
+        site.write("export/all", allRows());
+        site.write("cold/all", allRows());
+
+        assertThat(release(lossy("export/"))).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSourceThatWasCopiedIntoItsArchiveIsNoArchive(boolean allVerified) throws IOException {
+        site.write("slim/all", allRows());
+        for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
+            site.write(archive(workspace), Files.readAllBytes(site.path(source(workspace))));
+        }
+        if (allVerified) {
+            site.verify();
+        }
+        site.verify(0);
+        assertThat(site.release(0, null).code()).isNull();
+
+        site.verifyAs(Site.JOB
+                .replace("notes", "slim")
+                .replace(", body: string", "")
+                .replace("archive/workspace={workspace}/", "slim/\n  uncompared: [body]")
+                .replace("{shard}/", "{shard}/\n  uncompared: [body]"));
+
+        for (int shard = 0; shard < Site.SHARDS; shard++) {
+            assertThat(site.release(shard, null).refusal()).isNull();
+        }
+    }
+
+    @Test
+    void aJobWhoseArchiveWasRenamedGoesOnAfterAWipe() throws IOException {
+        site.verify();
+        for (String file : site.deletable(0)) {
+            site.delete(file);
+        }
+        site.move("archive", "history");
+        site.verifyAs(Site.JOB.replace("archive/", "history/"));
+        wipe();
+        site.verify();
+
+        assertThat(site.release(1, null).refusal()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMigratedArchiveMayTakeItsOldPathThoughNoOtherFileMay(boolean migrated) throws IOException {
+        site.verify();
+        assertThat(site.release(0, null).code()).isNull();
+        for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
+            site.write(archive(workspace).replace("archive/", "new/"), Row.all(workspace));
+            site.write(archive(workspace).replace("archive/", "other/"), Row.all(workspace).reversed());
+        }
+        assertThat(release(job("move", FAITHFUL, "path: archive/", "path: new/")))
+                .isNull();
+        site.delete("archive");
+        site.move(migrated ? "new" : "other", "archive");
+        site.verifyAs(Site.JOB);
+
+        assertThat(site.release(1, null).code()).isEqualTo(migrated ? null : Code.RELEASED_FILE_IN_ARCHIVE);
+    }
+
+    @Test
+    void releasedKeysAreNotExtraInAnArchiveThatWasCompactedElsewhere() throws IOException {
+        site.verifyAndRelease();
+        compact();
+        site.write("archive/workspace=0/late", List.of(Row.of(0, 9)));
+        site.write("export/all", Row.all(0));
+
+        assertThat(code(site.verifyAs(job("next", FAITHFUL, "path: export/", "path: compact/")), 0))
+                .isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @Test
+    void anArchiveWhoseCertificateWasOnlyReadKeepsItsColumnsToo() throws IOException {
         site.verify();
         site.delete("source");
         site.verify();
@@ -242,6 +394,14 @@ class OnlyCopiesTest extends OnSite {
             };
             assertThat(outcome.refusal()).isNull();
         }
+    }
+
+    /** Deletes the source, and rewrites the archive into another folder. */
+    private void compact() throws IOException {
+        site.delete("source");
+        site.delete("archive");
+        site.write("compact/all", allRows());
+        site.write("cold/all", allRows());
     }
 
     private void wipe() throws IOException {

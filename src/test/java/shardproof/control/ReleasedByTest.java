@@ -21,7 +21,6 @@ class ReleasedByTest extends OnSite {
     }
 
     @Test
-    @KnownBug("a receipt also names a caller whose release of another shard waited in the same queue")
     void aReceiptNamesNobodyWhoReleasedAnotherShard() throws IOException {
         assertThat(releasedBy(true)).isEqualTo("ana");
     }

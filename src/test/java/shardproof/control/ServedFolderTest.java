@@ -1,5 +1,7 @@
 package shardproof.control;
 
+import java.nio.file.Files;
+import java.nio.file.attribute.FileTime;
 import static java.time.temporal.ChronoUnit.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.verdicts;
@@ -39,6 +41,21 @@ class ServedFolderTest extends OnSite {
         assertThat(release(BUCKET, timed(time -> time.truncatedTo(MILLIS)))).isEqualTo(Code.SIDES_OVERLAP);
     }
 
+    /** Most exporters rename their files, which leaves a time of change that is later than that of the last write. */
+    @Test
+    void evenOfFilesThatWereTouchedAfterTheyWereWritten() throws IOException {
+        setTimes(Instant.parse("2026-01-01T00:00:00.123456Z"));
+
+        assertThat(release(BUCKET, timed(time -> time.truncatedTo(MILLIS)))).isEqualTo(Code.SIDES_OVERLAP);
+    }
+
+    @Test
+    void aDownloadThatWasGivenItsObjectsTimesIsACopy() throws IOException {
+        setTimes(Instant.parse("2026-01-01T00:00:00.123Z"));
+
+        assertThat(release(BUCKET, timed(time -> time))).isNull();
+    }
+
     @Test
     void anUploadOfTheSameFilesIsLater() throws IOException {
         assertThat(release(BUCKET, timed(time -> time.plusMillis(5)))).isNull();
@@ -48,6 +65,12 @@ class ServedFolderTest extends OnSite {
     @KnownBug("a gateway that does not give its files' own times cannot be told from an upload")
     void aGatewayWithOtherTimesIsRefusedToo() throws IOException {
         assertThat(release(BUCKET, timed(_ -> Instant.EPOCH))).isEqualTo(Code.SIDES_OVERLAP);
+    }
+
+    private void setTimes(Instant time) throws IOException {
+        for (Path file : site.filesBelow("source")) {
+            Files.setLastModifiedTime(file, FileTime.from(time));
+        }
     }
 
     private interface Versions {

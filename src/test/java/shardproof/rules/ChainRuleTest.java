@@ -1,5 +1,7 @@
 package shardproof.rules;
 
+import shardproof.manifest.Page;
+import shardproof.manifest.Span;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.rules.ChainRule.Finding.ELSEWHERE;
 import static shardproof.rules.ChainRule.Finding.MANIFEST_LOST;
@@ -22,6 +24,7 @@ import shardproof.row.ColumnType;
 
 class ChainRuleTest {
     private static final Job WITHOUT_BODY = JOB.withColumns(List.of(ID, YEAR), List.of());
+    private static final Job OTHER = Samples.job("other", List.of("id"), null, 2);
     private static final Job BODY_IN_FOLDERS = JOB.withArchive("/archive/{body}/", false, null, SideSettings.NONE);
     private static final Job BODY_AS_TEXT = JOB.withArchive("/archive/", false, null, named("body", "text"));
 
@@ -41,7 +44,7 @@ class ChainRuleTest {
         assertThat(rule.refusal(SAME).reason())
                 .contains("source holds", "notes has released. Their column body")
                 .endsWith("compare it");
-        assertThat(rule.refusal(VANISHED).reason()).contains("may hold", "left its folder", "verify that job");
+        assertThat(rule.refusal(VANISHED).reason()).contains("may hold", "left their folder", "verify the job notes");
         assertThat(rule.refusal(MANIFEST_LOST).reason()).contains("manifest is lost");
         assertThat(rule.refusal(ELSEWHERE)).isNull();
     }
@@ -118,6 +121,58 @@ class ChainRuleTest {
         assertThat(ChainRule.couldRead(
                         JOB.withColumns(List.of(ID, BODY), List.of()), SideSettings.NONE, cleared(JOB, JOB)))
                 .isFalse();
+    }
+
+    @Test
+    void aCopyOfAnArchiveFileIsTheArchiveUnlessItIsWhatThatWasCopiedFrom() {
+        ChainRule rule = new ChainRule(OTHER, leaving("body"), cleared(JOB, Clearance.Grounds.RELEASE, "span"));
+
+        assertThat(rule.finding("/source/", true, true)).isEqualTo(ELSEWHERE);
+        assertThat(rule.finding("/source/", true, false)).isEqualTo(SAME);
+        assertThat(rule.finding("/copy/", true, true)).isEqualTo(SAME);
+    }
+
+    @Test
+    void anArchiveThatLacksAFileMayBeInAnySourceButItsOwnJobsNewExport() {
+        Clearance earlier = cleared(JOB, Clearance.Grounds.PERMIT, "span");
+        ChainRule own = new ChainRule(WITHOUT_BODY, leaving("body"), earlier);
+        ChainRule other = new ChainRule(OTHER, leaving("body"), earlier);
+
+        assertThat(other.finding("/compact/", false, true)).isEqualTo(ELSEWHERE);
+        assertThat(other.finding("/source/", false, false)).isEqualTo(VANISHED);
+        assertThat(own.finding("/compact/", false, false)).isEqualTo(VANISHED);
+        assertThat(own.finding("/source/", false, false)).isEqualTo(ELSEWHERE);
+        assertThat(own.needsListing(false)).isTrue();
+    }
+
+    @Test
+    void aForgottenJobLeavesNoDoubt() {
+        var rule = new ChainRule(WITHOUT_BODY, leaving("body"), cleared(JOB, Clearance.Grounds.FORGOTTEN, "span"));
+
+        assertThat(rule.refusal(SAME).reason()).contains("forgotten");
+        assertThat(rule.refusal(VANISHED)).isNull();
+        assertThat(rule.needsListing(false)).isFalse();
+        assertThat(rule.needsListing(true)).isTrue();
+    }
+
+    @Test
+    void onlySourcesThatWereComparedOnTheSameTermsAreKnownToBeNoArchive() {
+        Clearance earlier = cleared(JOB, Clearance.Grounds.RELEASE, "released");
+        List<Clearance> all = List.of(
+                earlier,
+                cleared(JOB, Clearance.Grounds.VERDICT, "verified"),
+                cleared(WITHOUT_BODY, Clearance.Grounds.VERDICT, "old archive"));
+
+        assertThat(new ChainRule(WITHOUT_BODY, leaving("body"), earlier).knownSources(all))
+                .containsExactlyInAnyOrder("released", "verified");
+    }
+
+    private static Clearance cleared(Job job, Clearance.Grounds grounds, String span) {
+        List<Page> pages = List.of(new Page("page", new Span(span, 1, "/source/a", "/source/a")));
+        return new Clearance(
+                job,
+                new Clearance.Kind(grounds, Samples.terms(job), true, SideSettings.NONE),
+                List.of(new Clearance.Source(0, "/source/", "root", pages, List.of("node"), null)));
     }
 
     private static String lost(Job job, SideSettings source, Clearance earlier) {

@@ -1,5 +1,6 @@
 package shardproof.rules;
 
+import shardproof.manifest.Page;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.reconcile.Verdict.MISMATCH;
 import static shardproof.reconcile.Verdict.VERIFIED;
@@ -22,6 +23,7 @@ import shardproof.job.SideSettings;
 import shardproof.reconcile.Digest;
 
 class ClearanceTest {
+    private static final Job WITHOUT_BODY = JOB.withColumns(List.of(Samples.ID, Samples.YEAR), List.of());
     private static final Digest MORE_ROWS = new Digest(9, 7, 8);
     private static final ShardState VERIFIED_ONCE = Samples.decided(VERIFIED).withVerified("root", ROWS);
     private static final Permit OF_ROOT = new Permit(0, Samples.basis(ROWS), "statement", Samples.terms(JOB));
@@ -125,6 +127,84 @@ class ClearanceTest {
         assertThat(only(VERIFIED_ONCE).madeBefore(listed)).isEqualTo(listed);
         assertThat(only(Samples.pending().withVerified("root", ROWS)).madeBefore(listed))
                 .isEqualTo(listed);
+    }
+
+    @Test
+    void aPermitOutlastsAReleaseOfFewerColumns() {
+        assertThat(grounds(Samples.released(Samples.release(WITHOUT_BODY)), List.of(OF_ROOT), false))
+                .containsExactly(RELEASE, PERMIT);
+    }
+
+    @Test
+    void aPermitsRowsAreLastSeenByAVerdictOnTheSameRows() {
+        assertThat(lastSeen(verifiedOn("next", ROWS, "new files"))).isEqualTo(Map.of("next node", List.of(0)));
+        assertThat(lastSeen(verifiedOn("next", MORE_ROWS, "new files"))).isEqualTo(Map.of("node", List.of(0)));
+        assertThat(lastSeen(Samples.pending())).isEqualTo(Map.of("node", List.of(0)));
+    }
+
+    @Test
+    void aForgottenJobLeavesItsPermitsAlone() {
+        List<Clearance> left = Clearance.leftBy(JOB, List.of(VERIFIED_ONCE, VERIFIED_ONCE), List.of(OF_ROOT));
+
+        assertThat(left).map(each -> each.kind().grounds()).containsExactly(Clearance.Grounds.FORGOTTEN);
+        assertThat(left.getFirst().lastSeen()).isEqualTo(Map.of("node", List.of(0)));
+    }
+
+    @Test
+    void aVerdictKeepsItsTermsThroughEdits() {
+        ShardState edited = VERIFIED_ONCE.beforeEdit(0, JOB, WITHOUT_BODY).beforeEdit(0, WITHOUT_BODY, JOB);
+        List<Clearance> found = Clearance.of(WITHOUT_BODY, List.of(edited), List.of(), false);
+
+        assertThat(found).map(each -> each.kind().terms()).containsExactly(Samples.terms(JOB));
+        assertThat(found.getFirst().pages()).isEqualTo(Samples.basis(ROWS).source().pages());
+        assertThat(grounds(edited, List.of(OF_ROOT), false)).containsExactly(PERMIT);
+    }
+
+    @Test
+    void evenIfItWasReplacedBefore() {
+        ShardState edited = Samples.decided(MISMATCH).withVerified("first", ROWS).beforeEdit(0, JOB, WITHOUT_BODY);
+
+        assertThat(edited.verified().formers())
+                .containsExactly(new FormerVerdict("first", ROWS, null, Samples.EXPORT, Samples.terms(JOB)));
+        assertThat(edited.withVerified("second", ROWS).verified().formers()).hasSize(1);
+    }
+
+    @Test
+    void unlessItsTermsStayOrAReleaseHasThem() {
+        ShardState released = Samples.released(Samples.release(JOB));
+
+        assertThat(VERIFIED_ONCE.beforeEdit(0, JOB, Samples.mapped("a"))).isEqualTo(VERIFIED_ONCE);
+        assertThat(released.beforeEdit(0, JOB, WITHOUT_BODY)).isEqualTo(released);
+        assertThat(Samples.pending().beforeEdit(0, JOB, WITHOUT_BODY)).isEqualTo(Samples.pending());
+    }
+
+    @Test
+    void andUntilItsRowsOrItsFilesAreVerifiedAgain() {
+        assertThat(grounds(verifiedOn("next", MORE_ROWS, "new files"), List.of(), false))
+                .hasSize(2);
+        for (ShardState later : List.of(
+                verifiedOn("root", MORE_ROWS, "new files"),
+                verifiedOn("next", ROWS, "new files"),
+                verifiedOn("next", MORE_ROWS, null))) {
+            assertThat(later.verified().formers()).isEmpty();
+        }
+    }
+
+    /** After an edit, a second VERIFIED. Its source has the first one's files if {@code page} is null. */
+    private static ShardState verifiedOn(String manifest, Digest rows, String page) {
+        Decision.Source first = Samples.basis(ROWS).source();
+        List<Page> pages = page == null ? first.pages() : List.of(new Page(page, first.pages().getFirst().span()));
+        var source = new Decision.Source(first.export(), pages, first.files(), rows, first.encoding(), 0);
+        var basis = new Decision.Basis(manifest, manifest + " node", 1, rows.count(), source, null);
+        return VERIFIED_ONCE
+                .withVerified("root", null)
+                .beforeEdit(0, WITHOUT_BODY, JOB)
+                .withDecision(Samples.decision(VERIFIED, basis, "next", Decision.READER))
+                .withVerified(manifest, rows);
+    }
+
+    private static Map<String, List<Integer>> lastSeen(ShardState state) {
+        return Clearance.of(JOB, List.of(state), List.of(OF_ROOT), false).getFirst().lastSeen();
     }
 
     private static Clearance only(ShardState state) {

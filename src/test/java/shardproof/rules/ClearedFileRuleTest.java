@@ -1,5 +1,6 @@
 package shardproof.rules;
 
+import static shardproof.rules.Clearance.Grounds.FORGOTTEN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.rules.Clearance.Grounds.PERMIT;
 import static shardproof.rules.Clearance.Grounds.RELEASE;
@@ -25,6 +26,7 @@ class ClearedFileRuleTest {
         assertThat(rule(at("/bin/"), RELEASE, true).needsSearch()).isTrue();
         assertThat(rule(at("/bin/"), PERMIT, true).needsSearch()).isTrue();
         assertThat(rule(at("/bin/"), VERDICT, true).needsSearch()).isFalse();
+        assertThat(rule(at("/bin/"), FORGOTTEN, true).needsSearch()).isFalse();
     }
 
     @Test
@@ -72,19 +74,37 @@ class ClearedFileRuleTest {
 
     @Test
     void andAnyOfAJobThatCouldNotReadThem() {
-        assertThat(rule(at("/bin/"), RELEASE, true).couldReadSource()).isTrue();
+        assertThat(rule(at("/bin/"), RELEASE, true).doubts(0)).isTrue();
         assertThat(rule(at("/bin/").withColumns(List.of(ID), List.of()), RELEASE, true)
-                        .couldReadSource())
+                        .doubts(0))
                 .isFalse();
     }
 
+    @Test
+    void andAnyOfTheSameJobsOtherShardsWhileTheRowsKeepTheirShard() {
+        Job other = Samples.job("other", List.of("id"), null, 2);
+
+        assertThat(rule(JOB, RELEASE, true).doubts(1)).isFalse();
+        assertThat(rule(Samples.mapped("a"), RELEASE, true).doubts(1)).isFalse();
+        assertThat(rule(JOB, PERMIT, true).doubts(1)).isFalse();
+        assertThat(rule(other, RELEASE, true).doubts(1)).isTrue();
+        assertThat(rule(JOB, RELEASE, false).doubts(1)).isTrue();
+        assertThat(rule(JOB, RELEASE, true, Samples.terms(JOB).withPlacing(null)).doubts(1)).isTrue();
+        assertThat(rule(Samples.mapped("a"), PERMIT, true).doubts(1)).isTrue();
+        assertThat(rule(Samples.years("2020", null), PERMIT, true).doubts(1)).isTrue();
+    }
+
     private static ClearedFileRule rule(Job job, Clearance.Grounds grounds, boolean exact) {
+        return rule(job, grounds, exact, Samples.terms(JOB));
+    }
+
+    private static ClearedFileRule rule(Job job, Clearance.Grounds grounds, boolean exact, Terms terms) {
         return new ClearedFileRule(
                 job,
                 new Clearance(
                         JOB,
-                        new Clearance.Kind(grounds, Samples.terms(JOB), exact, SideSettings.NONE),
-                        List.of(new Clearance.Source("root", List.of(LOCAL, REMOTE), List.of("node"), null))));
+                        new Clearance.Kind(grounds, terms, exact, SideSettings.NONE),
+                        List.of(new Clearance.Source(0, "/old/", "root", List.of(LOCAL, REMOTE), List.of("node"), null))));
     }
 
     private static Job at(String archive) {

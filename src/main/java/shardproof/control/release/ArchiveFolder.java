@@ -1,5 +1,6 @@
 package shardproof.control.release;
 
+import shardproof.task.Result;
 import com.google.common.base.Strings;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
@@ -94,6 +95,16 @@ public record ArchiveFolder(
     /** The job's sources that may have been deleted. */
     public static List<Clearance> clearances(JobState job) {
         return Clearance.of(job.job(), job.shards(), job.permits(), job.checked());
+    }
+
+    /** Whether a fresh listing shows each archive file in which the rows of these sources were last seen. */
+    public static CompletableFuture<Boolean> isWhole(Session session, Clearance earlier) {
+        return session.run(new Task.Remains(earlier.lastSeen(), folders(earlier), earlier.job().profiles()))
+                .thenApply(Result.Recognized::all);
+    }
+
+    static List<String> folders(Clearance earlier) {
+        return earlier.archivePaths().stream().map(Locations::topFolder).distinct().toList();
     }
 
     /** Whether a job's archive has no data file, and so may have moved. */

@@ -1,5 +1,8 @@
 package shardproof.control.release;
 
+import java.util.Collection;
+import com.google.common.collect.Maps;
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -46,28 +49,20 @@ import shardproof.task.Task.Recognize.By;
 record OnlyCopies(Session session, Map<Integer, Decision.Basis> bases) {
     /** By shard, why its source may be the last copy of some rows or of a column. */
     CompletableFuture<ListMultimap<Integer, Refusal>> objections(List<JobState> jobs) {
-        ListMultimap<Integer, Refusal> found = ArrayListMultimap.create();
-        List<CompletableFuture<?>> steps = new ArrayList<>();
-        Map<SideSettings, List<Integer>> bySettings = bases.keySet().stream()
-                .collect(Collectors.groupingBy(
-                        shard -> source(shard).export().settings(), LinkedHashMap::new, Collectors.toList()));
+        List<CompletableFuture<Map<Integer, Refusal>>> steps = new ArrayList<>();
         for (JobState job : jobs) {
-            for (Clearance earlier : ArchiveFolder.clearances(job)) {
-                steps.add(clearedFiles(new ClearedFileRule(session.job, earlier), job)
-                        .thenAccept(refusal ->
-                                bases.keySet().forEach(shard -> refusal.ifPresent(each -> found.put(shard, each)))));
-                bySettings.forEach((settings, shards) -> {
-                    ChainRule rule = new ChainRule(session.job, settings, earlier);
-                    if (rule.needsFinding()) {
-                        steps.add(find(earlier, shards)
-                                .thenApply(finding -> Optional.ofNullable(rule.refusal(finding)))
-                                .thenAccept(refusal ->
-                                        shards.forEach(shard -> refusal.ifPresent(each -> found.put(shard, each)))));
-                    }
-                });
+            List<Clearance> all = ArchiveFolder.clearances(job);
+            for (Clearance earlier : all) {
+                steps.add(clearedFiles(new ClearedFileRule(session.job, earlier), job));
+                steps.addAll(chains(earlier, all));
             }
         }
-        return Futures.each(steps, step -> step.thenRun(() -> {})).thenApply(done -> found);
+        session.ledger.bequeathed().forEach(earlier -> steps.addAll(chains(earlier, List.of(earlier))));
+        return Futures.each(steps, step -> step).thenApply(refusals -> {
+            ListMultimap<Integer, Refusal> found = ArrayListMultimap.create();
+            refusals.forEach(byShard -> byShard.forEach(found::put));
+            return found;
+        });
     }
 
     /** Why the archive is taken for the source itself, behind a network mount or an S3 gateway. */
@@ -78,11 +73,11 @@ record OnlyCopies(Session session, Map<Integer, Decision.Basis> bases) {
                 .collect(Collectors.partitioningBy(
                         page -> Stores.isRemote(page.span().first())));
         CompletableFuture<List<String>> mounted = inArchive(
-                        remoteArchive ? List.of() : requireNonNull(byRemote.get(false)), List.of(), By.LOCAL_VERSION)
+                        remoteArchive ? List.of() : requireNonNull(byRemote.get(false)), By.LOCAL_VERSION)
                 .thenApply(Result.Recognized::paths);
         // One file may be uploaded in the instant in which it was written.
         CompletableFuture<List<String>> served = inArchive(
-                        requireNonNull(byRemote.get(!remoteArchive)), List.of(), By.SERVED_FILE)
+                        requireNonNull(byRemote.get(!remoteArchive)), By.SERVED_FILE)
                 .thenApply(found -> found.all() ? found.paths() : List.of());
         return mounted.thenCombine(
                 served,
@@ -96,76 +91,101 @@ record OnlyCopies(Session session, Map<Integer, Decision.Basis> bases) {
                                                 + " another name. If it is a copy, as in a snapshot, write the archive's files anew")));
     }
 
-    private CompletableFuture<Optional<Refusal>> clearedFiles(ClearedFileRule rule, JobState owner) {
-        if (!rule.needsSearch()) {
-            return completedFuture(Optional.empty());
+    private CompletableFuture<Map<Integer, Refusal>> clearedFiles(ClearedFileRule rule, JobState owner) {
+        Clearance earlier = rule.earlier();
+        if (!rule.needsSearch() || (rule.pages().isEmpty() && earlier.manifests().isEmpty())) {
+            return completedFuture(Map.of());
         }
-        CompletableFuture<Optional<Refusal>> search = inArchive(
-                        rule.pages(), rule.earlier().manifests(), By.SAME_FILE)
-                .thenApply(found -> found.paths().stream().findFirst().map(rule::found));
-        return ifLost(search, () -> {
-            if (!rule.couldReadSource()) {
-                return completedFuture(Optional.empty());
-            }
-            Instant lastListing = owner.comparedAt() == null
-                    ? session.environment.clock().instant()
-                    : Instant.parse(owner.comparedAt());
-            return session.run(new Task.Recognize(
-                            List.of(),
-                            List.of(),
-                            List.of(),
-                            archiveNodes(),
-                            By.SAME_FILE,
-                            rule.earlier().madeBefore(lastListing)))
-                    .thenApply(older -> Optional.ofNullable(rule.withoutManifest(older.paths())));
-        });
+        List<String> roots = earlier.sources().stream().map(Clearance.Source::manifest).toList();
+        var search = new Task.Recognize(
+                rule.pages(), earlier.manifests(), List.of(), archiveNodes(), By.SAME_FILE, null, roots);
+        return ifLost(
+                session.run(search)
+                        .thenApply(found -> refuse(
+                                bases.keySet(),
+                                found.paths().isEmpty() ? null : rule.found(found.paths().getFirst()))),
+                () -> withoutManifest(rule, owner));
     }
 
-    private CompletableFuture<Result.Recognized> inArchive(List<Page> pages, List<String> manifests, By by) {
-        return pages.isEmpty() && manifests.isEmpty()
+    private CompletableFuture<Map<Integer, Refusal>> withoutManifest(ClearedFileRule rule, JobState owner) {
+        List<Integer> doubted = bases.keySet().stream().filter(rule::doubts).toList();
+        if (doubted.isEmpty()) {
+            return completedFuture(Map.of());
+        }
+        Instant lastListing =
+                owner.comparedAt() == null ? session.environment.clock().instant() : Instant.parse(owner.comparedAt());
+        Instant cleared = rule.earlier().madeBefore(lastListing);
+        return session.run(new Task.Recognize(
+                        List.of(), List.of(), List.of(), archiveNodes(), By.SAME_FILE, cleared, List.of()))
+                .thenApply(older -> refuse(doubted, rule.withoutManifest(older.paths())));
+    }
+
+    private CompletableFuture<Result.Recognized> inArchive(List<Page> pages, By by) {
+        return pages.isEmpty()
                 ? completedFuture(new Result.Recognized(List.of(), true))
-                : session.run(new Task.Recognize(pages, manifests, List.of(), archiveNodes(), by, null));
+                : session.run(new Task.Recognize(pages, List.of(), List.of(), archiveNodes(), by, null, List.of()));
     }
 
-    private CompletableFuture<ChainRule.Finding> find(Clearance earlier, List<Integer> shards) {
-        List<String> archives =
-                earlier.archivePaths().stream().map(Locations::topFolder).toList();
-        List<String> folders = shards.stream()
-                .flatMap(shard -> Stream.ofNullable(source(shard).export().path()))
-                .map(Locations::topFolder)
-                .distinct()
-                .toList();
-        if (folders.stream()
-                .anyMatch(folder -> archives.stream().anyMatch(archive -> Locations.overlap(folder, archive)))) {
-            return completedFuture(ChainRule.Finding.SAME);
-        }
-        return Futures.each(folders, folder -> session.run(new Task.Identify(archives, false, folder)))
-                .thenCompose(identities ->
-                        identities.stream().anyMatch(each -> !each.overlapping().isEmpty())
+    /** One step for the shards of each export. {@code all} are the clearances of the earlier job. */
+    private List<CompletableFuture<Map<Integer, Refusal>>> chains(Clearance earlier, List<Clearance> all) {
+        Map<Export, List<Integer>> byExport = bases.keySet().stream()
+                .collect(Collectors.groupingBy(
+                        shard -> new Export(source(shard).export().path(), source(shard).export().settings()),
+                        LinkedHashMap::new,
+                        Collectors.toList()));
+        List<CompletableFuture<Map<Integer, Refusal>>> steps = new ArrayList<>();
+        byExport.forEach((export, shards) -> {
+            ChainRule rule = new ChainRule(session.job, export.settings(), earlier);
+            if (rule.needsFinding()) {
+                steps.add(overlaps(export.path(), earlier)
+                        .thenCompose(same -> same
                                 ? completedFuture(ChainRule.Finding.SAME)
                                 : ifLost(
-                                        findByContent(earlier, shards),
-                                        () -> completedFuture(ChainRule.Finding.MANIFEST_LOST)));
+                                        findByContent(rule, export.path(), filesOf(shards, rule.knownSources(all))),
+                                        () -> completedFuture(ChainRule.Finding.MANIFEST_LOST)))
+                        .thenApply(finding -> refuse(shards, rule.refusal(finding))));
+            }
+        });
+        return steps;
     }
 
-    private CompletableFuture<ChainRule.Finding> findByContent(Clearance earlier, List<Integer> shards) {
-        // The earlier source itself is no archive, even if it was copied there byte for byte.
-        Set<String> earlierSource =
-                earlier.pages().stream().map(page -> page.span().id()).collect(Collectors.toSet());
-        List<Task.Files> files = shards.stream()
+    private record Export(@Nullable String path, SideSettings settings) {}
+
+    private CompletableFuture<Boolean> overlaps(@Nullable String path, Clearance earlier) {
+        if (path == null) {
+            return completedFuture(false);
+        }
+        String folder = Locations.topFolder(path);
+        List<String> archives = ArchiveFolder.folders(earlier);
+        return archives.stream().anyMatch(archive -> Locations.overlap(folder, archive))
+                ? completedFuture(true)
+                : session.run(new Task.Identify(archives, false, folder))
+                        .thenApply(found -> !found.overlapping().isEmpty());
+    }
+
+    private List<Task.Files> filesOf(List<Integer> shards, Set<String> exceptSpans) {
+        return shards.stream()
                 .flatMap(shard -> source(shard).pages().stream()
-                        .filter(page -> !earlierSource.contains(page.span().id()))
+                        .filter(page -> !exceptSpans.contains(page.span().id()))
                         .map(page -> new Task.Files(new Chunk(shard, page.span(), 0), page.sha256(), null)))
                 .toList();
+    }
+
+    private CompletableFuture<ChainRule.Finding> findByContent(
+            ChainRule rule, @Nullable String path, List<Task.Files> files) {
         if (files.isEmpty()) {
             return completedFuture(ChainRule.Finding.ELSEWHERE);
         }
-        Job other = earlier.job();
-        return session.run(new Task.Recognize(List.of(), earlier.archiveNodes(), files, By.CONTENT))
-                .thenCompose(found -> found.paths().isEmpty()
-                        ? ArchiveFolder.holdsNoFile(session, other, true)
-                                .thenApply(empty -> empty ? ChainRule.Finding.VANISHED : ChainRule.Finding.ELSEWHERE)
-                        : completedFuture(ChainRule.Finding.SAME));
+        return session.run(new Task.Recognize(List.of(), rule.earlier().archiveNodes(), files, By.CONTENT))
+                .thenApply(found -> !found.paths().isEmpty())
+                .thenCompose(shares -> rule.needsListing(shares)
+                        ? ArchiveFolder.isWhole(session, rule.earlier())
+                                .thenApply(whole -> rule.finding(path, shares, whole))
+                        : completedFuture(ChainRule.Finding.ELSEWHERE));
+    }
+
+    private static Map<Integer, Refusal> refuse(Collection<Integer> shards, @Nullable Refusal refusal) {
+        return refusal == null ? Map.of() : Maps.toMap(shards, _ -> refusal);
     }
 
     static <T> CompletableFuture<T> ifLost(CompletableFuture<T> step, Supplier<CompletableFuture<T>> instead) {

@@ -130,7 +130,18 @@ record Guards(
                 .thenCompose(copy -> copy
                         ? CompletableFuture.completedFuture(EarlierRows.Place.SAME)
                         : ArchiveFolder.holdsNoFile(session, other.job(), alike)
+                                .thenCombine(lacksReleasedFiles(session, related), Boolean::logicalOr)
                                 .thenApply(gone -> gone ? EarlierRows.Place.VANISHED : EarlierRows.Place.ELSEWHERE));
+    }
+
+    /** Whether files with released rows, which this job could read, have left their archive. Others may have come since. */
+    private static CompletableFuture<Boolean> lacksReleasedFiles(Session session, List<Clearance> related) {
+        List<Clearance> releases = related.stream()
+                .filter(earlier -> earlier.kind().grounds() == Clearance.Grounds.RELEASE
+                        && ChainRule.couldRead(session.job, session.job.archiveSettings(), earlier))
+                .toList();
+        return Futures.each(releases, earlier -> TaskFailures.ignore(ArchiveFolder.isWhole(session, earlier), false))
+                .thenApply(whole -> whole.contains(false));
     }
 
     /**

@@ -9,6 +9,12 @@ import shardproof.store.StoredFile;
 public final class ObjectTime {
     private ObjectTime() {}
 
+    /** The version without its time, which a copy of the same bytes usually shares. */
+    public static String without(StoredFile object) {
+        int time = object.version().indexOf('@');
+        return time < 0 ? object.version() : object.version().substring(0, time);
+    }
+
     /** Empty if the store gave no time in ISO 8601. */
     public static Optional<Instant> of(StoredFile object) {
         try {
