@@ -1,5 +1,7 @@
 package shardproof.job;
 
+import shardproof.row.Values;
+import shardproof.row.InvalidValueException;
 import static java.util.Objects.requireNonNull;
 import static shardproof.job.FileRole.ARCHIVE;
 import static shardproof.job.FileRole.NO_SHARD;
@@ -197,14 +199,35 @@ public final class Layout {
                     "is hidden by a name that starts with _ or a dot: query engines skip it, and clean-up jobs delete it;"
                             + " if it is no part of the table, name it under skip");
         }
-        for (Map.Entry<String, byte[]> value : match.values().entrySet()) {
-            if (Encoding.isNull(value.getValue(), 0) && job.key().contains(value.getKey())) {
-                return new Faulty(
-                        ARCHIVE, Code.NULL_KEY, "lies in the folder for NULL of the key column " + value.getKey());
-            }
-        }
         boolean emptySegment = path.indexOf("//", archiveRoot.length() - 1) >= 0;
-        return archiveFolders.ofArchive(path, match, emptySegment);
+        return withoutNullKeys(archiveFolders.ofArchive(path, match, emptySegment));
+    }
+
+    /** 0.3.0 took the folder for NULL as text, and its releases must still be audited. So such a file is read, and faulted. */
+    private FileRole withoutNullKeys(FileRole.Data role) {
+        List<String> nulls = job.key().stream()
+                .filter(column -> role.pathValues().containsKey(column)
+                        && Encoding.isNull(requireNonNull(role.pathValues().get(column)), 0))
+                .toList();
+        if (nulls.isEmpty()) {
+            return role;
+        }
+        String cause = "lies in the folder for NULL of the key column " + nulls.getFirst();
+        Map<String, byte[]> values = new HashMap<>(role.pathValues());
+        try {
+            for (String column : nulls) {
+                values.put(column, Values.parse(job.typeOf(column), FolderText.NULL_FOLDER));
+            }
+        } catch (InvalidValueException noTextType) {
+            return new Faulty(ARCHIVE, Code.NULL_KEY, cause);
+        }
+        return new FileRole.Data(
+                ARCHIVE,
+                role.pathShard(),
+                values,
+                role.folderValues(),
+                role.emptySegment(),
+                new Refusal(Code.NULL_KEY, cause));
     }
 
     private static Faulty unmatched(String cause) {

@@ -249,7 +249,7 @@ final class JobLedger {
             // Whoever asked for a release under the old job file has not seen the new one.
             runs.withdrawReleases(_ -> true);
         }
-        return enqueue(job, run);
+        return enqueue(job, run, version);
     }
 
     /** Replays an import of format 1 or 2. Those did not check its shards. */
@@ -376,7 +376,7 @@ final class JobLedger {
         counters.merge("ledgerEntries", 1L, Long::sum);
         switch (any) {
             case Command.Audit command -> {
-                return Outcome.numbered(enqueue(context.job(), command.run()));
+                return Outcome.numbered(enqueue(context.job(), command.run(), version));
             }
             case Command.CountDeletable command -> trails = trails.counted(command.counts());
             case Command.Finish command -> {
@@ -525,11 +525,36 @@ final class JobLedger {
                 .withFormerMeanings(context.formerMeanings());
     }
 
-    private long enqueue(Job job, Run run) {
+    private long enqueue(Job job, Run run, int version) {
         long number = runs.add(run);
         archiveReads += (current ? runs.startsAudit() : run.afresh()) ? 1 : 0;
         define(job);
+        if (version >= Entry.FENCED) {
+            findFormerOrders(run.stamp());
+        }
         return number;
+    }
+
+    /** Gives their terms to the releases of 0.3.0 whose columns were reordered afterwards. */
+    private void findFormerOrders(Command.Stamp stamp) {
+        JobContext before = context;
+        shards.stream()
+                .flatMap(state -> state.releases().stream())
+                .filter(release -> release.terms() == null)
+                .map(release -> release.source().encoding())
+                .distinct()
+                .flatMap(encoding -> FormerOrders.find(before.job(), encoding).stream())
+                .toList()
+                .forEach(then -> {
+                    for (int shard = 0; shard < shards.size(); shard++) {
+                        shards.set(shard, Migration.withTerms(shards.get(shard), shard, then));
+                    }
+                    define(before.job());
+                });
+        // A verdict's digest would be released under terms that did not make it.
+        if (!context.equals(before)) {
+            voidAll("rows are now hashed as they were for an earlier release", stamp);
+        }
     }
 
     private void define(Job job) {

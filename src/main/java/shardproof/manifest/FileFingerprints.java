@@ -24,11 +24,18 @@ public final class FileFingerprints {
     private static final int FINGERPRINT_BYTES = 5;
 
     private final HashFunction hash;
+    private final FileSeals seals;
 
     public FileFingerprints(byte[] hashKey) {
         hash = Hashing.hmacSha256(Hashing.hmacSha256(hashKey)
                 .hashString("shardproof roster " + VERSION, UTF_8)
                 .asBytes());
+        seals = new FileSeals(hashKey);
+    }
+
+    /** Under the same secret. */
+    public FileSeals seals() {
+        return seals;
     }
 
     public long fingerprint(StoredFile file) {
@@ -54,6 +61,10 @@ public final class FileFingerprints {
                     .removeIf(file -> Arrays.binarySearch(page, file.getValue()) >= 0
                             && span.mayOverlap(Span.of(List.of(file.getKey()))));
         }
+    }
+
+    static int partBytes(int files) {
+        return 1 + FINGERPRINT_BYTES * files;
     }
 
     private static long next(ByteBuffer bytes) {

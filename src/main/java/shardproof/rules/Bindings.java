@@ -1,5 +1,6 @@
 package shardproof.rules;
 
+import shardproof.row.Column;
 import com.google.common.collect.Maps;
 import java.time.LocalDate;
 import java.util.Arrays;
@@ -41,8 +42,12 @@ public final class Bindings {
 
     /** What decides a row's hash, besides the hash key. Buckets do not, so a later layout can still audit a release. */
     public static String ofEncoding(Job job) {
+        return ofEncoding(job.columns(), job.key());
+    }
+
+    public static String ofEncoding(List<Column> columns, List<String> key) {
         return Json.sha256(
-                job.columns(), job.key(), Maps.filterKeys(RowScanner.ALGORITHMS, name -> !name.equals("buckets")));
+                columns, key, Maps.filterKeys(RowScanner.ALGORITHMS, name -> !name.equals("buckets")));
     }
 
     private static List<?> partsButPlacing(Job job, int shard) {

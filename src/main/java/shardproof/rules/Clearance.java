@@ -198,7 +198,7 @@ public record Clearance(Job job, Kind kind, List<Source> sources) {
                                     Objects.requireNonNullElse(release.terms(), today),
                                     release.terms() != null,
                                     release.source().export().settings()),
-                            source(release.basis(), archive, release.certificate())));
+                            source(release.basis(), archives(archive), release.certificate())));
         }
 
         Stream<Map.Entry<Kind, Source>> permitted() {
@@ -210,7 +210,7 @@ public record Clearance(Job job, Kind kind, List<Source> sources) {
                                     permit.terms(),
                                     true,
                                     permit.basis().source().export().settings()),
-                            source(permit.basis(), lastArchive(permit.basis()), permit.certificate())));
+                            source(permit.basis(), archives(lastArchive(permit.basis()), permit.basis().archiveNode()), permit.certificate())));
         }
 
         Stream<Map.Entry<Kind, Source>> formers(Grounds grounds) {
@@ -237,7 +237,7 @@ public record Clearance(Job job, Kind kind, List<Source> sources) {
             String certificate = Objects.requireNonNull(state.decision()).statement();
             return state.hasReleased(basis.source())
                     ? Stream.empty()
-                    : Stream.of(Map.entry(kind, source(basis, basis.archiveNode(), certificate)));
+                    : Stream.of(Map.entry(kind, source(basis, List.of(basis.archiveNode()), certificate)));
         }
 
         /** A release of the same files, under the same columns, says all that their permit does. */
@@ -263,14 +263,14 @@ public record Clearance(Job job, Kind kind, List<Source> sources) {
             return new Source(shard, export.path(), manifest, pages, archives(manifest), null);
         }
 
-        private Source source(Decision.Basis basis, String archiveNode, @Nullable String certificate) {
+        private Source source(Decision.Basis basis, List<String> archiveNodes, @Nullable String certificate) {
             Decision.Source read = basis.source();
             return new Source(
                     shard,
                     read.export().path(),
                     basis.manifest(),
                     read.pages(),
-                    archives(archiveNode, basis.archiveNode()),
+                    archiveNodes,
                     certificate);
         }
 

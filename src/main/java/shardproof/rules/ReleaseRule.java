@@ -1,5 +1,7 @@
 package shardproof.rules;
 
+import java.util.function.Predicate;
+import shardproof.manifest.FileEntry;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Objects;
@@ -163,6 +165,15 @@ public final class ReleaseRule {
      */
     public static boolean mayDelete(boolean listed, boolean read, long rowsOutsideRange) {
         return listed && read && rowsOutsideRange == 0;
+    }
+
+    /**
+     * Whether a page of a later scan may stand in for released ones that are lost. A file that was not read is never printed.
+     *
+     * @param sealed whether the ledger has the seal that a release made of this very line
+     */
+    public static boolean areReleased(List<FileEntry> page, Predicate<FileEntry> sealed) {
+        return page.stream().filter(entry -> entry.sha256() != null).allMatch(sealed);
     }
 
     /** Why a job may not be removed; null if it may. After a check, too, its source may have been deleted. */

@@ -1,5 +1,7 @@
 package shardproof.worker;
 
+import com.google.common.primitives.Bytes;
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -146,15 +148,17 @@ record Manifests(TaskContext context, Scratch scratch) {
     }
 
     Result.Fingerprints fingerprintFiles(Task.FingerprintFiles task) throws IOException {
-        List<StoredFile> files = new ArrayList<>();
+        List<FileEntry> files = new ArrayList<>();
         context.evidence
                 .readAhead()
                 .forEach(
                         task.pages(),
                         page -> 0,
                         page -> page(page.sha256()),
-                        (page, entries) -> entries.forEach(entry -> files.add(entry.file())));
-        return new Result.Fingerprints(context.fileFingerprints.part(files));
+                        (page, entries) -> files.addAll(entries));
+        return new Result.Fingerprints(Bytes.concat(
+                context.fileFingerprints.part(Lists.transform(files, FileEntry::file)),
+                context.fileFingerprints.seals().bytes(files)));
     }
 
     Result.Matched match(Task.Match task) throws IOException {

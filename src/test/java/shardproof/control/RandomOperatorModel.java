@@ -58,11 +58,6 @@ final class RandomOperatorModel {
                     note);
         }
 
-        /** Who declares a column uncompared gives up its values. */
-        Content asFarAs(RandomOperatorJob job) {
-            return new Content(row, text && job.compares("text"), note && job.compares("note"));
-        }
-
         boolean isIn(Collection<Row> rows) {
             return rows.stream()
                     .anyMatch(other -> row.sameKey(other)
@@ -237,7 +232,7 @@ final class RandomOperatorModel {
                 .toList();
         action.run();
         List<Row> after = lasting(files.below(DATA));
-        existing.forEach(content -> require(content.asFarAs(job).isIn(after), ADVICE, "%s is gone", content));
+        existing.forEach(content -> require(content.isIn(after), ADVICE, "%s is gone", content));
     }
 
     void purged(RandomOperatorJob job, List<Row> rows) {
@@ -339,8 +334,7 @@ final class RandomOperatorModel {
         return !recognized
                 && !then.name().equals(job.name())
                 && !then.archiveTop().equals(job.archiveTop())
-                && (!files.below(then.archiveTop()).isEmpty()
-                        || lasting(elsewhere).stream().anyMatch(key));
+                && lasting(elsewhere).stream().anyMatch(key);
     }
 
     List<Release> releasesOf(String job, int shard) {
@@ -351,7 +345,11 @@ final class RandomOperatorModel {
 
     /** Whether an archive file lets a shard pass. */
     private static boolean isSound(RandomOperatorJob job, File file, int shard) {
-        return job.reads(file, job.job().archiveSettings())
+        // A Parquet file whose rows all lie outside the range may follow a later schema.
+        boolean beyondRange = job.job().range() != null
+                && file.textColumn() != null
+                && file.rows().stream().noneMatch(job::inRange);
+        return (beyondRange || job.reads(file, job.job().archiveSettings()))
                 && !file.path().contains(RandomOperatorJob.HIDDEN)
                 && file.rows().stream()
                         .filter(job::inRange)

@@ -24,13 +24,11 @@ class ReleasesOfOldReadersTest extends OnSite {
     }
 
     @Test
-    @KnownBug("a release of 0.3.0 whose key took Hive's NULL folder as text cannot be audited")
     void aReleaseWithTheNullFolderInItsKeyIsAudited() throws IOException {
         assertSound(audit("null-folder"));
     }
 
     @Test
-    @KnownBug("a release of 0.3.0 cannot be audited if the job's columns were reordered under 0.3.0")
     void aReleaseUnderAnotherColumnOrderIsAudited() throws IOException {
         assertSound(audit("column-order"));
     }

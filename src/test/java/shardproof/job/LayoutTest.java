@@ -110,7 +110,7 @@ class LayoutTest {
             {*}-{title} | a-b-c | faulty -1
             {shard}/x{shard} | 1/x01 | data -1 1 {}
             {shard}/x{shard} | 1/x2 | faulty -1
-            t={title} | t=__HIVE_DEFAULT_PARTITION__ | faulty -1
+            t={title} | t=__HIVE_DEFAULT_PARTITION__ | data -1 -1 {title=__HIVE_DEFAULT_PARTITION__}
             {{x}} | {x} | data -1 -1 {}
             """)
     void readsValuesFromAnArchivePath(String pattern, String actual, String role) {

@@ -1,5 +1,7 @@
 package shardproof.rules;
 
+import shardproof.manifest.FileEntry;
+import shardproof.store.StoredFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.reconcile.Verdict.MISMATCH;
 import static shardproof.reconcile.Verdict.VERIFIED;
@@ -36,6 +38,16 @@ class ReleaseRuleTest {
     private List<Refusal> objections = List.of();
     private @Nullable Long liveRows;
     private ReleaseRule.@Nullable Storage storage = new ReleaseRule.Storage(null, null, null, TODAY);
+
+    @Test
+    void aLaterPageStandsInOnlyIfEachFileThatWasReadIsSealed() {
+        var released = new FileEntry(new StoredFile("/a", 1, "1", true), "a", 1, 0);
+        var late = new FileEntry(new StoredFile("/b", 1, "1", true), "b", 1, 0);
+        FileEntry marker = FileEntry.unread(new StoredFile("/_SUCCESS", 0, "1", true));
+
+        assertThat(ReleaseRule.areReleased(List.of(marker, released), released::equals)).isTrue();
+        assertThat(ReleaseRule.areReleased(List.of(released, late), released::equals)).isFalse();
+    }
 
     @Test
     void soundFactsPass() {

@@ -71,11 +71,14 @@ public final class ReleaseCheck {
     private final JobState before;
     private final SigningKey key;
     private final Patience patience;
-    private final OnlyCopies copies;
+    private final ManifestInspector evidence;
     private final int attempt;
 
     /** The claimed shards that were VERIFIED when the check began. */
     private final Set<Integer> verified = new TreeSet<>();
+
+    /** The bases of half-deleted shards whose released pages are lost, with the pages of the files that are left. */
+    private final Map<Integer, Decision.Basis> remaining = new HashMap<>();
 
     private final Set<Integer> intact = new HashSet<>();
     private final Map<Integer, ReleaseRule.Expiring> expiring = new HashMap<>();
@@ -105,7 +108,7 @@ public final class ReleaseCheck {
         request.claims().stream()
                 .filter(claim -> isShard(claim) && before.shard(claim.shard()).verdict() == Verdict.VERIFIED)
                 .forEach(claim -> verified.add(claim.shard()));
-        copies = new OnlyCopies(session, Maps.toMap(verified, this::basis));
+        evidence = new ManifestInspector(session);
     }
 
     public static CompletableFuture<Reply.Checked> run(
@@ -119,7 +122,7 @@ public final class ReleaseCheck {
 
     private CompletableFuture<Reply.Checked> run() {
         return session.checks
-                .after(CompletableFuture.allOf(inspectManifests(), inspectStorage(), inspectSides(), confirmSources()))
+                .after(findRemaining().thenCompose(found -> CompletableFuture.allOf(inspectManifests(), inspectStorage(), inspectSides(), confirmSources())))
                 .thenCompose(inspected -> {
                     patience.require();
                     return detector.listAndRecord(
@@ -151,17 +154,50 @@ public final class ReleaseCheck {
         return new ReleaseCheck(session, detector, request, caller, patience, attempt + 1).run();
     }
 
+    /** A release may be repeated, to finish its deletion, after the work store has lost the pages of its source. */
+    private CompletableFuture<?> findRemaining() {
+        List<Integer> repeated = verified.stream()
+                .filter(shard -> request.release() && before.shard(shard).hasReleased(standing(shard).source()))
+                .toList();
+        return Futures.each(repeated, shard -> {
+            Decision.Basis basis = standing(shard);
+            return evidence.lost(basis.manifest(), basis.source().pages().size())
+                    .thenCombine(
+                            evidence.lost(basis.archiveNode(), basis.archivePages()),
+                            (source, archive) -> !source.isEmpty() && !source.contains(basis.manifest()) && archive.isEmpty())
+                    .thenCompose(onlyPages -> onlyPages
+                            ? new ReleasedFingerprints(session, shard, basis.source())
+                                    .remainingPages()
+                                    .thenAccept(left -> left.ifPresent(pages -> remaining.put(shard, withPages(basis, pages))))
+                            : Futures.done());
+        });
+    }
+
+    private static Decision.Basis withPages(Decision.Basis basis, List<Page> pages) {
+        Decision.Source all = basis.source();
+        return new Decision.Basis(
+                basis.manifest(),
+                basis.archiveNode(),
+                basis.archivePages(),
+                basis.archiveRows(),
+                new Decision.Source(all.export(), pages, all.files(), all.rows(), all.encoding(), all.outsideRows()),
+                basis.archiveFiles());
+    }
+
+    private OnlyCopies copies() {
+        return new OnlyCopies(session, Maps.toMap(verified, this::basis));
+    }
+
     private CompletableFuture<?> inspectManifests() {
-        ManifestInspector evidence = new ManifestInspector(session);
         return Futures.each(
                 verified,
-                shard -> evidence.intact(basis(shard))
+                shard -> (remaining.containsKey(shard) ? CompletableFuture.completedFuture(true) : evidence.intact(basis(shard)))
                         .thenCompose(whole -> whole && request.release()
                                 ? OnlyCopies.ifLost(
                                         ReleasedShard.prepare(
                                                         session,
                                                         shard,
-                                                        basis(shard).source())
+                                                        standing(shard).source())
                                                 .thenApply(done -> true),
                                         () -> CompletableFuture.completedFuture(false))
                                 : CompletableFuture.completedFuture(whole))
@@ -240,7 +276,7 @@ public final class ReleaseCheck {
     private CompletableFuture<?> inspectSides() {
         return objectIfRefused(
                 verified,
-                copies.secondName()
+                copies().secondName()
                         .thenAccept(refusal ->
                                 verified.forEach(shard -> refusal.ifPresent(each -> objections.put(shard, each)))));
     }
@@ -260,7 +296,7 @@ public final class ReleaseCheck {
                         .thenCompose(folder -> {
                             fuseMount = folder.fuseMount();
                             verified.forEach(shard -> objections.putAll(shard, folder.objections()));
-                            return copies.objections(Stream.concat(Stream.of(session.state()), others.stream())
+                            return copies().objections(Stream.concat(Stream.of(session.state()), others.stream())
                                     .toList());
                         })
                         .thenAccept(objections::putAll));
@@ -289,7 +325,7 @@ public final class ReleaseCheck {
             Decision.Source source = basis(claim.shard()).source();
             List<Task.Files> listed = List.copyOf(listing.chunks().get(claim.shard()));
             CompletableFuture<List<String>> pages =
-                    source.files().equals(listing.digest(claim.shard())) && source.outsideRows() == 0
+                    source.files().equals(listing.digest(claim.shard())) && source.outsideRows() == 0 && !remaining.containsKey(claim.shard())
                             ? CompletableFuture.completedFuture(
                                     source.pages().stream().map(Page::sha256).toList())
                             : session.run(new Task.Covered(source.pages(), listed, true))
@@ -421,7 +457,12 @@ public final class ReleaseCheck {
                 : certificate;
     }
 
+    /** With the pages on which this check rests. */
     private Decision.Basis basis(int shard) {
+        return remaining.getOrDefault(shard, standing(shard));
+    }
+
+    private Decision.Basis standing(int shard) {
         return Objects.requireNonNull(before.shard(shard).standing());
     }
 

@@ -1,5 +1,14 @@
 package shardproof.control.release;
 
+import java.util.Optional;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.stream.Stream;
+import com.google.common.hash.HashCode;
+import shardproof.manifest.FileSeals;
+import shardproof.manifest.FileEntry;
+import shardproof.task.Chunk;
+import shardproof.rules.ReleaseRule;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import java.io.IOException;
@@ -23,7 +32,7 @@ import shardproof.workstore.EvidenceStore;
 
 /** Puts the {@link FileFingerprints} of a shard's source into the ledger, and has workers hold listed files against it. */
 record ReleasedFingerprints(Session session, int shard, Decision.Source source) {
-    /** A part is one task and one entry, of 160 KB at most. */
+    /** A part is one task and one entry, of 550 KB at most. */
     private static final int PAGES_PER_PART = 16;
 
     /** The parts under way for a whole job, though each shard may have one. */
@@ -66,6 +75,56 @@ record ReleasedFingerprints(Session session, int shard, Decision.Source source) 
         });
     }
 
+    /**
+     * The pages of the last scans of what is left of the source, if each file on them was released with the very same line of
+     * the manifest. They stand in for released pages that are lost, and that a half-done deletion keeps from being made again.
+     */
+    CompletableFuture<Optional<List<Page>>> remainingPages() {
+        List<Chunk> chunks = session.ledger.chunks(session.job.name()).stream()
+                .filter(chunk -> chunk.owner() == shard)
+                .toList();
+        List<Page> pages = chunks.stream()
+                .flatMap(chunk -> Stream.ofNullable(session.scans.scanned(chunk)))
+                .map(scan -> new Page(scan.page(), scan.chunk().span()))
+                .sorted(Comparator.comparing(page -> page.span().first()))
+                .toList();
+        if (pages.isEmpty() || pages.size() < chunks.size() || !complete()) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        return session.offLoop(() -> {
+            Set<Page> released = Set.copyOf(source.pages());
+            for (Page page : pages) {
+                if (!released.contains(page) && !isSealed(page)) {
+                    return Optional.empty();
+                }
+            }
+            return Optional.of(pages);
+        });
+    }
+
+    private boolean isSealed(Page page) throws IOException {
+        Optional<byte[]> content = evidence().find(page.sha256());
+        if (content.isEmpty()) {
+            return false;
+        }
+        Set<HashCode> released = new HashSet<>();
+        for (List<Page> pages : parts()) {
+            FingerprintPart part =
+                    pages.stream().anyMatch(each -> each.span().mayOverlap(page.span())) ? kept(pages) : null;
+            if (part != null) {
+                released.addAll(FileSeals.in(
+                        part.content().bytes(),
+                        pages.stream().mapToInt(each -> each.span().files()).sum()));
+            }
+        }
+        FileSeals seals = new FileSeals(session.state().context().hashKeyBytes());
+        return ReleaseRule.areReleased(FileEntry.parsePage(content.get()), entry -> released.contains(seals.of(entry)));
+    }
+
+    private EvidenceStore evidence() {
+        return new EvidenceStore(session.environment.store(), session.environment.workFolder());
+    }
+
     private CompletableFuture<Void> fingerprintFiles(List<Page> pages) {
         return session.run(new Task.FingerprintFiles(pages))
                 .thenCompose(made -> session.commit(new Command.StoreFingerprints(
@@ -73,7 +132,7 @@ record ReleasedFingerprints(Session session, int shard, Decision.Source source) 
     }
 
     private int store(List<FingerprintPart> parts) throws IOException {
-        EvidenceStore evidence = new EvidenceStore(session.environment.store(), session.environment.workFolder());
+        EvidenceStore evidence = evidence();
         for (FingerprintPart part : parts) {
             evidence.put(part.content().bytes());
         }
