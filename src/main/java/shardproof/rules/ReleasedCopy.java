@@ -1,5 +1,8 @@
 package shardproof.rules;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import shardproof.reconcile.Verdict;
 import shardproof.job.Job;
 import shardproof.reconcile.Digest;
 
@@ -25,6 +28,17 @@ public enum ReleasedCopy {
             return ALONE;
         }
         return archiveRows == released + sourceRows ? BESIDE_SOURCE : NONE;
+    }
+
+    /**
+     * Whether reads of a job's archive have failed to show its released rows, though its files may be listed as before.
+     * Another archive of the same columns could then have their only copy.
+     */
+    public static boolean originalIsDamaged(List<ShardState> shards, @Nullable String doubt) {
+        return doubt != null
+                || shards.stream()
+                        .anyMatch(state -> state.release() != null
+                                && (state.verdict() == Verdict.MISMATCH || state.verdict() == Verdict.REFUSED));
     }
 
     /**

@@ -77,7 +77,8 @@ public record ReleasedRowsGuard(
         if (objection == null && extra && releasedBy != null) {
             objection = "the archive has keys that the source lacks, and the job " + releasedBy
                     + " has released rows of this archive. It may hold their only copy, so keep every row in it."
-                    + " Give this job a range that leaves those rows out, or a source that has them";
+                    + " Give this job a range that leaves those rows out, or a source that has them."
+                    + " If this is another table, verify the job " + releasedBy + " first, so that its rows are found";
         }
         if (objection != null) {
             return new Judge.Ruling(Verdict.REFUSED, Code.RELEASED_ROWS_AT_RISK, objection);

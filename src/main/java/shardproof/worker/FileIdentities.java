@@ -35,7 +35,7 @@ final class FileIdentities {
                                 .map(version -> version.inode() + " " + entry.sha256())
                                 .orElse(entry.file().toString());
                     case SERVED_FILE ->
-                        entry.path().substring(Layout.folderOf(entry.path()).length()) + " " + entry.sha256() + " "
+                        nameAndContent(entry) + " "
                                 + writtenMillis(entry).map(String::valueOf).orElse(entry.path());
                 });
     }
@@ -46,6 +46,10 @@ final class FileIdentities {
                 .map(version -> version.inode() + " " + version.modifiedNanos())
                 .orElseGet(() -> ObjectTime.without(file));
         return hash(file.size() + " " + identity);
+    }
+
+    static String nameAndContent(FileEntry entry) {
+        return entry.path().substring(Layout.folderOf(entry.path()).length()) + " " + entry.sha256();
     }
 
     static long path(FileEntry entry) {

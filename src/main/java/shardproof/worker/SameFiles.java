@@ -1,5 +1,8 @@
 package shardproof.worker;
 
+import java.util.Optional;
+import shardproof.store.Stores;
+import shardproof.store.local.ServedFile;
 import shardproof.workstore.LostObjectException;
 import java.util.Map;
 import java.util.LinkedHashMap;
@@ -57,6 +60,9 @@ record SameFiles(TaskContext context, Manifests manifests) {
                         manifests.parts(pages(List.of(), task.nowNodes(), false)).stream())
                 .toList();
         Result.Recognized found = search(task, now, new BitSet());
+        if (task.by() == By.SERVED_FILE && !found.all()) {
+            return watch(task.pages(), now);
+        }
         try {
             return found.paths().isEmpty() || task.ownArchives().isEmpty()
                     ? found
@@ -65,6 +71,38 @@ record SameFiles(TaskContext context, Manifests manifests) {
             // Nothing excuses the files that were found.
             return found;
         }
+    }
+
+    /** Where the times show no gateway, a request for the namesake of one source file may. */
+    private Result.Recognized watch(List<Page> pages, List<Changes.Part> now) throws IOException {
+        Optional<FileEntry> first = firstWithRows(pages);
+        List<String> namesakes = new ArrayList<>();
+        if (first.isPresent()) {
+            String wanted = FileIdentities.nameAndContent(first.get());
+            forEach(now, (entry, _) -> {
+                if (namesakes.size() < Changes.MAX_NAMES && FileIdentities.nameAndContent(entry).equals(wanted)) {
+                    namesakes.add(entry.path());
+                }
+            });
+        }
+        List<String> served = namesakes.stream()
+                .filter(path -> Stores.isRemote(path)
+                        ? ServedFile.isBehind(first.orElseThrow().path(), path, context.store)
+                        : ServedFile.isBehind(path, first.orElseThrow().path(), context.store))
+                .toList();
+        return new Result.Recognized(served, !served.isEmpty());
+    }
+
+    private Optional<FileEntry> firstWithRows(List<Page> pages) throws IOException {
+        for (Page page : pages) {
+            Optional<FileEntry> first = manifests.page(page.sha256()).stream()
+                    .filter(entry -> entry.rows() > 0)
+                    .findFirst();
+            if (first.isPresent()) {
+                return first;
+            }
+        }
+        return Optional.empty();
     }
 
     /** A folder that cannot be listed shows no file. */

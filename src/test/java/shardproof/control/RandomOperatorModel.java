@@ -58,6 +58,11 @@ final class RandomOperatorModel {
                     note);
         }
 
+        /** Who declares a column uncompared gives up its values, though never those that were released. */
+        Content withoutUncompared(RandomOperatorJob job) {
+            return new Content(row, text && job.compares("text"), note && job.compares("note"));
+        }
+
         boolean isIn(Collection<Row> rows) {
             return rows.stream()
                     .anyMatch(other -> row.sameKey(other)
@@ -232,7 +237,10 @@ final class RandomOperatorModel {
                 .toList();
         action.run();
         List<Row> after = lasting(files.below(DATA));
-        existing.forEach(content -> require(content.isIn(after), ADVICE, "%s is gone", content));
+        for (Content content : existing) {
+            boolean released = releases.stream().anyMatch(release -> release.rows().contains(content));
+            require((released ? content : content.withoutUncompared(job)).isIn(after), ADVICE, "%s is gone", content);
+        }
     }
 
     void purged(RandomOperatorJob job, List<Row> rows) {
@@ -321,7 +329,8 @@ final class RandomOperatorModel {
                 shard.reason());
     }
 
-    /** The service cannot tell a copy in which every file is rewritten from another table with the same columns. */
+    /** The service cannot tell a copy in which every file is rewritten from another table with the same columns. That
+     * excuses it only while the row has another copy that may not be deleted. */
     private boolean keptElsewhere(Release release, RandomOperatorJob job, Predicate<Row> key) {
         List<File> elsewhere = files.below(DATA).stream()
                 .filter(file -> !file.path().startsWith(job.archiveTop()))

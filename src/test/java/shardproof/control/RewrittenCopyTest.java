@@ -50,6 +50,25 @@ class RewrittenCopyTest extends OnSite {
     }
 
     @Test
+    void andUnderAnyExportOnceTheOriginalHasLostAFile() throws IOException {
+        site.write("export/shard=1/part", List.of(Row.of(1, 1), Row.of(1, 9)));
+        site.write("copy/workspace=1/later", List.of(Row.of(1, 9)));
+        site.delete(Site.archive(4));
+
+        assertThat(code(site.verifyAs(NEXT), 1)).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @Test
+    void orHasFailedAnAudit() throws IOException {
+        site.write("export/shard=1/part", List.of(Row.of(1, 1), Row.of(1, 9)));
+        site.write("copy/workspace=1/later", List.of(Row.of(1, 9)));
+        site.rot(Site.archive(4), Row.file(Row.altered(4)).bytes());
+        site.audit();
+
+        assertThat(code(site.verifyAs(NEXT), 1)).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @Test
     @KnownBug("a rewritten copy is not recognised under an export that has some released rows and some new ones")
     void releasedRowsAreKnownUnderAnyExport() throws IOException {
         site.write("export/shard=1/part", List.of(Row.of(1, 1), Row.of(1, 9)));

@@ -1,5 +1,7 @@
 package shardproof.control;
 
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import java.nio.file.Files;
 import java.nio.file.attribute.FileTime;
 import static java.time.temporal.ChronoUnit.MILLIS;
@@ -62,8 +64,14 @@ class ServedFolderTest extends OnSite {
     }
 
     @Test
-    @KnownBug("a gateway that does not give its files' own times cannot be told from an upload")
-    void aGatewayWithOtherTimesIsRefusedToo() throws IOException {
+    @EnabledOnOs(value = OS.LINUX, architectures = "amd64")
+    void aGatewayOnThisMachineIsSeenToOpenTheFiles() throws IOException {
+        assertThat(release(BUCKET, timed(_ -> Instant.EPOCH), site.path("source"))).isEqualTo(Code.SIDES_OVERLAP);
+    }
+
+    @Test
+    @KnownBug("a gateway on another machine that does not give its files' own times cannot be told from an upload")
+    void aDistantGatewayWithOtherTimesIsRefusedToo() throws IOException {
         assertThat(release(BUCKET, timed(_ -> Instant.EPOCH))).isEqualTo(Code.SIDES_OVERLAP);
     }
 
@@ -81,18 +89,26 @@ class ServedFolderTest extends OnSite {
         return file -> "tag@" + shown.apply(LocalVersion.of(file).orElseThrow().modified());
     }
 
+    /** The server is on another machine, so no file of the source is opened here on its behalf. */
     private @Nullable Code release(String top, Versions versions) throws IOException {
+        for (Path file : site.filesBelow("source")) {
+            site.write("server/" + site.path("source").relativize(file), Files.readAllBytes(file));
+        }
+        return release(top, versions, site.path("server"));
+    }
+
+    private @Nullable Code release(String top, Versions versions, Path bytes) throws IOException {
         site.write("job.yaml", Site.JOB.replace("archive/workspace={workspace}/", top));
         try (LocalService service =
-                LocalService.open(site.path("state"), new Served(site.store, top, site.path("source"), versions), 2)) {
+                LocalService.open(site.path("state"), new Served(site.store, top, site.path("source"), bytes, versions), 2)) {
             site.use(service);
             assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
             return site.release(0, null).code();
         }
     }
 
-    /** Shows the files of {@code folder} below {@code top} too. */
-    private record Served(Store local, String top, Path folder, Versions versions) implements Store {
+    /** Shows the files of {@code folder} below {@code top} too, and reads them from {@code bytes}. */
+    private record Served(Store local, String top, Path folder, Path bytes, Versions versions) implements Store {
         @Override
         public Listing listing() {
             return (listed, range, visitor) -> {
@@ -100,7 +116,7 @@ class ServedFolderTest extends OnSite {
                     local.listing().visit(listed, range, visitor);
                     return;
                 }
-                local.listing().visit(real(listed), PathRange.ALL, file -> {
+                local.listing().visit(folder + "/" + listed.substring(top.length()), PathRange.ALL, file -> {
                     String path = top + folder.relativize(Path.of(file.path()));
                     return !range.mayHold(path)
                             || visitor.test(new StoredFile(path, file.size(), versions.of(file), true));
@@ -137,7 +153,7 @@ class ServedFolderTest extends OnSite {
         public void close() {}
 
         private String real(String path) {
-            return path.startsWith(top) ? folder + "/" + path.substring(top.length()) : path;
+            return path.startsWith(top) ? bytes + "/" + path.substring(top.length()) : path;
         }
     }
 }

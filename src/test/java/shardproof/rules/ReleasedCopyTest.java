@@ -1,5 +1,8 @@
 package shardproof.rules;
 
+import shardproof.reconcile.Verdict;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.rules.Samples.ID;
 import static shardproof.rules.Samples.JOB;
@@ -11,6 +14,18 @@ import shardproof.reconcile.Digest;
 
 class ReleasedCopyTest {
     private static final Release SIX_ROWS = Samples.release(JOB);
+
+    @Test
+    void theOriginalIsDamagedIfAReadHasFailedToShowReleasedRows() {
+        ShardState sound = Samples.released(Samples.release(Samples.JOB));
+        ShardState lost = Samples.decided(Verdict.MISMATCH).withReleases(sound.releases(), null);
+        ShardState unread = sound.withDecision(Decision.refused(0, 1, new Refusal(Code.FILE_UNREADABLE, "a")));
+
+        assertThat(ReleasedCopy.originalIsDamaged(List.of(sound, Samples.decided(Verdict.MISMATCH)), null)).isFalse();
+        assertThat(ReleasedCopy.originalIsDamaged(List.of(sound), "a read failed")).isTrue();
+        assertThat(ReleasedCopy.originalIsDamaged(List.of(lost), null)).isTrue();
+        assertThat(ReleasedCopy.originalIsDamaged(List.of(unread), null)).isTrue();
+    }
 
     @Test
     void theCountsMustFit() {

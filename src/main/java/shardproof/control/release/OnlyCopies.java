@@ -87,7 +87,7 @@ record OnlyCopies(Session session, Map<Integer, Decision.Basis> bases) {
                                 path -> new Refusal(
                                         Code.SIDES_OVERLAP,
                                         path
-                                                + ": has the content and the times of a source file, so it seems to be that file under"
+                                                + ": has the content of a source file, and has its times or is read from it, so it seems to be that file under"
                                                 + " another name. If it is a copy, as in a snapshot, write the archive's files anew")));
     }
 
