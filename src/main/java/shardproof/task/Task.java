@@ -1,5 +1,7 @@
 package shardproof.task;
 
+import java.util.Map;
+import java.util.SortedMap;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.google.common.base.CaseFormat;
@@ -231,6 +233,7 @@ public sealed interface Task<R extends Result> {
      *
      * @param nowNodes whose pages are searched as well as {@code now}
      * @param madeBefore if set, any local file that was made before this time counts too, since a manifest is lost
+     * @param ownArchives the manifests of the archives of those files. A file of theirs does not count for its path alone.
      */
     @JsonTypeName("recognize")
     record Recognize(
@@ -239,10 +242,11 @@ public sealed interface Task<R extends Result> {
             List<Files> now,
             List<String> nowNodes,
             By by,
-            @Nullable Instant madeBefore)
+            @Nullable Instant madeBefore,
+ List<String> ownArchives)
             implements Task<Result.Recognized> {
         public Recognize(List<Page> pages, List<String> nodes, List<Files> now, By by) {
-            this(pages, nodes, now, List.of(), by, null);
+            this(pages, nodes, now, List.of(), by, null, List.of());
         }
 
         /** Equal content shows a copy. An equal version shows the very same local file. */
@@ -255,6 +259,15 @@ public sealed interface Task<R extends Result> {
             SERVED_FILE
         }
     }
+
+    /**
+     * Lists some folders afresh, for the archive files in which a job has last seen the rows of some shards.
+     *
+     * @param shardsByNode nodes of that archive, or manifests that stand for them, with the shards that count in each
+     */
+    @JsonTypeName("remains")
+    record Remains(SortedMap<String, List<Integer>> shardsByNode, List<String> folders, Map<String, String> profiles)
+            implements Task<Result.Recognized> {}
 
     /**
      * Asks the store when the shards' files expire, from every {@code parts}th page of an archive's node. Part 0 also

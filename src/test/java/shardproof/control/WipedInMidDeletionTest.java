@@ -20,10 +20,14 @@ class WipedInMidDeletionTest extends OnSite {
     }
 
     @Test
-    void theRestIsPrintedAfterAVerify() {
+    void nothingIsPrintedBeforeAVerify() {
         assertThat(site.release(0, null).code()).isEqualTo(Code.MANIFEST_LOST);
+    }
 
+    @Test
+    void theRestIsPrintedAfterOne() throws IOException {
         site.verify();
+        site.close();
 
         assertThat(site.deletable(0)).containsExactly(source(3));
         assertThat(site.check(0, null).code()).isEqualTo(Code.MANIFEST_LOST);

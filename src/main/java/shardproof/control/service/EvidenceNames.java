@@ -36,6 +36,7 @@ record EvidenceNames(Set<String> roots, Set<String> archiveNodes, Set<String> pa
                 }
             }
         }
+        ledger.bequeathed().forEach(left -> names.archiveNodes.addAll(left.archiveNodes()));
         return names;
     }
 
@@ -61,6 +62,7 @@ record EvidenceNames(Set<String> roots, Set<String> archiveNodes, Set<String> pa
         }
         if (shard.verified() != null) {
             roots.add(shard.verified().manifest());
+            shard.verified().formers().forEach(former -> roots.add(former.manifest()));
         }
     }
 

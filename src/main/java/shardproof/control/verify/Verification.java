@@ -1,6 +1,8 @@
 package shardproof.control.verify;
 
 import com.google.common.collect.Collections2;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.LinkedListMultimap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -246,17 +248,22 @@ public final class Verification {
         List<Run> releasing = state.runs().headMap(lastRun + 1).values().stream()
                 .filter(run -> note == null && run.release())
                 .toList();
-        List<Request.Claim> claims = releasing.stream()
-                .flatMap(run -> run.shards().stream())
-                .filter(shard -> scope.contains(shard) && state.shard(shard).verdict() == Verdict.VERIFIED)
-                .distinct()
-                .map(shard -> new Request.Claim(shard, null, null))
-                .toList();
-        if (claims.isEmpty()) {
-            return Futures.done();
+        // A receipt names only those who asked for its shard.
+        ListMultimap<String, Request.Claim> byCallers = LinkedListMultimap.create();
+        for (int shard : scope) {
+            List<Run> asking =
+                    releasing.stream().filter(run -> run.shards().contains(shard)).toList();
+            if (!asking.isEmpty() && state.shard(shard).verdict() == Verdict.VERIFIED) {
+                byCallers.put(callersOf(asking), new Request.Claim(shard, null, null));
+            }
         }
+        return Futures.inTurn(
+                List.copyOf(byCallers.keySet()), callers -> release(List.copyOf(byCallers.get(callers)), callers));
+    }
+
+    private CompletableFuture<Void> release(List<Request.Claim> claims, String callers) {
         meter.phase("releasing");
-        return ReleaseCheck.run(session, detector, new Request.Check(null, claims, true), callersOf(releasing))
+        return ReleaseCheck.run(session, detector, new Request.Check(null, claims, true), callers)
                 .thenAccept(checked -> checked.outcomes().stream()
                         .filter(outcome -> outcome.refusal() != null)
                         .findFirst()
@@ -266,7 +273,7 @@ public final class Verification {
                     if (!(Futures.cause(failure) instanceof UnavailableException unavailable)) {
                         return CompletableFuture.failedFuture(failure);
                     }
-                    note = "no shard is released: " + unavailable.getMessage();
+                    note = "no shard is released for " + callers + ": " + unavailable.getMessage();
                     return Futures.done();
                 });
     }
