@@ -8,6 +8,9 @@ two, with the verdict's basis and terms, and `Clearance` presents all three alik
 `documents` serves its certificate without a record. It does not clear its files, or two jobs with swapped sides would stop each other
 before anybody had chosen a direction. States of 0.5.0 know only that some shard of a job was checked, so each last VERIFIED counts there.
 
+**Edits and `forget`.** An edit stores the last VERIFIED with its terms, and `forget` leaves a job's permits in the ledger. Both go on protecting
+columns. A forgotten job clears no files, and leaves no doubt that nobody could end.
+
 **Columns choose what is searched.** The reader refuses a file with a column that the job does not name. So two jobs can read one file only
 if they have a column's name in common, and a job can read another's files only if it names all that those must have. The first test chooses
 the manifests to read. The second limits whom a lost manifest stops. Both are necessary conditions, which similar keys were not.

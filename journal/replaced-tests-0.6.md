@@ -68,4 +68,6 @@ Checked by a third reader (a model), who wrote none of them.
 
 ## Longer runs after the mends
 
-The simulation passed 10,000 seeds, and 5,000 negative ones. The random operator ran seeds 0 to 1,499 and 2804, each with its complement, and **seed 885 fails**. Its only archive file has a column under another name, and its only row lies outside the range. The verifier now lets such rows follow a later schema, while `RandomOperatorModel.isSound` still demands that the job can read every archive file. So the model seems outdated, and no row is lost. It has not been changed.
+The simulation passed 10,000 seeds, and 5,000 negative ones. The random operator ran seeds 0 to 1,499 and 2804, each with its complement, and **seed 885 fails**. Its only archive file has a column under another name, and its only row lies outside the range. The verifier now lets such rows follow a later schema, while `RandomOperatorModel.isSound` still demands that the job can read every archive file. So the model was outdated, and no row was lost. It now excuses exactly a Parquet file of which no row lies in the job's range.
+
+Two of the model's excuses have shrunk. A job that declares a column uncompared may still give up its values, as seed 796 shows of a source's own rows, but never values that were released. A released key may be `extra` in a rewritten copy only while the row has another copy that may not be deleted.

@@ -6,7 +6,7 @@
 
 **Cause.** The question whether the old archive is empty ignored its job's `skip`.
 
-**Fix.** Only a file that the job would read as data counts. One late data file in the old folder still hides the move; asking for the files of the last manifest would close that.
+**Fix.** The gate [asks for the files of the last manifest](chain-after-year-moved-out.md). A first fix only passed over skipped files.
 
 **Cost.** None.
 

@@ -6,10 +6,12 @@
 
 **Cause.** A copy was recognised only by the bytes of its files, and a release keeps no keys.
 
-**Fix.** Where the shard's archive has as many rows as a release, alone or beside the source's, `RewrittenCopies` sums them up under the other job's secret. An equal digest refuses the shard. **Still open:** a copy that is also damaged or sharded otherwise, or whose new source has only some of the released rows beside new ones, fits no equation. Its keys are listed with the advice to keep them.
+**Fix.** Where the shard's archive has as many rows as a release, alone or beside the source's, `RewrittenCopies` sums them up under the other job's secret. An equal digest refuses the shard. Whatever the counts, a job that could read the released archive lists no `extra` key once that archive lacks a file, or has failed a read or an audit.
 
-**Wrong turns.** To refuse by key or by count alone would take their lists from unrelated tables of one schema.
+**Wrong turns.** To refuse by key or by count alone would take their lists from unrelated tables of one schema. So would a sample of row hashes kept with each release, since two tables may share rows, and earlier releases have no sample.
 
-**Cost.** One more read of the shard, only where the counts fit.
+**Still open.** A copy that is also damaged or sharded otherwise, or whose new source has only some of the released rows beside new ones, fits no equation. A sum shows nothing of a subset, so such a copy looks like another table. Its keys are listed, with the advice to keep them, but only while the released archive is whole.
+
+**Cost.** One more read of the shard, only where the counts fit, and one listing of the other archive for a MISMATCH. A table of the same columns gets no list of `extra` keys between a compaction of the released archive and its next `verify`.
 
 **Test.** `RewrittenCopyTest`, whose last case is expected to fail

@@ -1,11 +1,15 @@
-# A release of 0.3.0 under another column order cannot be audited
+# A release of 0.3.0 under another column order could not be audited
 
 **Found by** the tester of the operator's tools (a model).
 
-**How it shows.** Under 0.3.0, one shard was released, the job's columns were reordered, and another was released. `audit` now refuses the first with `released-terms-differ`, though no file has changed.
+**How it showed.** Under 0.3.0, one shard was released, the job's columns were reordered, and another was released. `audit` refused the first with `released-terms-differ`.
 
-**Cause.** 0.3.0 stored no terms with a release, and the migration finds them only if the present job has the same order.
+**Cause.** 0.3.0 stored only a hash of the columns, and the migration tried only the present order.
 
-**Open.** No fix has been tried.
+**Fix.** Each run of format 4 tries other orders against that hash: all of them for up to 8 columns, and each single move or swap for up to 100. For any other order, one `verify` with it still serves.
 
-**Test.** `ReleasesOfOldReadersTest.aReleaseUnderAnotherColumnOrderIsAudited`, which is marked as a known bug.
+**Wrong turns.** A snapshot no longer has the former job, so taking the order from replayed entries would let replicas differ. A search in the migration itself would change what entries of format 3 record.
+
+**Cost.** If the order that is found changes how rows are hashed, the job's verdicts are voided once.
+
+**Test.** `ReleasesOfOldReadersTest.aReleaseUnderAnotherColumnOrderIsAudited`

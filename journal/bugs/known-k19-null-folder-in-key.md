@@ -1,11 +1,13 @@
-# A release of 0.3.0 with Hive's NULL folder in its key cannot be audited
+# A release of 0.3.0 with Hive's NULL folder in its key could not be audited
 
 **Found by** the tester of the operator's tools (a model).
 
-**How it shows.** 0.3.0 released a shard whose archive has `region=__HIVE_DEFAULT_PARTITION__/`, with `region` in the key. `audit` now refuses it with `null-key`, though no file has changed.
+**How it showed.** 0.3.0 released a shard whose archive has `region=__HIVE_DEFAULT_PARTITION__/`, with `region` in the key. `audit` refused it with `null-key`.
 
-**Cause.** 0.3.0 read that folder's name as text. Today's scan refuses the file before `FormerReadings` can read it in the old way.
+**Cause.** 0.3.0 read that folder's name as text. Today's scan refused the file before reading it.
 
-**Open.** No fix has been tried.
+**Fix.** Where the key column can hold that text, the file is read with it, under the same fault. That refuses any new verdict on its shards, and is only an objection to a released one.
 
-**Test.** `ReleasesOfOldReadersTest.aReleaseWithTheNullFolderInItsKeyIsAudited`, which is marked as a known bug.
+**Cost.** None.
+
+**Test.** `ReleasesOfOldReadersTest.aReleaseWithTheNullFolderInItsKeyIsAudited`

@@ -1,13 +1,13 @@
-# A migrated archive is refused at its old path
+# A migrated archive was refused at its old path
 
 **Found by** the second tester of the deletion gate (a model).
 
 **How it showed.** A second job migrated the archive, and the new copy took the old path. The next wave was refused. 0.5.0 allowed it.
 
-**Cause.** A cleared path matches whatever its version, for good.
+**Cause.** A cleared path matched whatever file had it, for good.
 
-**Fix.** Open. The refusal may be right, since an old list would delete the new files, but its advice should name another folder.
+**Fix.** The very files of that clearance's own archive, known by inode and SHA-256, may take its paths. Any other file there is still refused, since an old list would delete it, and the refusal now also advises another folder. That includes a copy, and so any object on S3.
 
-**Cost.** None.
+**Cost.** Two more passes over the manifests, only after a match.
 
-**Test.** None yet.
+**Test.** `OnlyCopiesTest.aMigratedArchiveMayTakeItsOldPathThoughNoOtherFileMay`

@@ -6,10 +6,8 @@
 
 **Cause.** `Verification` joined the callers of all the runs that it had merged, and passed that to the release.
 
-**Fix.** A release names only the callers of the runs that asked for one.
+**Fix.** A receipt names only the callers of the runs that asked for its own shard's release. A first fix still named all who asked for any release.
 
-**Cost.** None.
+**Cost.** Shards that different callers release from one queue are checked one group after another.
 
-**Open.** If two callers' releases of different shards wait in one queue, each receipt still names both.
-
-**Test.** `ReleasedByTest`, whose case for the open part is marked as a known bug.
+**Test.** `ReleasedByTest`.

@@ -12,11 +12,10 @@ from itertools import repeat
 from multiprocessing import get_context
 
 import evidence
-import gate
 import resources
 from story import LAUNCHER, Bug
 
-STORIES = {story.__name__: story for story in evidence.STORIES + gate.STORIES + resources.STORIES}
+STORIES = {story.__name__: story for story in evidence.STORIES + resources.STORIES}
 CORES_A_STORY = 4
 
 

@@ -13,6 +13,7 @@ import shardproof.common.Refusal;
 import shardproof.control.service.ShardViews;
 import shardproof.ledger.JobState;
 import shardproof.rules.AuditRule;
+import shardproof.rules.PermitRule;
 import shardproof.rules.ShardState;
 
 /** Shows a job's recorded verdicts as the result of one audit, by the {@link AuditRule}. */
@@ -79,18 +80,21 @@ final class AuditResult {
 
     private @Nullable Refusal unaccounted(int shard) {
         boolean restored = shard < kept.shards().size() ? kept.isUnaccounted(shard) : kept.restored();
-        return AuditRule.unaccounted(restored, keptState(shard), kept.trails().of(shard), listedFiles(shard));
+        ShardState listed = listed(shard);
+        Refusal gone = AuditRule.unaccounted(
+                restored, keptState(shard), kept.trails().of(shard), listed == null ? null : listed.dataFiles());
+        return gone != null || listed == null
+                ? gone
+                : new PermitRule(shard, keptState(shard), kept.permits(), listed.sourceFiles()).unaccounted();
     }
 
     /** Where the audit was not to list the source, the kept job's last listing is all that there is to go by. */
-    private @Nullable Long listedFiles(int shard) {
+    private @Nullable ShardState listed(int shard) {
         if (shard >= runner.job().shardCount()
                 || (runner.temporary() && runner.job().sources().get(shard).path() == null)) {
-            return keptState(shard).dataFiles();
+            return keptState(shard);
         }
-        return runner.trails().sourcesListedRun() >= audit.run()
-                ? runner.shard(shard).dataFiles()
-                : null;
+        return runner.trails().sourcesListedRun() >= audit.run() ? runner.shard(shard) : null;
     }
 
     private ShardStatus inKeptJob(int shard) {

@@ -1,7 +1,5 @@
 package shardproof.job;
 
-import shardproof.row.Values;
-import shardproof.row.InvalidValueException;
 import static java.util.Objects.requireNonNull;
 import static shardproof.job.FileRole.ARCHIVE;
 import static shardproof.job.FileRole.NO_SHARD;
@@ -21,6 +19,8 @@ import shardproof.job.FileRole.Faulty;
 import shardproof.job.FileRole.PassedOver;
 import shardproof.job.FileRole.Skipped;
 import shardproof.row.Encoding;
+import shardproof.row.InvalidValueException;
+import shardproof.row.Values;
 import shardproof.store.Store;
 import shardproof.store.StoredFile;
 

@@ -1,11 +1,10 @@
 package shardproof.ledger;
 
-import java.util.ArrayList;
-import shardproof.rules.Clearance;
 import com.google.common.collect.Maps;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -28,6 +27,7 @@ import shardproof.common.Json;
 import shardproof.job.Job;
 import shardproof.job.Locations;
 import shardproof.log.Machine;
+import shardproof.rules.Clearance;
 import shardproof.rules.Decision;
 import shardproof.rules.EarlierRows;
 import shardproof.rules.ReleaseRule;
@@ -100,7 +100,7 @@ public final class Ledger implements Machine {
             @Nullable List<String> removed,
             @Nullable Map<String, String> unswept,
             Deliveries.@Nullable Stored deliveries,
- @Nullable List<Clearance> bequeathed) {}
+            @Nullable List<Clearance> bequeathed) {}
 
     public static byte[] encode(Command command) {
         return Entry.of(command).encode();
@@ -608,7 +608,7 @@ public final class Ledger implements Machine {
                 List.copyOf(removed),
                 new TreeMap<>(unswept),
                 deliveries.stored(),
- List.copyOf(bequeathed));
+                List.copyOf(bequeathed));
     }
 
     private static void write(Snapshot snapshot, OutputStream out) {

@@ -22,8 +22,9 @@ public final class FileSeals {
     private final HashFunction hash;
 
     public FileSeals(byte[] hashKey) {
-        hash = Hashing.hmacSha256(
-                Hashing.hmacSha256(hashKey).hashString("shardproof seals 1", UTF_8).asBytes());
+        hash = Hashing.hmacSha256(Hashing.hmacSha256(hashKey)
+                .hashString("shardproof seals 1", UTF_8)
+                .asBytes());
     }
 
     public HashCode of(FileEntry entry) {

@@ -1,6 +1,5 @@
 package shardproof.rules;
 
-import shardproof.row.Column;
 import com.google.common.collect.Maps;
 import java.time.LocalDate;
 import java.util.Arrays;
@@ -9,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.common.Json;
 import shardproof.job.Job;
 import shardproof.job.SideSettings;
+import shardproof.row.Column;
 import shardproof.scan.RowScanner;
 
 /** Hashes of the parts of a job that each thing depends on. An edit elsewhere, such as a new wave, changes none. */
@@ -46,8 +46,7 @@ public final class Bindings {
     }
 
     public static String ofEncoding(List<Column> columns, List<String> key) {
-        return Json.sha256(
-                columns, key, Maps.filterKeys(RowScanner.ALGORITHMS, name -> !name.equals("buckets")));
+        return Json.sha256(columns, key, Maps.filterKeys(RowScanner.ALGORITHMS, name -> !name.equals("buckets")));
     }
 
     private static List<?> partsButPlacing(Job job, int shard) {

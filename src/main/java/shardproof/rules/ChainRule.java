@@ -1,10 +1,10 @@
 package shardproof.rules;
 
-import java.util.Objects;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -84,7 +84,9 @@ public record ChainRule(Job job, SideSettings source, Clearance earlier) {
             return null;
         }
         String other = earlier.job().name();
-        String doubt = finding == Finding.VANISHED ? "whose archive files have changed or left their folder" : "whose manifest is lost";
+        String doubt = finding == Finding.VANISHED
+                ? "whose archive files have changed or left their folder"
+                : "whose manifest is lost";
         return new Refusal(
                 Code.RELEASED_ROWS_AT_RISK,
                 "the source " + (finding == Finding.SAME ? "holds" : "may hold") + " the archive of rows that "
@@ -92,8 +94,7 @@ public record ChainRule(Job job, SideSettings source, Clearance earlier) {
                         + lostColumn() + " is not compared here as it was there; keep these files, or compare it"
                         + (finding == Finding.SAME
                                 ? ""
-                                : ". If that archive is another, verify the job " + other
-                                        + " on its present path"));
+                                : ". If that archive is another, verify the job " + other + " on its present path"));
     }
 
     /** Whether one file could be read both on a side of {@code job} and as a file of the earlier archive. */

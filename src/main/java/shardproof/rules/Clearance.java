@@ -1,7 +1,5 @@
 package shardproof.rules;
 
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -10,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +18,6 @@ import shardproof.certificate.Certificate;
 import shardproof.job.Job;
 import shardproof.job.SideSettings;
 import shardproof.manifest.Page;
-import shardproof.reconcile.Verdict;
 import shardproof.row.Column;
 
 /**
@@ -210,7 +209,12 @@ public record Clearance(Job job, Kind kind, List<Source> sources) {
                                     permit.terms(),
                                     true,
                                     permit.basis().source().export().settings()),
-                            source(permit.basis(), archives(lastArchive(permit.basis()), permit.basis().archiveNode()), permit.certificate())));
+                            source(
+                                    permit.basis(),
+                                    archives(
+                                            lastArchive(permit.basis()),
+                                            permit.basis().archiveNode()),
+                                    permit.certificate())));
         }
 
         Stream<Map.Entry<Kind, Source>> formers(Grounds grounds) {
@@ -218,7 +222,11 @@ public record Clearance(Job job, Kind kind, List<Source> sources) {
                     .flatMap(verified -> verified.formers().stream())
                     .filter(former -> !isPermitted(former.manifest()))
                     .map(former -> Map.entry(
-                            new Kind(grounds, former.terms(), true, former.export().settings()),
+                            new Kind(
+                                    grounds,
+                                    former.terms(),
+                                    true,
+                                    former.export().settings()),
                             source(former.export(), former.manifest(), former.pages())));
         }
 
@@ -244,7 +252,8 @@ public record Clearance(Job job, Kind kind, List<Source> sources) {
         private boolean isReleased(Permit permit) {
             return state.hasReleased(permit.basis().source())
                     && Stream.ofNullable(Objects.requireNonNull(state.release()).terms())
-                            .anyMatch(terms -> terms.columns().containsAll(permit.terms().columns()));
+                            .anyMatch(terms ->
+                                    terms.columns().containsAll(permit.terms().columns()));
         }
 
         private boolean isPermitted(String manifest) {
@@ -265,13 +274,7 @@ public record Clearance(Job job, Kind kind, List<Source> sources) {
 
         private Source source(Decision.Basis basis, List<String> archiveNodes, @Nullable String certificate) {
             Decision.Source read = basis.source();
-            return new Source(
-                    shard,
-                    read.export().path(),
-                    basis.manifest(),
-                    read.pages(),
-                    archiveNodes,
-                    certificate);
+            return new Source(shard, read.export().path(), basis.manifest(), read.pages(), archiveNodes, certificate);
         }
 
         /** The last verdict, even a MISMATCH, may have seen these rows in other files. */

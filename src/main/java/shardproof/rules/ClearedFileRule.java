@@ -1,8 +1,8 @@
 package shardproof.rules;
 
-import java.util.Objects;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
@@ -52,7 +52,8 @@ public record ClearedFileRule(Job job, Clearance earlier) {
         Set<String> known = namesHere();
         return !ofOtherShards(shard)
                 && ChainRule.certainColumns(earlier)
-                        .allMatch(column -> known.contains(earlier.kind().settings().nameInFiles(column.name())));
+                        .allMatch(column ->
+                                known.contains(earlier.kind().settings().nameInFiles(column.name())));
     }
 
     /**

@@ -1,16 +1,16 @@
 package shardproof.rules;
 
-import java.util.function.Predicate;
-import shardproof.manifest.FileEntry;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import shardproof.certificate.BadEvidenceException;
 import shardproof.certificate.Certificate;
 import shardproof.certificate.Envelope;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
+import shardproof.manifest.FileEntry;
 import shardproof.reconcile.Digest;
 import shardproof.reconcile.Verdict;
 
@@ -19,9 +19,10 @@ import shardproof.reconcile.Verdict;
  * after a fresh listing, and the ledger applies {@link #ledgerRefusal} once more as it records a release.
  */
 public final class ReleaseRule {
-    private static final String IF_FILES_ARE_GONE = ", unless released files are gone. In that case copy the files of"
-            + " manifest/, as `manifest --out` or a bundle saved them, into the work store's evidence/. Or, once verify"
-            + " exits with 0, finish the deletion from the list that release printed";
+    private static final String IF_FILES_ARE_GONE =
+            ", unless released files are gone. If this refusal outlasts a verify,"
+                    + " copy the files of manifest/, as `manifest --out` or a bundle saved them, into the work store's evidence/."
+                    + " Delete nothing from an earlier list meanwhile";
 
     private static final Refusal VERIFY_AGAIN = new Refusal(
             Code.VERIFY_AGAIN,

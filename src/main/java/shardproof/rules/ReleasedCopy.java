@@ -2,9 +2,9 @@ package shardproof.rules;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import shardproof.reconcile.Verdict;
 import shardproof.job.Job;
 import shardproof.reconcile.Digest;
+import shardproof.reconcile.Verdict;
 
 /**
  * How a shard's archive could hold the rows of another job's release, by the counts alone. A release keeps no keys, so

@@ -1,16 +1,16 @@
 package shardproof.rules;
 
-import java.util.stream.Stream;
-import shardproof.row.Column;
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.job.Job;
 import shardproof.reconcile.Digest;
 import shardproof.reconcile.Verdict;
+import shardproof.row.Column;
 
 /**
  * A shard in the ledger. A decision stands while its generation is the shard's. Generations only rise, so a void is

@@ -1,12 +1,12 @@
 package shardproof.task;
 
-import java.util.Map;
-import java.util.SortedMap;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.google.common.base.CaseFormat;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import shardproof.manifest.Node;
 import shardproof.manifest.Page;
@@ -243,7 +243,7 @@ public sealed interface Task<R extends Result> {
             List<String> nowNodes,
             By by,
             @Nullable Instant madeBefore,
- List<String> ownArchives)
+            List<String> ownArchives)
             implements Task<Result.Recognized> {
         public Recognize(List<Page> pages, List<String> nodes, List<Files> now, By by) {
             this(pages, nodes, now, List.of(), by, null, List.of());

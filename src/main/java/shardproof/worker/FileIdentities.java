@@ -1,6 +1,5 @@
 package shardproof.worker;
 
-import shardproof.store.StoredFile;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -13,6 +12,7 @@ import java.time.Instant;
 import java.util.Optional;
 import shardproof.job.Layout;
 import shardproof.manifest.FileEntry;
+import shardproof.store.StoredFile;
 import shardproof.store.Stores;
 import shardproof.store.local.LocalVersion;
 import shardproof.store.s3.ObjectTime;
@@ -84,7 +84,7 @@ final class FileIdentities {
                 ? ObjectTime.of(entry.file())
                 : LocalVersion.of(entry.file())
                         .filter(version -> version.changedNanos() == version.modifiedNanos()
- || version.modifiedNanos() % NANOS_PER_MILLI != 0)
+                                || version.modifiedNanos() % NANOS_PER_MILLI != 0)
                         .map(LocalVersion::modified);
         return written.map(Instant::toEpochMilli);
     }

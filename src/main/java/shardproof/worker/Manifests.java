@@ -1,7 +1,7 @@
 package shardproof.worker;
 
-import com.google.common.primitives.Bytes;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -152,10 +152,7 @@ record Manifests(TaskContext context, Scratch scratch) {
         context.evidence
                 .readAhead()
                 .forEach(
-                        task.pages(),
-                        page -> 0,
-                        page -> page(page.sha256()),
-                        (page, entries) -> files.addAll(entries));
+                        task.pages(), page -> 0, page -> page(page.sha256()), (page, entries) -> files.addAll(entries));
         return new Result.Fingerprints(Bytes.concat(
                 context.fileFingerprints.part(Lists.transform(files, FileEntry::file)),
                 context.fileFingerprints.seals().bytes(files)));

@@ -1,35 +1,35 @@
 package shardproof.worker;
 
-import java.util.Optional;
-import shardproof.store.Stores;
-import shardproof.store.local.ServedFile;
-import shardproof.workstore.LostObjectException;
-import java.util.Map;
-import java.util.LinkedHashMap;
-import java.util.HashSet;
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiFunction;
-import org.slf4j.LoggerFactory;
-import shardproof.store.PathRange;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 import shardproof.manifest.Changes;
 import shardproof.manifest.FileEntry;
 import shardproof.manifest.Node;
 import shardproof.manifest.Page;
+import shardproof.store.PathRange;
+import shardproof.store.Stores;
 import shardproof.store.local.LocalVersion;
+import shardproof.store.local.ServedFile;
 import shardproof.task.Result;
 import shardproof.task.Task;
 import shardproof.task.Task.Recognize.By;
+import shardproof.workstore.LostObjectException;
 
 /** Recognizes the files of other manifests. It holds a few words for each, of as many at a time as its budget allows. */
 record SameFiles(TaskContext context, Manifests manifests) {
@@ -80,7 +80,8 @@ record SameFiles(TaskContext context, Manifests manifests) {
         if (first.isPresent()) {
             String wanted = FileIdentities.nameAndContent(first.get());
             forEach(now, (entry, _) -> {
-                if (namesakes.size() < Changes.MAX_NAMES && FileIdentities.nameAndContent(entry).equals(wanted)) {
+                if (namesakes.size() < Changes.MAX_NAMES
+                        && FileIdentities.nameAndContent(entry).equals(wanted)) {
                     namesakes.add(entry.path());
                 }
             });
@@ -117,9 +118,10 @@ record SameFiles(TaskContext context, Manifests manifests) {
         for (List<Page> pages : batches(List.copyOf(shardsByPage.keySet()))) {
             Batch earlier = read(
                     pages,
-                    (page, entry) -> Objects.requireNonNull(shardsByPage.get(page)).contains(entry.shard())
-                            ? LongStream.of(FileIdentities.listed(entry.file()))
-                            : LongStream.empty());
+                    (page, entry) ->
+                            Objects.requireNonNull(shardsByPage.get(page)).contains(entry.shard())
+                                    ? LongStream.of(FileIdentities.listed(entry.file()))
+                                    : LongStream.empty());
             BitSet found = new BitSet();
             task.folders().forEach(folder -> list(folder, task.profiles(), earlier, found));
             if (found.cardinality() < earlier.marks().length) {

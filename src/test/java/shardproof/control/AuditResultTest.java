@@ -53,6 +53,18 @@ class AuditResultTest {
     }
 
     @Test
+    void aCheckedSourceThatGaveWayToAsManyFilesIsUnaccounted() throws IOException {
+        site.verify(2);
+        assertThat(site.check(2, null).refusal()).isNull();
+        assertThat(verdicts(audit(Site.JOB))).containsExactly(VERIFIED, VERIFIED);
+        site.write(Site.source(2), Row.altered(2));
+        site.write(Site.source(5), Row.all(5));
+
+        assertThat(audit(Site.JOB).shards().getLast().code()).isEqualTo(Code.UNACCOUNTED);
+        assertThat(Site.reason(site.verify(2), 2)).contains("altered row", "keep it");
+    }
+
+    @Test
     void anAuditBetweenTwoWavesPasses() throws IOException {
         assertThat(verdicts(audit(Site.JOB))).containsExactly(VERIFIED, VERIFIED);
         site.verify(2);

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Request;
 import shardproof.common.Code;
+import shardproof.common.KnownBug;
 import shardproof.format.TestColumn;
 import shardproof.format.TestFile;
 
@@ -137,6 +138,16 @@ class OnlyCopiesTest extends OnSite {
     }
 
     @Test
+    @KnownBug("the archive of a forgotten job is not recognised once it is moved and every file is rewritten")
+    void evenIfItIsThenCompactedElsewhere() throws IOException {
+        clear(Way.CERTIFICATE);
+        site.call(new Request.Forget("notes"));
+        compact();
+
+        assertThat(release(lossy("compact/"))).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @Test
     void butAForgottenTrialStopsNeitherTheRealJobNorTheOtherDirection() throws IOException {
         clear(Way.CERTIFICATE);
         site.call(new Request.Forget("notes"));
@@ -197,7 +208,9 @@ class OnlyCopiesTest extends OnSite {
         assertThat(site.release(0, null).code()).isNull();
         for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
             site.write(archive(workspace).replace("archive/", "new/"), Row.all(workspace));
-            site.write(archive(workspace).replace("archive/", "other/"), Row.all(workspace).reversed());
+            site.write(
+                    archive(workspace).replace("archive/", "other/"),
+                    Row.all(workspace).reversed());
         }
         assertThat(release(job("move", FAITHFUL, "path: archive/", "path: new/")))
                 .isNull();

@@ -238,7 +238,8 @@ final class RandomOperatorModel {
         action.run();
         List<Row> after = lasting(files.below(DATA));
         for (Content content : existing) {
-            boolean released = releases.stream().anyMatch(release -> release.rows().contains(content));
+            boolean released =
+                    releases.stream().anyMatch(release -> release.rows().contains(content));
             require((released ? content : content.withoutUncompared(job)).isIn(after), ADVICE, "%s is gone", content);
         }
     }

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import shardproof.api.Api;
 import shardproof.api.Request;
 import shardproof.common.Json;
-import shardproof.common.KnownBug;
 import shardproof.worker.Worker;
 
 /** Whom a receipt names. No worker runs until all requests are made, so they wait behind the first. */

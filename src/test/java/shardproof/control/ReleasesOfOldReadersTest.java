@@ -11,7 +11,6 @@ import java.util.zip.ZipFile;
 import org.junit.jupiter.api.Test;
 import shardproof.api.JobStatus;
 import shardproof.api.ShardStatus;
-import shardproof.common.KnownBug;
 import shardproof.workstore.MemoryStore;
 
 /** Three states of 0.3.0, with their archives. In each, every shard is released and its source is deleted. */

@@ -1,9 +1,5 @@
 package shardproof.control;
 
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import org.junit.jupiter.api.condition.OS;
-import java.nio.file.Files;
-import java.nio.file.attribute.FileTime;
 import static java.time.temporal.ChronoUnit.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.verdicts;
@@ -11,11 +7,15 @@ import static shardproof.reconcile.Verdict.VERIFIED;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import shardproof.common.Code;
 import shardproof.common.KnownBug;
 import shardproof.store.Listing;
@@ -66,7 +66,8 @@ class ServedFolderTest extends OnSite {
     @Test
     @EnabledOnOs(value = OS.LINUX, architectures = "amd64")
     void aGatewayOnThisMachineIsSeenToOpenTheFiles() throws IOException {
-        assertThat(release(BUCKET, timed(_ -> Instant.EPOCH), site.path("source"))).isEqualTo(Code.SIDES_OVERLAP);
+        assertThat(release(BUCKET, timed(_ -> Instant.EPOCH), site.path("source")))
+                .isEqualTo(Code.SIDES_OVERLAP);
     }
 
     @Test
@@ -99,8 +100,8 @@ class ServedFolderTest extends OnSite {
 
     private @Nullable Code release(String top, Versions versions, Path bytes) throws IOException {
         site.write("job.yaml", Site.JOB.replace("archive/workspace={workspace}/", top));
-        try (LocalService service =
-                LocalService.open(site.path("state"), new Served(site.store, top, site.path("source"), bytes, versions), 2)) {
+        try (LocalService service = LocalService.open(
+                site.path("state"), new Served(site.store, top, site.path("source"), bytes, versions), 2)) {
             site.use(service);
             assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
             return site.release(0, null).code();

@@ -29,8 +29,8 @@ class WipedInMidDeletionTest extends OnSite {
         site.verify();
         site.close();
 
+        assertThat(site.check(0, site.certificate(0)).refusal()).isNull();
         assertThat(site.deletable(0)).containsExactly(source(3));
-        assertThat(site.check(0, null).code()).isEqualTo(Code.MANIFEST_LOST);
     }
 
     @Test
@@ -47,6 +47,11 @@ class WipedInMidDeletionTest extends OnSite {
         site.rot(source(3), Row.file(Row.altered(3)).bytes());
 
         assertThat(site.release(0, null).code()).isNotNull();
+    }
+
+    @Test
+    void andNoRefusalAdvisesAnEarlierList() {
+        assertThat(site.release(0, null).refusal()).contains("Delete nothing from an earlier list");
     }
 
     @Test

@@ -1,7 +1,5 @@
 package shardproof.rules;
 
-import shardproof.manifest.Page;
-import shardproof.manifest.Span;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.rules.ChainRule.Finding.ELSEWHERE;
 import static shardproof.rules.ChainRule.Finding.MANIFEST_LOST;
@@ -19,6 +17,8 @@ import org.junit.jupiter.api.Test;
 import shardproof.common.Code;
 import shardproof.job.Job;
 import shardproof.job.SideSettings;
+import shardproof.manifest.Page;
+import shardproof.manifest.Span;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
 

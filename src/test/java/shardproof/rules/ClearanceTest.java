@@ -1,6 +1,5 @@
 package shardproof.rules;
 
-import shardproof.manifest.Page;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.reconcile.Verdict.MISMATCH;
 import static shardproof.reconcile.Verdict.VERIFIED;
@@ -20,6 +19,7 @@ import shardproof.common.Json;
 import shardproof.common.Refusal;
 import shardproof.job.Job;
 import shardproof.job.SideSettings;
+import shardproof.manifest.Page;
 import shardproof.reconcile.Digest;
 
 class ClearanceTest {
@@ -156,13 +156,15 @@ class ClearanceTest {
         List<Clearance> found = Clearance.of(WITHOUT_BODY, List.of(edited), List.of(), false);
 
         assertThat(found).map(each -> each.kind().terms()).containsExactly(Samples.terms(JOB));
-        assertThat(found.getFirst().pages()).isEqualTo(Samples.basis(ROWS).source().pages());
+        assertThat(found.getFirst().pages())
+                .isEqualTo(Samples.basis(ROWS).source().pages());
         assertThat(grounds(edited, List.of(OF_ROOT), false)).containsExactly(PERMIT);
     }
 
     @Test
     void evenIfItWasReplacedBefore() {
-        ShardState edited = Samples.decided(MISMATCH).withVerified("first", ROWS).beforeEdit(0, JOB, WITHOUT_BODY);
+        ShardState edited =
+                Samples.decided(MISMATCH).withVerified("first", ROWS).beforeEdit(0, JOB, WITHOUT_BODY);
 
         assertThat(edited.verified().formers())
                 .containsExactly(new FormerVerdict("first", ROWS, null, Samples.EXPORT, Samples.terms(JOB)));
@@ -193,7 +195,9 @@ class ClearanceTest {
     /** After an edit, a second VERIFIED. Its source has the first one's files if {@code page} is null. */
     private static ShardState verifiedOn(String manifest, Digest rows, String page) {
         Decision.Source first = Samples.basis(ROWS).source();
-        List<Page> pages = page == null ? first.pages() : List.of(new Page(page, first.pages().getFirst().span()));
+        List<Page> pages = page == null
+                ? first.pages()
+                : List.of(new Page(page, first.pages().getFirst().span()));
         var source = new Decision.Source(first.export(), pages, first.files(), rows, first.encoding(), 0);
         var basis = new Decision.Basis(manifest, manifest + " node", 1, rows.count(), source, null);
         return VERIFIED_ONCE
@@ -204,7 +208,9 @@ class ClearanceTest {
     }
 
     private static Map<String, List<Integer>> lastSeen(ShardState state) {
-        return Clearance.of(JOB, List.of(state), List.of(OF_ROOT), false).getFirst().lastSeen();
+        return Clearance.of(JOB, List.of(state), List.of(OF_ROOT), false)
+                .getFirst()
+                .lastSeen();
     }
 
     private static Clearance only(ShardState state) {

@@ -1,7 +1,7 @@
 package shardproof.rules;
 
-import static shardproof.rules.Clearance.Grounds.FORGOTTEN;
 import static org.assertj.core.api.Assertions.assertThat;
+import static shardproof.rules.Clearance.Grounds.FORGOTTEN;
 import static shardproof.rules.Clearance.Grounds.PERMIT;
 import static shardproof.rules.Clearance.Grounds.RELEASE;
 import static shardproof.rules.Clearance.Grounds.VERDICT;
@@ -89,7 +89,9 @@ class ClearedFileRuleTest {
         assertThat(rule(JOB, PERMIT, true).doubts(1)).isFalse();
         assertThat(rule(other, RELEASE, true).doubts(1)).isTrue();
         assertThat(rule(JOB, RELEASE, false).doubts(1)).isTrue();
-        assertThat(rule(JOB, RELEASE, true, Samples.terms(JOB).withPlacing(null)).doubts(1)).isTrue();
+        assertThat(rule(JOB, RELEASE, true, Samples.terms(JOB).withPlacing(null))
+                        .doubts(1))
+                .isTrue();
         assertThat(rule(Samples.mapped("a"), PERMIT, true).doubts(1)).isTrue();
         assertThat(rule(Samples.years("2020", null), PERMIT, true).doubts(1)).isTrue();
     }
@@ -104,7 +106,8 @@ class ClearedFileRuleTest {
                 new Clearance(
                         JOB,
                         new Clearance.Kind(grounds, terms, exact, SideSettings.NONE),
-                        List.of(new Clearance.Source(0, "/old/", "root", List.of(LOCAL, REMOTE), List.of("node"), null))));
+                        List.of(new Clearance.Source(
+                                0, "/old/", "root", List.of(LOCAL, REMOTE), List.of("node"), null))));
     }
 
     private static Job at(String archive) {

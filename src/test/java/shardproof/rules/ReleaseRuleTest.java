@@ -1,7 +1,5 @@
 package shardproof.rules;
 
-import shardproof.manifest.FileEntry;
-import shardproof.store.StoredFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.reconcile.Verdict.MISMATCH;
 import static shardproof.reconcile.Verdict.VERIFIED;
@@ -22,6 +20,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import shardproof.certificate.Envelope;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
+import shardproof.manifest.FileEntry;
+import shardproof.store.StoredFile;
 
 /** Each test takes a claim that passes, and spoils one fact. */
 class ReleaseRuleTest {
@@ -45,8 +45,10 @@ class ReleaseRuleTest {
         var late = new FileEntry(new StoredFile("/b", 1, "1", true), "b", 1, 0);
         FileEntry marker = FileEntry.unread(new StoredFile("/_SUCCESS", 0, "1", true));
 
-        assertThat(ReleaseRule.areReleased(List.of(marker, released), released::equals)).isTrue();
-        assertThat(ReleaseRule.areReleased(List.of(released, late), released::equals)).isFalse();
+        assertThat(ReleaseRule.areReleased(List.of(marker, released), released::equals))
+                .isTrue();
+        assertThat(ReleaseRule.areReleased(List.of(released, late), released::equals))
+                .isFalse();
     }
 
     @Test

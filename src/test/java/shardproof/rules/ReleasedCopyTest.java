@@ -1,8 +1,5 @@
 package shardproof.rules;
 
-import shardproof.reconcile.Verdict;
-import shardproof.common.Code;
-import shardproof.common.Refusal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.rules.Samples.ID;
 import static shardproof.rules.Samples.JOB;
@@ -10,7 +7,10 @@ import static shardproof.rules.Samples.ROWS;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
 import shardproof.reconcile.Digest;
+import shardproof.reconcile.Verdict;
 
 class ReleasedCopyTest {
     private static final Release SIX_ROWS = Samples.release(JOB);
@@ -21,8 +21,10 @@ class ReleasedCopyTest {
         ShardState lost = Samples.decided(Verdict.MISMATCH).withReleases(sound.releases(), null);
         ShardState unread = sound.withDecision(Decision.refused(0, 1, new Refusal(Code.FILE_UNREADABLE, "a")));
 
-        assertThat(ReleasedCopy.originalIsDamaged(List.of(sound, Samples.decided(Verdict.MISMATCH)), null)).isFalse();
-        assertThat(ReleasedCopy.originalIsDamaged(List.of(sound), "a read failed")).isTrue();
+        assertThat(ReleasedCopy.originalIsDamaged(List.of(sound, Samples.decided(Verdict.MISMATCH)), null))
+                .isFalse();
+        assertThat(ReleasedCopy.originalIsDamaged(List.of(sound), "a read failed"))
+                .isTrue();
         assertThat(ReleasedCopy.originalIsDamaged(List.of(lost), null)).isTrue();
         assertThat(ReleasedCopy.originalIsDamaged(List.of(unread), null)).isTrue();
     }

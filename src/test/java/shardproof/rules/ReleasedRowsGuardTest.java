@@ -94,7 +94,7 @@ class ReleasedRowsGuardTest {
         assertThat(guard.review(DIFFER, EXTRA).reason())
                 .contains("outside the range")
                 .doesNotContain("keep");
-        assertThat(guard.review(DIFFER, MISSING).reason()).contains("outside the range", "keep it");
+        assertThat(guard.review(DIFFER, MISSING).reason()).contains("missing or extra key", "keep it");
         assertThat(guard.review(DIFFER, ALTERED)).isEqualTo(DIFFER);
     }
 

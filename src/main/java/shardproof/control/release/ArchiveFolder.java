@@ -1,6 +1,5 @@
 package shardproof.control.release;
 
-import shardproof.task.Result;
 import com.google.common.base.Strings;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
@@ -33,6 +32,7 @@ import shardproof.store.NoSuchBucketException;
 import shardproof.store.PathRange;
 import shardproof.store.StoredFile;
 import shardproof.store.Stores;
+import shardproof.task.Result;
 import shardproof.task.Task;
 
 /**
@@ -99,12 +99,16 @@ public record ArchiveFolder(
 
     /** Whether a fresh listing shows each archive file in which the rows of these sources were last seen. */
     public static CompletableFuture<Boolean> isWhole(Session session, Clearance earlier) {
-        return session.run(new Task.Remains(earlier.lastSeen(), folders(earlier), earlier.job().profiles()))
+        return session.run(new Task.Remains(
+                        earlier.lastSeen(), folders(earlier), earlier.job().profiles()))
                 .thenApply(Result.Recognized::all);
     }
 
     static List<String> folders(Clearance earlier) {
-        return earlier.archivePaths().stream().map(Locations::topFolder).distinct().toList();
+        return earlier.archivePaths().stream()
+                .map(Locations::topFolder)
+                .distinct()
+                .toList();
     }
 
     /** Whether a job's archive has no data file, and so may have moved. */

@@ -1,15 +1,14 @@
 package shardproof.control.release;
 
-import java.util.Collection;
-import com.google.common.collect.Maps;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,12 +18,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.control.session.Futures;
 import shardproof.control.session.Session;
 import shardproof.control.session.TaskFailedException;
-import shardproof.job.Job;
 import shardproof.job.Locations;
 import shardproof.job.SideSettings;
 import shardproof.ledger.JobState;
@@ -76,8 +75,7 @@ record OnlyCopies(Session session, Map<Integer, Decision.Basis> bases) {
                         remoteArchive ? List.of() : requireNonNull(byRemote.get(false)), By.LOCAL_VERSION)
                 .thenApply(Result.Recognized::paths);
         // One file may be uploaded in the instant in which it was written.
-        CompletableFuture<List<String>> served = inArchive(
-                        requireNonNull(byRemote.get(!remoteArchive)), By.SERVED_FILE)
+        CompletableFuture<List<String>> served = inArchive(requireNonNull(byRemote.get(!remoteArchive)), By.SERVED_FILE)
                 .thenApply(found -> found.all() ? found.paths() : List.of());
         return mounted.thenCombine(
                 served,
@@ -93,17 +91,21 @@ record OnlyCopies(Session session, Map<Integer, Decision.Basis> bases) {
 
     private CompletableFuture<Map<Integer, Refusal>> clearedFiles(ClearedFileRule rule, JobState owner) {
         Clearance earlier = rule.earlier();
-        if (!rule.needsSearch() || (rule.pages().isEmpty() && earlier.manifests().isEmpty())) {
+        if (!rule.needsSearch()
+                || (rule.pages().isEmpty() && earlier.manifests().isEmpty())) {
             return completedFuture(Map.of());
         }
-        List<String> roots = earlier.sources().stream().map(Clearance.Source::manifest).toList();
+        List<String> roots =
+                earlier.sources().stream().map(Clearance.Source::manifest).toList();
         var search = new Task.Recognize(
                 rule.pages(), earlier.manifests(), List.of(), archiveNodes(), By.SAME_FILE, null, roots);
         return ifLost(
                 session.run(search)
                         .thenApply(found -> refuse(
                                 bases.keySet(),
-                                found.paths().isEmpty() ? null : rule.found(found.paths().getFirst()))),
+                                found.paths().isEmpty()
+                                        ? null
+                                        : rule.found(found.paths().getFirst()))),
                 () -> withoutManifest(rule, owner));
     }
 
@@ -130,7 +132,9 @@ record OnlyCopies(Session session, Map<Integer, Decision.Basis> bases) {
     private List<CompletableFuture<Map<Integer, Refusal>>> chains(Clearance earlier, List<Clearance> all) {
         Map<Export, List<Integer>> byExport = bases.keySet().stream()
                 .collect(Collectors.groupingBy(
-                        shard -> new Export(source(shard).export().path(), source(shard).export().settings()),
+                        shard -> new Export(
+                                source(shard).export().path(),
+                                source(shard).export().settings()),
                         LinkedHashMap::new,
                         Collectors.toList()));
         List<CompletableFuture<Map<Integer, Refusal>>> steps = new ArrayList<>();

@@ -122,7 +122,9 @@ public final class ReleaseCheck {
 
     private CompletableFuture<Reply.Checked> run() {
         return session.checks
-                .after(findRemaining().thenCompose(found -> CompletableFuture.allOf(inspectManifests(), inspectStorage(), inspectSides(), confirmSources())))
+                .after(findRemaining()
+                        .thenCompose(found -> CompletableFuture.allOf(
+                                inspectManifests(), inspectStorage(), inspectSides(), confirmSources())))
                 .thenCompose(inspected -> {
                     patience.require();
                     return detector.listAndRecord(
@@ -154,21 +156,23 @@ public final class ReleaseCheck {
         return new ReleaseCheck(session, detector, request, caller, patience, attempt + 1).run();
     }
 
-    /** A release may be repeated, to finish its deletion, after the work store has lost the pages of its source. */
+    /** A release may be repeated, with its certificate and check, after the work store has lost the pages of its source. */
     private CompletableFuture<?> findRemaining() {
         List<Integer> repeated = verified.stream()
-                .filter(shard -> request.release() && before.shard(shard).hasReleased(standing(shard).source()))
+                .filter(shard -> before.shard(shard).hasReleased(standing(shard).source()))
                 .toList();
         return Futures.each(repeated, shard -> {
             Decision.Basis basis = standing(shard);
             return evidence.lost(basis.manifest(), basis.source().pages().size())
                     .thenCombine(
                             evidence.lost(basis.archiveNode(), basis.archivePages()),
-                            (source, archive) -> !source.isEmpty() && !source.contains(basis.manifest()) && archive.isEmpty())
+                            (source, archive) ->
+                                    !source.isEmpty() && !source.contains(basis.manifest()) && archive.isEmpty())
                     .thenCompose(onlyPages -> onlyPages
                             ? new ReleasedFingerprints(session, shard, basis.source())
                                     .remainingPages()
-                                    .thenAccept(left -> left.ifPresent(pages -> remaining.put(shard, withPages(basis, pages))))
+                                    .thenAccept(left ->
+                                            left.ifPresent(pages -> remaining.put(shard, withPages(basis, pages))))
                             : Futures.done());
         });
     }
@@ -191,7 +195,9 @@ public final class ReleaseCheck {
     private CompletableFuture<?> inspectManifests() {
         return Futures.each(
                 verified,
-                shard -> (remaining.containsKey(shard) ? CompletableFuture.completedFuture(true) : evidence.intact(basis(shard)))
+                shard -> (remaining.containsKey(shard)
+                                ? CompletableFuture.completedFuture(true)
+                                : evidence.intact(basis(shard)))
                         .thenCompose(whole -> whole && request.release()
                                 ? OnlyCopies.ifLost(
                                         ReleasedShard.prepare(
@@ -324,12 +330,13 @@ public final class ReleaseCheck {
         return Futures.each(request.release() ? passing(listing.state()) : List.of(), claim -> {
             Decision.Source source = basis(claim.shard()).source();
             List<Task.Files> listed = List.copyOf(listing.chunks().get(claim.shard()));
-            CompletableFuture<List<String>> pages =
-                    source.files().equals(listing.digest(claim.shard())) && source.outsideRows() == 0 && !remaining.containsKey(claim.shard())
-                            ? CompletableFuture.completedFuture(
-                                    source.pages().stream().map(Page::sha256).toList())
-                            : session.run(new Task.Covered(source.pages(), listed, true))
-                                    .thenApply(Result.Named::names);
+            CompletableFuture<List<String>> pages = source.files().equals(listing.digest(claim.shard()))
+                            && source.outsideRows() == 0
+                            && !remaining.containsKey(claim.shard())
+                    ? CompletableFuture.completedFuture(
+                            source.pages().stream().map(Page::sha256).toList())
+                    : session.run(new Task.Covered(source.pages(), listed, true))
+                            .thenApply(Result.Named::names);
             return pages.thenAccept(names -> deletable.put(claim.shard(), names));
         });
     }
@@ -410,7 +417,7 @@ public final class ReleaseCheck {
                     && deletable.containsKey(shard);
         }
         return (now.checked() || request.certificateOnly())
-                && (state.hasReleased(basis(shard).source())
+                && (state.hasReleased(standing(shard).source())
                         || now.permits().stream()
                                 .anyMatch(permit -> permit.shard() == shard
                                         && permit.certificate().equals(state.statement())));

@@ -1,6 +1,5 @@
 package shardproof.control.verify;
 
-import shardproof.rules.ReleasedCopy;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -9,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import shardproof.control.listing.ListingSnapshot;
 import shardproof.control.release.ArchiveFolder;
 import shardproof.control.release.ReleasedShard;
@@ -23,7 +23,9 @@ import shardproof.reconcile.Comparison;
 import shardproof.rules.ChainRule;
 import shardproof.rules.Clearance;
 import shardproof.rules.EarlierRows;
+import shardproof.rules.PermitRule;
 import shardproof.rules.Release;
+import shardproof.rules.ReleasedCopy;
 import shardproof.rules.ReleasedRowsGuard;
 import shardproof.rules.ShardState;
 import shardproof.task.Task;
@@ -54,15 +56,17 @@ record Guards(
                         released != null,
                         remainingSource.join().orElse(null),
                         releasedBy.join().orElse(null),
-                        equal
-                                ? null
-                                : EarlierRows.whyKeepAltered(
-                                        session.job,
-                                        shard,
-                                        listing.state().restored(),
-                                        others.get().join()),
+                        equal ? null : whyKeepAltered(shard, others.get().join()),
                         whyKeep.join().orElse(null),
                         session.job.range() != null));
+    }
+
+    private @Nullable String whyKeepAltered(int shard, List<EarlierRows.OtherJob> jobs) {
+        JobState job = listing.state();
+        String released = EarlierRows.whyKeepAltered(session.job, shard, job.restored(), jobs);
+        return released != null
+                ? released
+                : new PermitRule(shard, job.shard(shard), job.permits(), listing.digest(shard)).whyKeepAltered();
     }
 
     /** Another job on this archive or on a copy of it, unless this source still has every file that it released. */
@@ -136,7 +140,8 @@ record Guards(
     }
 
     /** Whether files with released rows, which this job could read, have left their archive or are damaged. Others may have come since. */
-    private static CompletableFuture<Boolean> lacksReleasedFiles(Session session, JobState other, List<Clearance> related) {
+    private static CompletableFuture<Boolean> lacksReleasedFiles(
+            Session session, JobState other, List<Clearance> related) {
         List<Clearance> releases = related.stream()
                 .filter(earlier -> earlier.kind().grounds() == Clearance.Grounds.RELEASE
                         && ChainRule.couldRead(session.job, session.job.archiveSettings(), earlier))

@@ -1,8 +1,8 @@
 package shardproof.control.verify;
 
 import com.google.common.collect.Collections2;
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -251,8 +251,9 @@ public final class Verification {
         // A receipt names only those who asked for its shard.
         ListMultimap<String, Request.Claim> byCallers = LinkedListMultimap.create();
         for (int shard : scope) {
-            List<Run> asking =
-                    releasing.stream().filter(run -> run.shards().contains(shard)).toList();
+            List<Run> asking = releasing.stream()
+                    .filter(run -> run.shards().contains(shard))
+                    .toList();
             if (!asking.isEmpty() && state.shard(shard).verdict() == Verdict.VERIFIED) {
                 byCallers.put(callersOf(asking), new Request.Claim(shard, null, null));
             }

@@ -34,7 +34,8 @@ public final class ServedFile {
                 linux.close(watch);
             }
         } catch (IOException e) {
-            LoggerFactory.getLogger(ServedFile.class).debug("Cannot tell whether {} is served from {}", object, file, e);
+            LoggerFactory.getLogger(ServedFile.class)
+                    .debug("Cannot tell whether {} is served from {}", object, file, e);
             return false;
         }
     }
