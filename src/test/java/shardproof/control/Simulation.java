@@ -270,8 +270,7 @@ final class Simulation {
         if (path.startsWith(WORK)) {
             work.on(access, path);
             if (access == SimulationStore.Access.DELETE && path.startsWith(SimulationWorkStore.EVIDENCE)) {
-                // A copy that was set aside has a longer name, and so is part of no manifest.
-                promises.evidenceDeleted(SimulationWorkStore.name(path));
+                promises.evidenceDeleted(path);
             } else if (access == SimulationStore.Access.DELETE) {
                 promises.swept(SimulationWorkStore.name(path));
             }

@@ -58,6 +58,7 @@ final class SimulationPromises {
     static final String READS = "a read gives what was committed while it ran";
     static final String ONCE = "a finished task is not redone";
     static final String ENDS = "without faults a run ends with the right answer";
+    static final String EVIDENCE_KEPT = "no part of any verdict's manifest is deleted";
     static final String SUMS = "no fault makes the results fail the judge's own checks";
 
     private final SimulationEvents events;
@@ -133,7 +134,9 @@ final class SimulationPromises {
     }
 
     /** No seed lasts so long that a shard's history drops a verdict. */
-    void evidenceDeleted(String name) {
+    void evidenceDeleted(String path) {
+        // A copy that was set aside has a longer name. It may go if the node itself, or another copy, is there.
+        String name = SimulationWorkStore.name(path);
         events.note("evidence deleted", name);
         for (Committed then : history) {
             for (ShardState shard : then.shards()) {
@@ -143,12 +146,18 @@ final class SimulationPromises {
                     events.require(
                             !covered.sourceNodes().contains(name)
                                     && !covered.archiveNodes().contains(name),
-                            "no part of any verdict's manifest is deleted",
+                            EVIDENCE_KEPT,
                             "%s",
                             name);
+                    checkEvidence(covered, path);
                 }
             }
         }
+    }
+
+    private void checkEvidence(Covered covered, @Nullable String beingDeleted) {
+        Stream.concat(covered.sourceNodes().stream(), covered.archiveNodes().stream())
+                .forEach(node -> events.require(work.keeps(node, beingDeleted), EVIDENCE_KEPT, "%s is gone", node));
     }
 
     void assigned(Assignment assignment) {
@@ -413,11 +422,12 @@ final class SimulationPromises {
         Decision.Basis basis = Objects.requireNonNull(decision.basis());
         Covered covered = covered(shard, basis);
         checkCurrent(BOUND, covered, covered.sealed());
+        checkEvidence(covered, null);
 
         boolean released = isReleased(covered);
-        // An audit judges the released export under the count that it had then, and its code keeps it from the gate.
+        // An audit judges the released files whatever the job now counts, and its code keeps it from the gate.
         boolean audited = released && decision.code() == Code.RELEASED_TERMS_DIFFER;
-        Long counted = (audited ? basis.source().export() : job.sources().get(shard)).rows();
+        Long counted = audited ? Long.valueOf(rows(covered.source())) : job.sources().get(shard).rows();
         SimulationAnswer right = SimulationAnswer.of(shard, files.shards, covered.source(), covered.archive(), counted);
         events.require(
                 decision.verdict() == right.verdict()

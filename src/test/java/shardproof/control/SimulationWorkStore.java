@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -63,6 +64,13 @@ final class SimulationWorkStore {
 
     boolean everLost(String name) {
         return everLost.contains(name);
+    }
+
+    /** Whether a manifest node is there, or a copy that was set aside, unless a fault has hit one of them. */
+    boolean keeps(String name, @Nullable String beingDeleted) {
+        return everLost.stream().anyMatch(lost -> lost.startsWith(name))
+                || store.paths(EVIDENCE).stream()
+                        .anyMatch(path -> !path.equals(beingDeleted) && name(path).startsWith(name));
     }
 
     void lose(String folder) {
