@@ -6,6 +6,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from itertools import pairwise, product
+from posixpath import dirname
 from typing import Any
 
 import conduct
@@ -79,8 +80,8 @@ def check(entries: list[Json]) -> list[Violation]:
         writes = [entry for entry in by_job[job["job"]] if entry["op"] == "write"]
         replies = [entry for entry in by_job[job["job"]] if "reply" in entry]
         violations += _ledger_order(replies)
-        violations += _work_done_once(job, replies, writes, wipes, recoveries)
         deletions = [entry for entry in by_job[job["job"]] if entry["op"] == "delete-released"]
+        violations += _work_done_once(job | {"deletions": deletions}, replies, writes, wipes, recoveries)
         for shard in range(job["shards"]):
             violations += _shard(
                 job | {"deletions": deletions}, shard, replies, Timeline(job, writes, shard), recoveries
@@ -200,9 +201,13 @@ def _work_done_once(
 ) -> Iterator[Violation]:
     """The files are tiny: the archive and each shard are one scan, and each write calls for one more. A
     recovery has the archive read again, in which a file that was written later may have a scan of its own. Only a wiped
-    work store excuses any other. Each verify that leaves every shard with a verdict clears the account."""
+    work store excuses any other. Each verify that leaves every shard with a verdict clears the account.
+
+    A deletion that leaves some of a shard's released files calls for one scan of those, which inherits them all. It
+    comes with the shard's next verdict, and so only in a run for which something else has changed."""
     owed, counted, since = job["shards"] + 1, 0, -math.inf
     excused, wipes_left = 0, list(wipes)
+    partial = _partial_deletions(job)
     for entry in (
         entry for entry in replies if entry["op"] == "verify" and _settled(entry) and entry["invoked"] > since
     ):
@@ -218,6 +223,9 @@ def _work_done_once(
             if max(since, job["invoked"]) < each["returned"] and each["invoked"] < entry["returned"]
         )
         scans = entry["reply"]["counters"].get("scanTasks", 0)
+        while partial and partial[0]["invoked"] < entry["returned"] and 0 < owed < scans - counted:
+            partial.pop(0)
+            owed += 1
         excused -= max(0, scans - counted - owed)
         if excused < 0:
             yield Violation(
@@ -225,6 +233,16 @@ def _work_done_once(
                 f"{_name(entry)}: {scans - counted} more scans, where {owed} were called for",
             )
         owed, counted, since, excused = 0, scans, entry["invoked"], max(0, excused)
+
+
+def _partial_deletions(job: Json) -> list[Json]:
+    left = Counter(dirname(path) for path in job["files"])
+    partial = []
+    for deletion in job["deletions"]:
+        left[dirname(deletion["path"])] -= 1
+        if left[dirname(deletion["path"])] > 0:
+            partial.append(deletion)
+    return partial
 
 
 def _shard(
