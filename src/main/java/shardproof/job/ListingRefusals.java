@@ -17,13 +17,22 @@ import shardproof.job.ListingFindings.Objection;
 
 /** Adds up the {@link ListingFindings} of a listing's ranges. The result depends on neither their order nor their bounds. */
 public final class ListingRefusals {
+    private static final String UNMARKED =
+            ": lacks the _SUCCESS that a folder beside it has, so its export never finished";
+
     /** A table format comes first, because curing anything else would not help. */
     private static final BinaryOperator<Refusal> FIRST =
             BinaryOperator.minBy(Comparator.comparing((Refusal refusal) -> refusal.code() != Code.TABLE_FORMAT)
+                    .thenComparing(refusal -> !namesOwnBatch(refusal))
                     .thenComparing(Refusal::reason));
 
     private final Map<Integer, Refusal> refusals = new TreeMap<>();
     private final TreeMap<String, Map<Integer, Folder>> folders = new TreeMap<>();
+
+    /** Whether a refusal is of a batch that holds the shard's files, and not of a marker that a later export may have left. */
+    public static boolean namesOwnBatch(Refusal refusal) {
+        return refusal.reason().endsWith(UNMARKED);
+    }
 
     public void add(ListingFindings findings) {
         findings.objections()
@@ -81,10 +90,7 @@ public final class ListingRefusals {
         String parent = ListingCheck.parentOf(path);
         parts.forEach((owner, part) -> {
             if (part.unmarkedBatch() != null && (part.markedBatch() || shared.markedBatch())) {
-                Refusal refusal = new Refusal(
-                        Code.EXPORT_UNFINISHED,
-                        part.unmarkedBatch()
-                                + ": lacks the _SUCCESS that a folder beside it has, so its export never finished");
+                Refusal refusal = new Refusal(Code.EXPORT_UNFINISHED, part.unmarkedBatch() + UNMARKED);
                 part.shards().forEach(shard -> refuse(shard, refusal));
             }
             if (knows(parent, owner)) {

@@ -411,7 +411,7 @@ final class JobLedger {
                 if (version >= Entry.FENCED) {
                     trails = trails.observed(command, context.job(), shards, runs.auditedRun);
                 }
-                observe(command);
+                observe(command, version);
             }
             case Command.Unlisted command -> unlisted = command.cause();
             case Command.Invalidate command ->
@@ -577,7 +577,7 @@ final class JobLedger {
         revision = edits == 0 ? revision : Json.sha256(revision, edits);
     }
 
-    private void observe(Command.Observe command) {
+    private void observe(Command.Observe command, int version) {
         boolean live = context.job().live();
         boolean archiveChanged = !command.archive().equals(archiveFiles);
         List<Digest> ownFiles = command.live() == null ? null : command.live().files();
@@ -585,8 +585,12 @@ final class JobLedger {
             ShardState state = shards.get(shard);
             Digest source = at(command.sources(), shard, state.sourceFiles());
 
+            Long dataFiles = at(command.dataFiles(), shard, state.dataFiles());
             String cause = switch (InvalidationRule.byListing(state, shard, source, archiveChanged, live, ownFiles)) {
-                case NONE -> null;
+                case NONE ->
+                    version >= Entry.FENCED && InvalidationRule.byReturn(state, dataFiles)
+                            ? "released files are back that an earlier listing lacked"
+                            : null;
                 case SOURCE -> command.causes().getOrDefault(shard, "the source's files changed");
                 case ARCHIVE ->
                     command.causes().getOrDefault(live ? shard : FileRole.ARCHIVE, "the archive's files changed");
@@ -594,7 +598,6 @@ final class JobLedger {
             if (cause != null) {
                 raise(shard, cause, command.stamp());
             }
-            Long dataFiles = at(command.dataFiles(), shard, state.dataFiles());
             shards.set(
                     shard, shards.get(shard).withListing(source, at(ownFiles, shard, state.archiveFiles()), dataFiles));
         }

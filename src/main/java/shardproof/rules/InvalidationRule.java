@@ -51,6 +51,15 @@ public final class InvalidationRule {
         return changed ? Change.ARCHIVE : Change.NONE;
     }
 
+    /**
+     * Whether released files are back that an earlier listing lacked, as after a failed mount. A verdict from that time
+     * has not held them against the release.
+     */
+    public static boolean byReturn(ShardState state, @Nullable Long dataFiles) {
+        Long before = state.dataFiles();
+        return state.sourceIsReleased() && before != null && dataFiles != null && dataFiles > before;
+    }
+
     private static boolean otherFiles(ShardState state, int shard, List<Digest> archiveFiles) {
         Decision.Basis standing = state.standing();
         if (standing == null) {

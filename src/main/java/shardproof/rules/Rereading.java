@@ -5,28 +5,29 @@ import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.job.Job;
+import shardproof.job.SideSettings;
 import shardproof.reconcile.Digest;
+import shardproof.reconcile.Verdict;
+import shardproof.row.Column;
 
 /**
  * What today's reader finds in the released source files that are still there. The release may rest on an earlier
  * reader's mistake or a revoked worker's word, and these files may then be the only copy of what the archive lacks.
  *
  * @param fault the first fault that lies in the files
+ * @param unread why some of them could not be listed or read
  * @param otherContent says which files have another checksum than the release's manifest gives them
  * @param rows the digest of the rows, if every released file is there and was read
  */
 public record Rereading(
         @Nullable Refusal fault,
+        @Nullable Refusal unread,
         List<String> otherContent,
         @Nullable Digest rows) {
 
     /** Why the released digest cannot be taken for these files; null if it can. The job now says {@code asked}. */
     public @Nullable Refusal contradiction(Decision.Source released, Job.Source asked) {
-        // The settings may have been edited for a later wave, whose files have other columns.
-        boolean byEdit = fault != null
-                && fault.code() == Code.COLUMNS_DIFFER
-                && !asked.settings().equals(released.export().settings());
-        if (fault != null && !byEdit) {
+        if (fault != null && !editExplains(fault, released, asked)) {
             return refusal(fault.code(), fault.reason());
         }
         if (!otherContent.isEmpty()) {
@@ -35,6 +36,43 @@ public record Rereading(
         return rows == null || rows.equals(released.rows())
                 ? null
                 : refusal(Code.RELEASED_TERMS_DIFFER, "they now give other rows");
+    }
+
+    /** Why files that contradict nothing so far may yet do so; null if all were read. */
+    public @Nullable Refusal doubt() {
+        String until = "no more released files are printed until they can be read again";
+        if (fault != null) {
+            return new Refusal(
+                    fault.code(), until + ", so give this shard's source its former settings: " + fault.reason());
+        }
+        return unread == null ? null : new Refusal(unread.code(), until + ": " + unread.reason());
+    }
+
+    /**
+     * Whether a batch without its {@code _SUCCESS} is held against a release whose files are all there. Once today's
+     * reader has passed them, the batch that has one belongs to a later wave.
+     */
+    public static boolean heedsListing(ShardState state) {
+        Decision last = state.decision();
+        return last == null
+                || last.verdict() != Verdict.VERIFIED
+                || last.code() != null
+                || last.reader() < Decision.READER;
+    }
+
+    /** The columns that the job has gained since a release. Its digest has NULL in them, so no released file may give one. */
+    public static List<String> laterColumns(Terms released, Job job) {
+        return Column.names(job.columns().stream()
+                .filter(column -> !released.columns().contains(column))
+                .toList());
+    }
+
+    /** The settings may have been edited for a later wave, whose files have fewer columns or other names. */
+    private static boolean editExplains(Refusal fault, Decision.Source released, Job.Source asked) {
+        SideSettings then = released.export().settings();
+        SideSettings now = asked.settings();
+        return fault.code() == Code.COLUMNS_DIFFER
+                && !(now.names().equals(then.names()) && now.uncompared().containsAll(then.uncompared()));
     }
 
     private static Refusal refusal(Code code, String finding) {

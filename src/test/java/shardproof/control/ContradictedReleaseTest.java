@@ -92,6 +92,50 @@ class ContradictedReleaseTest extends OnSite {
         assertThat(site.deletable(1)).hasSize(2);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSourceThatWasNotMountedIsReadWhenItIsBack(boolean sound) throws IOException {
+        if (!sound) {
+            site.rot(source(1), Row.file(Row.altered(1)).bytes());
+        }
+        revokeTheWorker();
+        site.move("source", "unmounted");
+        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+        site.move("unmounted", "source");
+
+        assertThat(site.release(1, null).code()).isEqualTo(Code.NOT_VERIFIED);
+        site.verify();
+        assertThat(site.release(1, null).refusal() == null).isEqualTo(sound);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soIsOneThatAnAuditCouldNotList(boolean sound) throws IOException {
+        revokeTheWorker();
+        site.store.always(WatchedStore.Moment.BEFORE_LISTING, "/source/", () -> {
+            throw new IOException("access is denied");
+        });
+        assertThat(verdicts(site.audit())).containsOnly(VERIFIED);
+        site.store.behave();
+
+        assertThat(site.release(1, null).refusal()).contains("could not be listed");
+        if (!sound) {
+            site.rot(source(1), Row.file(Row.altered(1)).bytes());
+        }
+        site.verify();
+        assertThat(site.release(1, null).refusal() == null).isEqualTo(sound);
+    }
+
+    @Test
+    void aFileThatIsLeftIsNotReadAgainForANewVerdict() throws IOException {
+        site.delete(source(4));
+        site.write(Site.archive(0), Row.all(0));
+        site.takeReads();
+
+        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+        assertThat(site.takeReads()).isNotEmpty().noneMatch(path -> path.contains("source/"));
+    }
+
     private void revokeTheWorker() throws IOException {
         site.append(new Command.Revoke("worker", new Command.Stamp("operator", "2027-01-07T00:00:00Z")));
     }

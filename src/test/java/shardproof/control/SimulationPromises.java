@@ -427,7 +427,9 @@ final class SimulationPromises {
         boolean released = isReleased(covered);
         // An audit judges the released files whatever the job now counts, and its code keeps it from the gate.
         boolean audited = released && decision.code() == Code.RELEASED_TERMS_DIFFER;
-        Long counted = audited ? Long.valueOf(rows(covered.source())) : job.sources().get(shard).rows();
+        Long counted = audited
+                ? Long.valueOf(rows(covered.source()))
+                : job.sources().get(shard).rows();
         SimulationAnswer right = SimulationAnswer.of(shard, files.shards, covered.source(), covered.archive(), counted);
         events.require(
                 decision.verdict() == right.verdict()

@@ -1,6 +1,5 @@
 package shardproof.control;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Loses, damages and fills the work store, and remembers what it has held. */
 final class SimulationWorkStore {
@@ -70,7 +70,8 @@ final class SimulationWorkStore {
     boolean keeps(String name, @Nullable String beingDeleted) {
         return everLost.stream().anyMatch(lost -> lost.startsWith(name))
                 || store.paths(EVIDENCE).stream()
-                        .anyMatch(path -> !path.equals(beingDeleted) && name(path).startsWith(name));
+                        .anyMatch(
+                                path -> !path.equals(beingDeleted) && name(path).startsWith(name));
     }
 
     void lose(String folder) {

@@ -38,6 +38,20 @@ class InvalidationRuleTest {
     }
 
     @Test
+    void releasedFilesMayNotComeBackUnseen() {
+        ShardState released = Samples.released(Samples.release(JOB));
+        ShardState halfDeleted = released.withListing(FILES, null, 1L);
+
+        assertThat(InvalidationRule.byReturn(halfDeleted, 2L)).isTrue();
+        assertThat(InvalidationRule.byReturn(halfDeleted, 1L)).isFalse();
+        assertThat(InvalidationRule.byReturn(halfDeleted, null)).isFalse();
+        assertThat(InvalidationRule.byReturn(released.withListing(FILES, null, null), 2L))
+                .isFalse();
+        assertThat(InvalidationRule.byReturn(SOUND.withListing(FILES, null, 1L), 2L))
+                .isFalse();
+    }
+
+    @Test
     void aSourceVoidsItsShardAndAnyArchiveFileVoidsAll() {
         assertThat(byListing(SOUND, 0, FILES, false, false, null)).isEqualTo(NONE);
         assertThat(byListing(SOUND, 0, null, false, false, null)).isEqualTo(NONE);

@@ -1,6 +1,8 @@
 package shardproof.rules;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static shardproof.reconcile.Verdict.MISMATCH;
+import static shardproof.reconcile.Verdict.VERIFIED;
 import static shardproof.rules.Samples.EXPORT;
 import static shardproof.rules.Samples.ROWS;
 
@@ -20,26 +22,26 @@ class RereadingTest {
 
     @Test
     void filesThatReadAsBeforeContradictNothing() {
-        assertThat(new Rereading(null, List.of(), ROWS).contradiction(RELEASED, EXPORT))
+        assertThat(new Rereading(null, null, List.of(), ROWS).contradiction(RELEASED, EXPORT))
                 .isNull();
-        assertThat(new Rereading(null, List.of(), null).contradiction(RELEASED, EXPORT))
+        assertThat(new Rereading(null, null, List.of(), null).contradiction(RELEASED, EXPORT))
                 .isNull();
     }
 
     @Test
     void otherBytesOrOtherRowsDo() {
-        assertThat(new Rereading(null, List.of("a was changed"), null).contradiction(RELEASED, EXPORT))
+        assertThat(new Rereading(null, null, List.of("a was changed"), null).contradiction(RELEASED, EXPORT))
                 .extracting(Refusal::code)
                 .isEqualTo(Code.FILE_UNSTABLE);
-        assertThat(new Rereading(null, List.of(), new Digest(6, 3, 5)).contradiction(RELEASED, EXPORT))
+        assertThat(new Rereading(null, null, List.of(), new Digest(6, 3, 5)).contradiction(RELEASED, EXPORT))
                 .extracting(Refusal::code)
                 .isEqualTo(Code.RELEASED_TERMS_DIFFER);
     }
 
     @Test
     void soDoesAFaultUnlessEditedSettingsExplainIt() {
-        Rereading columns = new Rereading(new Refusal(Code.COLUMNS_DIFFER, "a"), List.of(), null);
-        Rereading damaged = new Rereading(new Refusal(Code.FILE_DAMAGED, "a"), List.of(), null);
+        Rereading columns = new Rereading(new Refusal(Code.COLUMNS_DIFFER, "a"), null, List.of(), null);
+        Rereading damaged = new Rereading(new Refusal(Code.FILE_DAMAGED, "a"), null, List.of(), null);
 
         assertThat(columns.contradiction(RELEASED, EXPORT))
                 .extracting(Refusal::code)
@@ -48,5 +50,58 @@ class RereadingTest {
         assertThat(damaged.contradiction(RELEASED, EDITED))
                 .extracting(Refusal::code)
                 .isEqualTo(Code.FILE_DAMAGED);
+    }
+
+    @Test
+    void onlyAnEditThatCouldCauseAFaultExplainsIt() {
+        Rereading columns = new Rereading(new Refusal(Code.COLUMNS_DIFFER, "a"), null, List.of(), null);
+        Job.Source leavingOut = new Job.Source(
+                EXPORT.path(), null, null, new SideSettings("cold", Map.of(), List.of("batch"), List.of("_x")));
+
+        assertThat(columns.contradiction(RELEASED, leavingOut)).isNotNull();
+        assertThat(columns.contradiction(Samples.source(leavingOut, ROWS), EXPORT))
+                .isNull();
+    }
+
+    @Test
+    void filesThatWereNotReadLeaveADoubt() {
+        Refusal columns = new Refusal(Code.COLUMNS_DIFFER, "a");
+        Refusal denied = new Refusal(Code.FILE_UNREADABLE, "b");
+
+        assertThat(new Rereading(null, null, List.of(), null).doubt()).isNull();
+        assertThat(new Rereading(columns, null, List.of(), null).doubt())
+                .extracting(Refusal::code)
+                .isEqualTo(Code.COLUMNS_DIFFER);
+        assertThat(new Rereading(null, denied, List.of(), null).doubt())
+                .extracting(Refusal::code)
+                .isEqualTo(Code.FILE_UNREADABLE);
+    }
+
+    @Test
+    void aListingCountsUntilTodaysReaderHasPassedTheFiles() {
+        Decision.Basis basis = Samples.basis(ROWS);
+        Decision objected = new Decision(0, 1, VERIFIED, Code.READ_BACK, "a", basis, null, "s", Decision.READER);
+
+        assertThat(heeds(Samples.decision(VERIFIED, basis, "s", Decision.READER)))
+                .isFalse();
+        assertThat(heeds(Samples.decision(VERIFIED, basis, "s", Decision.READER - 1)))
+                .isTrue();
+        assertThat(heeds(Samples.decision(MISMATCH, basis, "s", Decision.READER)))
+                .isTrue();
+        assertThat(heeds(objected)).isTrue();
+        assertThat(Rereading.heedsListing(Samples.pending())).isTrue();
+    }
+
+    @Test
+    void laterColumnsAreThoseThatTheReleaseLacks() {
+        Terms all = Samples.terms(Samples.JOB);
+        Job wider = Samples.JOB.withColumns(List.of(Samples.ID, Samples.LATER), List.of());
+
+        assertThat(Rereading.laterColumns(all, Samples.JOB)).isEmpty();
+        assertThat(Rereading.laterColumns(all, wider)).containsExactly("later");
+    }
+
+    private static boolean heeds(Decision last) {
+        return Rereading.heedsListing(Samples.pending().withDecision(last));
     }
 }

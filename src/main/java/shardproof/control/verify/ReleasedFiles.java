@@ -2,22 +2,33 @@ package shardproof.control.verify;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
 import shardproof.common.Refusal;
+import shardproof.control.listing.ListingSnapshot;
 import shardproof.control.session.Futures;
 import shardproof.control.session.Session;
 import shardproof.control.session.TaskFailedException;
 import shardproof.control.session.TaskFailures;
+import shardproof.job.FileRole;
+import shardproof.job.Layout;
+import shardproof.job.ListingRefusals;
+import shardproof.manifest.FileEntry;
+import shardproof.manifest.Page;
 import shardproof.reconcile.Digest;
 import shardproof.rules.Decision;
 import shardproof.rules.Rereading;
+import shardproof.rules.ShardState;
+import shardproof.rules.Terms;
 import shardproof.task.Result;
 import shardproof.task.Task;
+import shardproof.workstore.EvidenceStore;
 
 /**
  * Reads the released source files that are still there, for {@link Rereading} to hold against their release. The scans
@@ -38,40 +49,75 @@ record ReleasedFiles(ScanStage sides, int shard, Decision.Source released) {
 
     CompletableFuture<Reading> read(CompletableFuture<ScanStage.Archive> archive) {
         Session session = sides.session();
-        List<Task.Files> left = sides.listing().chunks().get(shard);
-        boolean allThere = !left.isEmpty() && sides.listing().digest(shard).equals(released.files());
+        ListingSnapshot listing = sides.listing();
+        ShardState state = listing.state().shard(shard);
+        List<Task.Files> left = listing.chunks().get(shard);
+        boolean allThere = !left.isEmpty() && listing.digest(shard).equals(released.files());
         return Futures.each(left, files -> scan(session, files)).thenCompose(outcomes -> {
             var scans = new ScanStage.Scans(outcomes.stream()
                     .map(Outcome::scan)
                     .filter(Objects::nonNull)
                     .toList());
-            Refusal fault = first(outcomes, Outcome::fault);
             boolean allRead = allThere && scans.all().size() == left.size();
+            Refusal known = Optional.ofNullable(listing.refusals().get(shard))
+                    .filter(listed ->
+                            allThere && ListingRefusals.namesOwnBatch(listed) && Rereading.heedsListing(state))
+                    .orElse(first(outcomes, Outcome::fault));
+            Refusal unread = listing.sourcesListed() || Long.valueOf(0).equals(state.dataFiles())
+                    ? first(outcomes, Outcome::unread)
+                    : new Refusal(Code.FILE_UNREADABLE, "the source could not be listed");
+            CompletableFuture<Optional<Refusal>> fault = known != null || allRead
+                    ? completedFuture(Optional.ofNullable(known))
+                    : laterColumnInFolder(
+                            scans, Objects.requireNonNull(state.release()).terms());
+            CompletableFuture<Optional<Digest>> digest = allRead ? digest(archive) : completedFuture(Optional.empty());
             return otherContent(scans)
-                    .thenCombine(
-                            allRead ? digest(archive) : completedFuture(Optional.<Digest>empty()),
-                            (changed, rows) -> new Reading(
-                                    scans.pages().equals(released.pages()),
-                                    new Rereading(fault, changed, rows.orElse(null))
-                                            .contradiction(
-                                                    released,
-                                                    session.job.sources().get(shard)),
-                                    first(outcomes, Outcome::doubt)));
+                    .thenCompose(changed -> fault.thenCombine(
+                            digest,
+                            (found, rows) -> new Rereading(found.orElse(null), unread, changed, rows.orElse(null))))
+                    .thenApply(found -> new Reading(
+                            scans.pages().equals(released.pages()),
+                            found.contradiction(released, session.job.sources().get(shard)),
+                            found.doubt()));
         });
+    }
+
+    /** With all files there, the digest shows such a column. */
+    private CompletableFuture<Optional<Refusal>> laterColumnInFolder(ScanStage.Scans scans, @Nullable Terms terms) {
+        Session session = sides.session();
+        List<String> later = terms == null ? List.of() : Rereading.laterColumns(terms, session.job);
+        if (later.isEmpty() || scans.all().isEmpty()) {
+            return completedFuture(Optional.empty());
+        }
+        var evidence = new EvidenceStore(session.environment.store(), session.environment.workFolder());
+        var layout = new Layout(session.job);
+        return sides.failures().watch(session.offLoop(() -> {
+            for (Page page : scans.pages()) {
+                byte[] entries = evidence.find(page.sha256())
+                        .orElseThrow(() -> new TaskFailedException(new Result.Lost(List.of(page.sha256()))));
+                for (FileEntry entry : FileEntry.parsePage(entries)) {
+                    if (layout.classify(entry.file()) instanceof FileRole.Data file
+                            && !Collections.disjoint(later, file.pathValues().keySet())) {
+                        return Optional.of(new Refusal(
+                                Code.RELEASED_TERMS_DIFFER,
+                                entry.path() + ": a folder holds a column that the release did not compare"));
+                    }
+                }
+            }
+            return Optional.empty();
+        }));
     }
 
     /** A chunk that was not scanned has a fault in its files, or else could not be read. */
     private record Outcome(
             Result.@Nullable Scanned scan,
             @Nullable Refusal fault,
-            @Nullable Refusal doubt) {
+            @Nullable Refusal unread) {
         static Outcome of(Result.Refused refused) {
-            if (refused.found() != null) {
-                return new Outcome(null, refused.found(), null);
-            }
-            Refusal unread = refused.refusals().getFirst();
-            String reason = "no more released files are printed until they can be read again: " + unread.reason();
-            return new Outcome(null, null, new Refusal(unread.code(), reason));
+            return new Outcome(
+                    null,
+                    refused.found(),
+                    refused.found() == null ? refused.refusals().getFirst() : null);
         }
     }
 

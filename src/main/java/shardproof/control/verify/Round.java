@@ -53,7 +53,7 @@ final class Round {
     private final Decisions decisions;
     private final String caller;
     private final String earlierRows;
-    private final Set<Integer> sent = new TreeSet<>();
+    private final Set<Integer> decided = new TreeSet<>();
 
     Round(
             Session session,
@@ -74,9 +74,9 @@ final class Round {
         review = new Review(sides, caller, afresh);
     }
 
-    /** The shards that this round has sent a decision for, or whose standing verdict it has borne out. */
+    /** The shards whose decision this round has had recorded, or whose standing verdict it has borne out. */
     Set<Integer> settled() {
-        return Sets.union(sent, review.borneOut());
+        return Sets.union(decided, review.borneOut());
     }
 
     /** Why a standing verdict could be neither borne out nor voided. */
@@ -227,13 +227,18 @@ final class Round {
                         .thenApply(again -> all.stream()
                                 .filter(decision -> citesCurrentFiles(decision) && !isNewlyRefused(decision, again))
                                 .toList()))
-                .thenCompose(all -> {
-                    all.forEach(decision -> sent.add(decision.shard()));
-                    return Futures.inTurn(
-                            Decisions.entries(all),
-                            entry -> session.commit(new Command.Decide(
-                                    session.job.name(), entry, session.environment.stamp(caller), earlierRows)));
-                });
+                .thenCompose(all -> Futures.inTurn(Decisions.entries(all), this::record));
+    }
+
+    /** A decision that the ledger drops settles nothing, unless it has the same one already. */
+    private CompletableFuture<Void> record(List<Decision> entry) {
+        return session.attempt(
+                        new Command.Decide(session.job.name(), entry, session.environment.stamp(caller), earlierRows))
+                .thenAccept(outcome -> entry.stream()
+                        .filter(decision -> outcome.shards().contains(decision.shard())
+                                || decision.equals(
+                                        session.state().shard(decision.shard()).decision()))
+                        .forEach(decision -> decided.add(decision.shard())));
     }
 
     /** A marker of an unfinished export or of a table format may lie outside every digest, and then ends no generation. */

@@ -1,0 +1,34 @@
+package shardproof.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static shardproof.control.Site.source;
+
+import java.io.IOException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.common.Code;
+import shardproof.ledger.Command;
+
+class ReleasedBatchTest extends OnSite {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBatchWithoutItsMarkerCountsOnlyIfTodaysReaderHasNotPassedIt(boolean passed) throws IOException {
+        for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
+            site.move(source(workspace), source(workspace).replace("source/", "source/run-" + workspace / 3 + "/"));
+        }
+        site.verifyAs(Site.JOB.replace("source/", "source/{*}/"));
+        assertThat(site.deletable(1)).hasSize(2);
+        site.append(new Command.AdmitWorker("worker"));
+        site.append(new Command.Revoke("worker", new Command.Stamp("operator", "2027-01-07T00:00:00Z")));
+        if (!passed) {
+            site.store.always(WatchedStore.Moment.BEFORE_READ, "part-1.parquet", () -> {
+                throw new IOException("access is denied");
+            });
+            site.verify();
+            site.store.behave();
+        }
+        site.write("source/run-0/_SUCCESS", "");
+
+        assertThat(Site.code(site.verify(), 1)).isEqualTo(passed ? null : Code.EXPORT_UNFINISHED);
+    }
+}
