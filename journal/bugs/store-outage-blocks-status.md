@@ -2,10 +2,12 @@
 
 **Found by** the tester of the cluster under faults (a model).
 
-**How it shows.** The work store hung, and eight `manifest` commands were started and killed. `status` under that credential then exited with 3 for 118 s.
+**How it showed.** The work store hung, and eight `manifest` commands were started and killed. `status` under that credential then exited with 3 for 118 s.
 
-**Cause.** A credential has eight permits for all its reads. A read of a manifest holds one through all its attempts on the store, even after its caller has gone.
+**Cause.** A credential had eight permits for all its reads. A read of a manifest held one through all its attempts on the store, even after its caller had gone.
 
-**Open.** No fix has been tried.
+**Fix.** Reads of manifests have eight permits of their own. They, `export` and `import-node` also end with a 503 after three minutes, since a mount that hangs never gives up.
 
-**Test.** `OpenHangsTest.aReadIsAnsweredBesideAbandonedReadsOfManifests`, which is marked as a known bug.
+**Cost.** A credential can have 16 reads under way.
+
+**Test.** `StalledExchangesTest.aReadIsAnsweredBesideAbandonedReadsOfManifests`. No test waits for the three minutes.

@@ -20,14 +20,16 @@ import shardproof.api.Request;
 import shardproof.api.UnavailableException;
 import shardproof.cluster.access.Credential;
 import shardproof.cluster.http.ControlTransport;
+import shardproof.cluster.http.Exchange;
 import shardproof.cluster.http.Problem;
 import shardproof.cluster.http.Routes;
+import shardproof.cluster.http.SilenceDetector;
 import shardproof.common.BadInputException;
 
 /**
  * Sends each request to whichever control node leads, or through a follower if the leader is out of reach. A request has no time limit, since a listing may take minutes.
  * Instead, while it waits, the client asks on the side who leads: it repeats the request as soon as another node does,
- * and gives up once none has for some seconds.
+ * and gives up once none has for some seconds. It also repeats a request whose connection has gone silent.
  */
 public final class ClusterClient implements Api {
     /** Longer than a worker's poll, so that idle workers send no probes. */
@@ -36,6 +38,9 @@ public final class ClusterClient implements Api {
     private static final Duration PROBE_EVERY = Duration.ofMillis(400);
     private static final Duration TIMEOUT = Duration.ofSeconds(6);
     private static final Duration RETRY_GAP = Duration.ofMillis(50);
+
+    /** A firewall may have forgotten several kept connections at once. */
+    private static final int MAX_SILENCES = 6;
 
     private final ControlTransport transport;
     private final LeaderFinder finder;
@@ -112,6 +117,7 @@ public final class ClusterClient implements Api {
         private final Request<R> request;
         private final @Nullable String name;
         private long giveUpAtNanos;
+        private int silences;
 
         Call(Request<R> request, @Nullable String name) {
             this.name = name;
@@ -146,8 +152,10 @@ public final class ClusterClient implements Api {
 
         private ControlTransport.Response send(URI server, byte[] body) throws IOException, InterruptedException {
             boolean leaderOnly = !finder.relays(server);
+            Exchange attempt = new Exchange();
+            SilenceDetector silence = new SilenceDetector(transport, server, attempt);
             var exchange = new FutureTask<>(
-                    () -> transport.post(server, Routes.path(request.getClass()), body, leaderOnly, name));
+                    () -> transport.post(server, Routes.path(request.getClass()), body, leaderOnly, name, attempt));
             ControlTransport.THREADS.execute(exchange);
             try {
                 for (Duration wait = FIRST_PROBE_AFTER; ; ) {
@@ -155,6 +163,9 @@ public final class ClusterClient implements Api {
                         return exchange.get(wait.toNanos(), TimeUnit.NANOSECONDS);
                     } catch (TimeoutException e) {
                         wait = watch(server);
+                        if (!exchange.isDone() && silence.isSilent()) {
+                            throw silent(server);
+                        }
                     }
                 }
             } catch (ExecutionException e) {
@@ -163,6 +174,14 @@ public final class ClusterClient implements Api {
             } finally {
                 exchange.cancel(true);
             }
+        }
+
+        private IOException silent(URI server) {
+            if (++silences == MAX_SILENCES) {
+                throw new UnavailableException(server
+                        + ": connections keep going silent although the node is up; check the network on the way");
+            }
+            return new IOException("the connection has gone silent");
         }
 
         /** Throws unless the server is still worth waiting for, and returns how long to wait before the next look. */

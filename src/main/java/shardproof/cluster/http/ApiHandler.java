@@ -9,16 +9,23 @@ import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
+import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.AtomicLongMap;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import shardproof.api.Reply;
@@ -39,10 +46,21 @@ final class ApiHandler implements HttpHandler {
             + " connect-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
             + " require-trusted-types-for 'script'";
 
+    /** Those that wait for the work store on the leader itself. A mount, unlike S3, may never give up. */
+    private static final Set<Class<?>> STORE_REQUESTS =
+            Set.of(Request.ManifestNode.class, Request.Export.class, Request.ImportNode.class);
+
+    private static final Duration STORE_WAIT = Duration.ofMinutes(3);
+
     private final Backend backend;
     private final Authenticator authenticator;
     private final Instant certificateExpiry;
     private final ReadLimiter reads = new ReadLimiter();
+
+    /** Apart, so that a work store that hangs holds up no status. */
+    private final ReadLimiter storeReads = new ReadLimiter();
+
+    private final Multiset<String> heldExchanges = ConcurrentHashMultiset.create();
     private final Bulkhead bulkhead = new Bulkhead();
     private final RequestReader reader = new RequestReader(bulkhead);
     private final Map<String, Class<?>> requestTypes = Maps.uniqueIndex(Routes.requestTypes(), Routes::path);
@@ -77,12 +95,11 @@ final class ApiHandler implements HttpHandler {
         }
         if (requestType != null) {
             requireMethod(exchange, "POST");
-            Token caller = authenticate(exchange);
-            if (caller.role() == Role.READER || Request.Read.class.isAssignableFrom(requestType)) {
-                reads.run(caller, () -> answer(exchange, requestType, caller));
-            } else {
-                answer(exchange, requestType, caller);
-            }
+            hold(exchange, requestType, authenticate(exchange));
+        } else if (path.equals(Routes.EXCHANGE)) {
+            requireMethod(exchange, "GET");
+            boolean held = heldExchanges.contains(exchangeId(exchange, authenticate(exchange)));
+            send(exchange, HTTP_OK, Content.json(new Exchange.State(held)));
         } else if (path.equals(Routes.NODE)) {
             requireMethod(exchange, "GET");
             authenticate(exchange);
@@ -104,6 +121,25 @@ final class ApiHandler implements HttpHandler {
         } else {
             throw new HttpFailure(HTTP_NOT_FOUND, "no such path; do client and cluster run the same version?");
         }
+    }
+
+    private void hold(HttpExchange exchange, Class<?> requestType, Token caller) throws IOException {
+        String id = exchangeId(exchange, caller);
+        heldExchanges.add(id);
+        try {
+            if (caller.role() == Role.READER || Request.Read.class.isAssignableFrom(requestType)) {
+                (STORE_REQUESTS.contains(requestType) ? storeReads : reads)
+                        .run(caller, () -> answer(exchange, requestType, caller));
+            } else {
+                answer(exchange, requestType, caller);
+            }
+        } finally {
+            heldExchanges.remove(id);
+        }
+    }
+
+    private static String exchangeId(HttpExchange exchange, Token caller) {
+        return caller.name() + " " + exchange.getRequestHeaders().getFirst(Routes.EXCHANGE_HEADER);
     }
 
     private void answer(HttpExchange exchange, Class<?> requestType, Token caller) throws IOException {
@@ -150,7 +186,11 @@ final class ApiHandler implements HttpHandler {
         if (service == null) {
             throw new NotLeaderException("this node is not the leader");
         }
-        return service.handle(caller.name(), request).join();
+        CompletableFuture<R> reply = service.handle(caller.name(), request);
+        return (STORE_REQUESTS.contains(request.getClass())
+                        ? reply.copy().orTimeout(STORE_WAIT.toSeconds(), TimeUnit.SECONDS)
+                        : reply)
+                .join();
     }
 
     private Token authenticate(HttpExchange exchange) {
@@ -187,6 +227,7 @@ final class ApiHandler implements HttpHandler {
             case BadInputException _ -> new HttpFailure(HTTP_BAD_REQUEST, message);
             case NotLeaderException _ -> new HttpFailure(Problem.NOT_LEADER, message);
             case UnavailableException _ -> new HttpFailure(HTTP_UNAVAILABLE, message);
+            case TimeoutException _ -> new HttpFailure(HTTP_UNAVAILABLE, "the work store does not answer the leader");
             default -> {
                 // Its message could quote the ledger's state, so it stays on this node.
                 LOG.error("A request failed", thrown);
@@ -210,6 +251,6 @@ final class ApiHandler implements HttpHandler {
             return;
         }
         exchange.sendResponseHeaders(status, content.bytes().length);
-        ReplyWriter.write(exchange.getResponseBody(), content.bytes());
+        CallerStreams.write(exchange.getResponseBody(), content.bytes());
     }
 }

@@ -1,13 +1,17 @@
 package shardproof.cluster.http;
 
 import com.google.common.base.Suppliers;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -71,7 +75,15 @@ public final class ControlTransport {
     }
 
     public Response get(URI server, String path) throws IOException {
-        return exchange(server, path, null, false, null);
+        return exchange(server, path, null, Map.of(), new Exchange());
+    }
+
+    /** Whether the node says that it is not working on the request, or no longer. */
+    public boolean hasDropped(URI server, Exchange asked) throws IOException {
+        Response response =
+                exchange(server, Routes.EXCHANGE, null, Map.of(Routes.EXCHANGE_HEADER, asked.id), new Exchange());
+        return response.status() == HttpURLConnection.HTTP_OK
+                && !response.parse(Exchange.State.class).held();
     }
 
     /**
@@ -94,29 +106,33 @@ public final class ControlTransport {
      *
      * @param name that of a {@link shardproof.api.Request.Named}
      */
-    public Response post(URI server, String path, byte[] json, boolean leaderOnly, @Nullable String name)
+    public Response post(
+            URI server, String path, byte[] json, boolean leaderOnly, @Nullable String name, Exchange exchange)
             throws IOException {
-        return exchange(server, path, json, leaderOnly, name);
+        Map<String, String> headers = new HashMap<>();
+        headers.put("Content-Type", "application/json");
+        headers.put(Routes.EXCHANGE_HEADER, exchange.id);
+        if (leaderOnly) {
+            headers.put(Routes.LEADER_ONLY_HEADER, "true");
+        }
+        if (name != null) {
+            headers.put(Routes.NAME_HEADER, name);
+        }
+        return exchange(server, path, json, headers, exchange);
     }
 
     private Response exchange(
-            URI server, String path, byte @Nullable [] json, boolean leaderOnly, @Nullable String name)
+            URI server, String path, byte @Nullable [] json, Map<String, String> headers, Exchange exchange)
             throws IOException {
         var connection = (HttpsURLConnection) server.resolve(path).toURL().openConnection(Proxy.NO_PROXY);
         connection.setSSLSocketFactory(sockets);
         connection.setInstanceFollowRedirects(false);
         connection.setConnectTimeout((int) CONNECT_TIMEOUT.toMillis());
         connection.setRequestProperty("Authorization", "Bearer " + token.secret());
+        headers.forEach(connection::setRequestProperty);
         if (json == null) {
             connection.setReadTimeout((int) ANSWER_TIMEOUT.toMillis());
         } else {
-            connection.setRequestProperty("Content-Type", "application/json");
-            if (leaderOnly) {
-                connection.setRequestProperty(Routes.LEADER_ONLY_HEADER, "true");
-            }
-            if (name != null) {
-                connection.setRequestProperty(Routes.NAME_HEADER, name);
-            }
             connection.setDoOutput(true);
             try (OutputStream out = connection.getOutputStream()) {
                 out.write(json);
@@ -124,7 +140,19 @@ public final class ControlTransport {
         }
         int status = connection.getResponseCode();
         try (InputStream in = status < 400 ? connection.getInputStream() : connection.getErrorStream()) {
-            return new Response(status, in == null ? new byte[0] : in.readAllBytes());
+            return new Response(status, in == null ? new byte[0] : read(in, exchange));
         }
+    }
+
+    private static byte[] read(InputStream in, Exchange exchange) throws IOException {
+        var body = new ByteArrayOutputStream() {
+            @Override
+            public synchronized void write(byte[] bytes, int offset, int length) {
+                super.write(bytes, offset, length);
+                exchange.receivedBytes = size();
+            }
+        };
+        in.transferTo(body);
+        return body.toByteArray();
     }
 }

@@ -3,6 +3,7 @@ package shardproof.cluster.http;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
 import static java.net.HttpURLConnection.HTTP_LENGTH_REQUIRED;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
 import com.google.common.base.Throwables;
 import com.google.common.io.ByteStreams;
@@ -13,7 +14,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Request;
@@ -47,9 +47,6 @@ final class RequestReader {
     /** Parsed values take many times the memory of their JSON, so their number has its own bound. */
     private static final int MAX_JSON_TOKENS = 500_000;
 
-    /** Smaller bodies never wait behind a large one: the bound on connections bounds them. */
-    private static final int SMALL_BODY_BYTES = 64 << 10;
-
     private static final JsonMapper STRICT = JsonMapper.builder(JsonFactory.builder()
                     .streamReadConstraints(StreamReadConstraints.builder()
                             .maxStringLength(MAX_BODY_BYTES)
@@ -66,7 +63,10 @@ final class RequestReader {
             .annotationIntrospector(new RequiredFields())
             .build();
 
-    private final Semaphore budgetBytes = new Semaphore(MAX_BODY_BYTES, true);
+    /** Apart, so that no upload of an operator holds up the jobs of all. */
+    private final BodyBudget ofWorkers = new BodyBudget();
+
+    private final BodyBudget ofOthers = new BodyBudget();
 
     private final Bulkhead bulkhead;
 
@@ -84,14 +84,17 @@ final class RequestReader {
         if (excess != null) {
             throw new HttpFailure(HTTP_ENTITY_TOO_LARGE, excess);
         }
-        if (length <= SMALL_BODY_BYTES) {
-            return parse(exchange, length.intValue(), type, caller);
+        InputStream in = CallerStreams.body(exchange.getRequestBody());
+        BodyBudget budget = caller == Role.WORKER ? ofWorkers : ofOthers;
+        if (!budget.take(length.intValue())) {
+            ByteStreams.exhaust(in);
+            throw new HttpFailure(
+                    HTTP_UNAVAILABLE, "other large requests are still being sent to this node; try again");
         }
-        budgetBytes.acquireUninterruptibly(length.intValue());
         try {
-            return parse(exchange, length.intValue(), type, caller);
+            return parse(in, length.intValue(), type, caller);
         } finally {
-            budgetBytes.release(length.intValue());
+            budget.giveBack(length.intValue());
         }
     }
 
@@ -110,19 +113,19 @@ final class RequestReader {
         return carriesFile || caller == Role.WORKER ? MAX_BODY_BYTES : MAX_CHANGE_BODY_BYTES;
     }
 
-    private Request<?> parse(HttpExchange exchange, int lengthBytes, Class<?> type, Role caller) throws IOException {
+    private Request<?> parse(InputStream in, int lengthBytes, Class<?> type, Role caller) throws IOException {
         if (caller != Role.WORKER && caller != Role.READER) {
             try {
-                return parse(STRICT, exchange.getRequestBody(), type);
+                return parse(STRICT, in, type);
             } catch (HttpFailure | BadInputException refusal) {
                 // A sender that is still writing would take the refusal for a broken connection, and try again for
                 // ever.
-                ByteStreams.exhaust(exchange.getRequestBody());
+                ByteStreams.exhaust(in);
                 throw refusal;
             }
         }
         byte[] body = new byte[lengthBytes];
-        ByteStreams.readFully(exchange.getRequestBody(), body);
+        ByteStreams.readFully(in, body);
         // Workers run this very code, and a result has no field that a person could misspell.
         JsonMapper mapper = caller == Role.WORKER ? Json.MAPPER : STRICT;
         return bulkhead.compute(caller, () -> parse(mapper, new ByteArrayInputStream(body), type));

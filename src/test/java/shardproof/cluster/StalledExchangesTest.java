@@ -26,13 +26,14 @@ import org.junit.jupiter.api.parallel.Execution;
 import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.Role;
-import shardproof.common.KnownBug;
+import shardproof.cluster.http.ControlTransport;
+import shardproof.cluster.http.Exchange;
 
-/** Requests to a healthy leader that get no answer. The waits are for what cannot happen while the bugs are open. */
+/** Exchanges with a healthy leader that stall, and the other callers meanwhile. */
 @Tag("slow")
 @Timeout(280)
 @Execution(CONCURRENT)
-class OpenHangsTest {
+class StalledExchangesTest {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
     private static final int READS = 8;
     private static final int UPLOAD_BYTES = 128 << 20;
@@ -41,7 +42,6 @@ class OpenHangsTest {
     private static final int SENT_BYTES = 48 << 20;
 
     @Test
-    @KnownBug("stalled uploads hold up every large request, workers' reports included")
     void aWorkerReportsBesideStalledUploads(@TempDir Path folder) throws Exception {
         try (var controls = new FakeControls(folder);
                 Closer sockets = Closer.create()) {
@@ -60,7 +60,6 @@ class OpenHangsTest {
     }
 
     @Test
-    @KnownBug("abandoned reads of a hanging work store block a credential's other reads")
     void aReadIsAnsweredBesideAbandonedReadsOfManifests(@TempDir Path folder) throws Exception {
         var hanging = new CompletableFuture<Reply.Content>();
         try (var controls = new FakeControls(folder)) {
@@ -87,7 +86,6 @@ class OpenHangsTest {
     }
 
     @Test
-    @KnownBug("a request whose connection goes silent is never repeated")
     void aRequestIsRepeatedOnceItsConnectionIsSilent(@TempDir Path folder) throws Exception {
         try (var controls = new FakeControls(folder)) {
             controls.cables.getFirst().silenceEachConnectionAfter(1 << 20);
@@ -103,6 +101,45 @@ class OpenHangsTest {
             } finally {
                 reply.cancel(true);
             }
+        }
+    }
+
+    @Test
+    void anUploadThatStallsMakesRoomForItsRepeat(@TempDir Path folder) throws Exception {
+        try (var controls = new FakeControls(folder);
+                Closer sockets = Closer.create()) {
+            controls.answer = _ -> new Reply.Done();
+            begin(controls, sockets, "/v1/import-node", 2 * UPLOAD_BYTES, " ".repeat(SENT_BYTES));
+
+            var reply =
+                    inBackground(() -> controls.client(Role.OPERATOR).call(new Request.ImportNode(new byte[1 << 20])));
+
+            assertThat(reply).succeedsWithin(PATIENCE).isEqualTo(new Reply.Done());
+        }
+    }
+
+    @Test
+    @SuppressWarnings("FutureReturnValueIgnored") // The fake answers with the future.
+    void aNodeHoldsASlowRequestUntilItHasAnswered(@TempDir Path folder) throws Exception {
+        try (var controls = new FakeControls(folder)) {
+            var begun = new Semaphore(0);
+            var slow = new CompletableFuture<Reply.Deployment>();
+            controls.answer = _ -> {
+                begun.release();
+                return slow;
+            };
+            var transport = new ControlTransport(controls.credential(Role.OPERATOR));
+            URI server = URI.create(controls.url(0));
+            var exchange = new Exchange();
+            var reply = inBackground(
+                    () -> transport.post(server, "/v1/overview", "{}".getBytes(UTF_8), true, null, exchange));
+            begun.acquire();
+
+            assertThat(transport.hasDropped(server, exchange)).isFalse();
+            assertThat(transport.hasDropped(server, new Exchange())).isTrue();
+
+            slow.complete(FakeControls.DEPLOYMENT);
+            assertThat(reply.get().status()).isEqualTo(200);
         }
     }
 
