@@ -8,16 +8,32 @@ sign that some node saw both before and after the worker's own look, so a deleti
 gives a job's tasks only to admitted workers, which covers scans and the gate's probes as well as listings. A worker keeps the mounts of
 its last look, and reports no listing, identity or fault once one of them is gone.
 
+**An older copy** of a store differs from it in any file at all, so no sample finds it. `RangeLister` has a second worker list each range, and the two compare
+64 sums of names and versions. The leader stands in for a missing second worker, and also lists each top folder's first range. Where the sums differ, both name
+the files of a few parts, and up to eight of these become signs for a look by all nodes. If all agree, the files have just changed, and the first worker lists
+the range again, since it may only just have caught up. Otherwise the signs stay in every later look, or the stale worker would be admitted again.
+
+**The vote** on a sign is between the nodes that see it, and those that see its folder without it and lack no mount.
+
+| Outcome | If |
+|---|---|
+| It is there | More nodes see it than miss it, and the leader does not miss it |
+| It is gone | The leader does not see it, and at least two workers, more than see it, see the same tree without it |
+| Nobody is believed | Otherwise, and also if most nodes see that top folder empty |
+
+A look counts only with a [quorum](bugs/stall-readmits-stale-worker.md). The leader is never outvoted, since all workers may share one wrong setting. It has no vote against a file, since it may share a machine, and so a failed mount, with a worker.
+
 **Options that lost.**
-- Giving the second listing to another worker: one listing is enough to void, and two workers can lack the same mount.
+- Comparing endpoints: one server has many names, and `localhost` names many servers.
+- Giving only a run's second listing to another worker: one listing is enough to void, and two workers can lack the same mount.
 - Asking only the leader: it may lack the mount too, or have no access to the input at all.
 - Comparing mount tables: a file server, an NFS client and an automounter have different tables for the same files.
 - Comparing first files once: they change all the time while released files are deleted.
 
 **Costs.** One more round trip to every worker before each listing, and up to four while a worker's view differs. On S3
-each costs every node one listing request for each top folder. A listing waits up to
+each costs every node one listing request for each top folder. Every range is listed twice, one time after the other. A listing waits up to
 5 s for a worker that has just died or hangs. If a failed mount uncovers other files, no view can be preferred, and the job is refused
 until that worker is mended or stopped.
 
-**What it cannot see.** Files that every node lacks. A view that differs neither in a first file nor at a mount point, such as a
-replica of a bucket that lags.
+**What it cannot see.** Files that every node lacks. An older copy that most nodes share, the leader among them. Two workers on one older copy, if they
+draw both listings of every range in which it differs, and none of those is a top folder's first. A copy that lists the very same files, but has other lifecycle rules, or bytes that have rotted only in the original.

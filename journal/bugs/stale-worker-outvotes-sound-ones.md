@@ -6,8 +6,9 @@
 
 **Cause.** The new comparison of views believed any node that saw a file, since a failed mount only hides files. An older copy shows files that are gone.
 
-**Fix.** A worker's sight of a file outweighs a node that sees the same folder without it only if the leader sees it too, or it lies on a mount which that node lacks. Otherwise no worker is believed, and the job is refused with the cause. Views are compared by a few signs, so an older copy that differs only in other files still passes for the same.
+**Fix.** Nodes that see the same folder, and lack no mount, vote on the file, as [comparing views](../comparing-views.md) describes. A first fix believed neither
+side, so that one such worker had the whole job refused.
 
-**Cost.** One such worker stops the job until it is mended or stopped.
+**Cost.** Without a clear majority, as with two workers of which one still sees a deleted file, the job is refused until one of them is mended or stopped.
 
-**Test.** `ViewRuleTest.aFileThatOthersMissInTheSameFolderIsBelievedOnlyWithAReason`.
+**Test.** `ViewRuleTest.aWorkerThatStillSeesADeletedFileIsOutvotedByMoreWorkers`, and `WorkerViewsTest.aWorkerThatStillSeesALostArchiveFileIsOutvotedAtTheGate`.

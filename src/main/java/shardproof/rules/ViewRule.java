@@ -1,5 +1,6 @@
 package shardproof.rules;
 
+import com.google.common.collect.Maps;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -8,18 +9,29 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import shardproof.store.Stores;
 import shardproof.task.Result.Seen;
+import shardproof.task.Signs;
 
 /**
  * Decides which workers may be believed about a job's input. To a worker with a failed mount or a wrong endpoint, files
  * are simply absent, so an absence counts only while no other node sees the file. An older copy shows files that are
- * gone, so where two nodes see one folder differently for no visible reason, neither is believed.
+ * gone, so where nodes see one folder differently for no visible reason, only a clear majority is believed.
  */
 public final class ViewRule {
     private ViewRule() {}
+
+    private enum Vote {
+        /** No node saw it throughout. */
+        NOT_SEEN,
+        PRESENT,
+        GONE,
+        UNDECIDED
+    }
 
     /**
      * The answers to one question that was put to all nodes.
@@ -50,6 +62,12 @@ public final class ViewRule {
                     && all().allMatch(seen -> Set.copyOf(asked).containsAll(seen.mounts()));
         }
 
+        /** The signs that some nodes see and others do not. */
+        public Stream<String> disputed() {
+            return found().stream()
+                    .filter(sign -> all().anyMatch(seen -> !seen.found().contains(sign)));
+        }
+
         private Set<String> found() {
             return all().flatMap(seen -> seen.found().stream()).collect(Collectors.toCollection(TreeSet::new));
         }
@@ -75,11 +93,12 @@ public final class ViewRule {
             // What no worker can list, the listing itself reports.
             if (failures < workers.size()) {
                 boolean unknown = failures > 0 && !isAnswered(now.leader(), sign);
+                Vote vote = present.contains(sign) ? vote(now, sign) : Vote.NOT_SEEN;
                 now.workers().forEach((worker, seen) -> {
-                    String cause = fault(seen, sign, present.contains(sign), unknown);
-                    if (cause == null && present.contains(sign) && isDisputed(now, seen, sign)) {
-                        cause = sign + ": the worker sees this, but another node sees that folder without it; check"
-                                + " whether one of them has an older copy mounted, or as its endpoint";
+                    String cause = fault(seen, sign, vote == Vote.PRESENT || vote == Vote.UNDECIDED, unknown);
+                    if (seen.found().contains(sign) && (vote == Vote.GONE || vote == Vote.UNDECIDED)) {
+                        cause = sign + ": the worker sees this, but other nodes see that folder without it; check"
+                                + " which of them has an older copy mounted, or as its endpoint";
                     }
                     if (cause != null) {
                         blind.putIfAbsent(worker, cause);
@@ -88,6 +107,46 @@ public final class ViewRule {
             }
         }
         return blind;
+    }
+
+    /**
+     * Whether the answers so far may decide. While the real store stalls or is down, the only workers that answer are
+     * those that see another.
+     *
+     * @param silent how many workers have not answered
+     * @param suspects the workers that an earlier comparison has not believed
+     * @param leaderHasSeen whether the leader has ever seen a file of the job
+     */
+    public static boolean isQuorum(Views now, int silent, Set<String> suspects, boolean leaderHasSeen) {
+        return !now.workers().isEmpty()
+                && now.asked().stream().allMatch(sign -> isQuorum(now, sign, silent, suspects, leaderHasSeen));
+    }
+
+    private static boolean isQuorum(Views now, String sign, int silent, Set<String> suspects, boolean leaderHasSeen) {
+        Seen leader = now.leader();
+        Map<String, Seen> answers = Maps.filterValues(now.workers(), seen -> isAnswered(seen, sign));
+        if (answers.isEmpty()
+                || (leader != null
+                        && isAnswered(leader, sign)
+                        && !leader.found().isEmpty())) {
+            return true;
+        }
+        // That nothing is there may be the very answer that the leader is about to contradict.
+        if (leader == null
+                && answers.values().stream()
+                        .allMatch(seen -> seen.found().isEmpty()
+                                || (answers.size() == 1 && !seen.found().contains(sign)))) {
+            return false;
+        }
+        int missing = silent + now.workers().size() - answers.size();
+        if (!isAnswered(leader, sign) && (leaderHasSeen || missing > 0)) {
+            missing++;
+        }
+        long credible = answers.entrySet().stream()
+                .filter(worker -> !suspects.contains(worker.getKey())
+                        && !worker.getValue().found().isEmpty())
+                .count();
+        return missing == 0 || credible > missing || (credible == 1 && missing == 1);
     }
 
     /** @param unknown whether some workers have failed to look, and the leader cannot say that the fault is theirs */
@@ -107,20 +166,51 @@ public final class ViewRule {
     }
 
     /**
-     * Whether a worker's sight of a file may be that of an older copy. It outweighs a node that sees the folder around it
-     * only if the leader sees the file too, or the file lies on a mount which that node lacks.
+     * Weighs the nodes that see a sign against those that miss it although they lack no mount. The leader is never
+     * outvoted, since all workers may share one wrong setting. It may also share a failed mount with one worker, so only
+     * workers can vote a file away.
      */
-    private static boolean isDisputed(Views now, Seen worker, String sign) {
-        if (now.leader() != null && now.leader().found().contains(sign)) {
-            return false;
+    private static Vote vote(Views now, String sign) {
+        List<Seen> seeing =
+                now.all().filter(seen -> seen.found().contains(sign)).toList();
+        String path = Signs.path(sign);
+        Set<String> mounts = seeing.stream()
+                .flatMap(seen -> seen.mounts().stream())
+                .filter(path::startsWith)
+                .collect(Collectors.toSet());
+        Predicate<@Nullable Seen> misses = seen -> seen != null
+                && isAnswered(seen, sign)
+                && !seen.found().contains(sign)
+                && seen.mounts().containsAll(mounts);
+        Predicate<@Nullable Seen> denies = misses.and(seen -> seen != null
+                && seen.found().stream().anyMatch(folder -> folder.endsWith("/") && path.startsWith(folder)));
+        Seen leader = now.leader();
+        boolean leaderSees = leader != null && leader.found().contains(sign);
+        long against = now.workers().values().stream()
+                .filter(denies.and(seen -> seen != null && sharesAFile(seen, seeing, path)))
+                .count();
+        if (!leaderSees && against > Math.max(1, seeing.size())) {
+            return Vote.GONE;
         }
-        return now.all()
-                .filter(other -> !other.found().contains(sign) && isAnswered(other, sign))
-                .filter(other ->
-                        other.found().stream().anyMatch(folder -> folder.endsWith("/") && sign.startsWith(folder)))
-                .anyMatch(other -> worker.mounts().stream()
-                        .noneMatch(mount ->
-                                sign.startsWith(mount) && !other.mounts().contains(mount)));
+        // An empty top folder looks just like a failed mount, so it can raise a doubt, but settle nothing.
+        long empty = now.workers().values().stream().filter(misses).count();
+        boolean leaderSeesOthers = leader != null && !leader.found().isEmpty();
+        boolean remote = Stores.isRemote(path);
+        // A leader need not mount the input, but a store that answers it has shown it all that is there.
+        boolean doubted = (misses.test(leader) && (remote || leaderSeesOthers))
+                ? empty >= seeing.size() || (remote && leaderSeesOthers)
+                : !leaderSees && empty > seeing.size();
+        long denials = now.all().filter(denies).count();
+        return denies.test(leader) || doubted || denials >= Math.max(1, seeing.size()) ? Vote.UNDECIDED : Vote.PRESENT;
+    }
+
+    /** Whether a node sees another copy of the same tree around a path, and not what a failed mount has uncovered. */
+    private static boolean sharesAFile(Seen node, List<Seen> others, String path) {
+        return node.found().stream()
+                .filter(folder -> folder.endsWith("/") && path.startsWith(folder))
+                .flatMap(folder -> node.found().stream().filter(file -> file.startsWith(folder) && !file.endsWith("/")))
+                .anyMatch(
+                        file -> others.stream().allMatch(other -> other.found().contains(file)));
     }
 
     private static boolean isAnswered(@Nullable Seen seen, String sign) {

@@ -38,6 +38,7 @@ public sealed interface Result {
      * @param strays the first few files that belong to no shard
      * @param rest ranges that tile what is left
      * @param dataFiles by shard, how many of the source's files should hold rows
+     * @param sums of all the files that it has seen, as in {@link Surveyed}
      */
     @JsonTypeName("listed")
     record Listed(
@@ -47,7 +48,8 @@ public sealed interface Result {
             long strayCount,
             List<PathRange> rest,
             Map<Integer, Integer> dataFiles,
-            ListingFindings findings)
+            ListingFindings findings,
+            List<Long> sums)
             implements Result {}
 
     @JsonTypeName("parts")
@@ -300,6 +302,15 @@ public sealed interface Result {
      */
     @JsonTypeName("seen")
     record Seen(Set<String> found, Set<String> mounts, Map<String, String> failed) implements Result {}
+
+    /**
+     * What a {@link Task.Survey} has seen.
+     *
+     * @param sums a hash of the names and versions in each part of a range
+     * @param signs the files of the parts that were to be named
+     */
+    @JsonTypeName("surveyed")
+    record Surveyed(List<Long> sums, List<String> signs) implements Result {}
 
     /**
      * Work objects that the task needs are absent or damaged.

@@ -69,6 +69,14 @@ public sealed interface Task<R extends Result> {
     @JsonTypeName("look")
     record Look(List<String> signs) implements Task<Result.Seen> {}
 
+    /**
+     * Lists a range as a second node has, so that their views can be compared.
+     *
+     * @param named the parts of the range whose files are to be named
+     */
+    @JsonTypeName("survey")
+    record Survey(String pass, String folder, PathRange range, List<Integer> named) implements Task<Result.Surveyed> {}
+
     /** Cuts a chunk that is yet to be scanned into chunks of about {@code bytes}. */
     @JsonTypeName("split")
     record Split(Chunk chunk, Ref files, long bytes) implements Task<Result.Parts> {}

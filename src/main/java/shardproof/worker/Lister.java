@@ -57,9 +57,14 @@ final class Lister {
     private final List<String> strays = new ArrayList<>();
     private final List<StoredFile> skipped = new ArrayList<>();
     private final Map<Integer, Integer> dataFiles = new TreeMap<>();
+    private final RangeSums sums = new RangeSums();
     private int newFiles;
     private int knownUntil;
     private boolean stopped;
+
+    interface Visit<T> {
+        T run() throws IOException;
+    }
 
     private record Cut(int from, int to, Span span, boolean scanned) {}
 
@@ -73,15 +78,7 @@ final class Lister {
     }
 
     Result.Listed run() throws IOException {
-        ListingFindings findings;
-        try {
-            findings = list();
-        } catch (StoreAccessException e) {
-            throw e;
-        } catch (IOException e) {
-            throw new RefusalException(
-                    Result.Refused.of(new Refusal(Code.STORE_UNAVAILABLE, String.valueOf(e.getMessage()))));
-        }
+        ListingFindings findings = refusing(this::list);
         context.sight.requireMounted(List.of(task.folder()));
         List<Task.Files> chunks = new ArrayList<>();
         Map<Integer, Digest> digests = new TreeMap<>();
@@ -96,7 +93,20 @@ final class Lister {
                 strays.size(),
                 stopped ? rest() : List.of(),
                 dataFiles,
-                findings);
+                findings,
+                sums.sums());
+    }
+
+    /** What cannot be listed is a refusal, unless the fault is the worker's own or the store is down. */
+    static <T> T refusing(Visit<T> visit) throws IOException {
+        try {
+            return visit.run();
+        } catch (StoreAccessException e) {
+            throw e;
+        } catch (IOException e) {
+            throw new RefusalException(
+                    Result.Refused.of(new Refusal(Code.STORE_UNAVAILABLE, String.valueOf(e.getMessage()))));
+        }
     }
 
     private ListingFindings list() throws IOException {
@@ -128,6 +138,7 @@ final class Lister {
             dataFiles.merge(owner, 1, Integer::sum);
         }
         seen.add(file.path());
+        sums.add(file);
         context.counters.listed(1);
         if (owner != FileRole.NO_SHARD) {
             for (Task.Known known : knownByFirst.get(file.path())) {

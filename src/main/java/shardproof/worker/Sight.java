@@ -1,6 +1,7 @@
 package shardproof.worker;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -11,11 +12,14 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
+import shardproof.store.Listing;
 import shardproof.store.NoSuchBucketException;
 import shardproof.store.PathRange;
 import shardproof.store.Store;
+import shardproof.store.StoredFile;
 import shardproof.store.WorkerFaultException;
 import shardproof.task.Result;
+import shardproof.task.Signs;
 import shardproof.task.Task;
 import shardproof.workstore.ReadAhead;
 
@@ -24,6 +28,9 @@ import shardproof.workstore.ReadAhead;
  * afterwards, so a worker reports no absence once it has lost one that it had then.
  */
 public final class Sight {
+    /** Several times what the named parts of a range hold, unless another node sees only a sliver of that range. */
+    private static final int MOST_SIGNS = 10_000;
+
     private final Store store;
     private final List<String> roots;
 
@@ -43,12 +50,35 @@ public final class Sight {
         Set<String> found = new TreeSet<>();
         Set<String> points = new TreeSet<>();
         Map<String, String> failed = new TreeMap<>();
-        ReadAhead.forPath(task.signs().getLast()).forEach(task.signs(), _ -> 0, this::look, (_, seen) -> {
+        ReadAhead.forPath(Signs.path(task.signs().getLast())).forEach(task.signs(), _ -> 0, this::look, (_, seen) -> {
             found.addAll(seen.found());
             points.addAll(seen.mounts());
             failed.putAll(seen.failed());
         });
         return new Result.Seen(found, points, failed);
+    }
+
+    public static Result.Surveyed survey(Listing listing, Task.Survey task) throws IOException {
+        RangeSums sums = new RangeSums();
+        List<String> signs = new ArrayList<>();
+        try {
+            listing.visit(task.folder(), task.range(), file -> {
+                if (task.named().contains(sums.add(file)) && signs.size() < MOST_SIGNS) {
+                    signs.add(Signs.ofVersion(file));
+                }
+                return true;
+            });
+        } catch (NoSuchBucketException e) {
+            // It has no files. Whether it may be absent is for the listing to say.
+        }
+        return new Result.Surveyed(sums.sums(), signs);
+    }
+
+    /** A worker's survey, which fails as its listing would. */
+    Result.Surveyed confirm(Listing listing, Task.Survey task) throws IOException {
+        Result.Surveyed surveyed = Lister.refusing(() -> survey(listing, task));
+        requireMounted(List.of(task.folder()));
+        return surveyed;
     }
 
     /** Does a task's work, and blames this worker for a fault or an identity that a lost mount could explain. */
@@ -116,14 +146,21 @@ public final class Sight {
     }
 
     /** A listing needs no right that the job does not need anyway. */
-    private boolean exists(String file) throws IOException {
-        return find(file.substring(0, file.lastIndexOf('/') + 1), new PathRange(null, file), file::equals) != null;
+    private boolean exists(String sign) throws IOException {
+        String path = Signs.path(sign);
+        String folder = path.substring(0, path.lastIndexOf('/') + 1);
+        String before = path.substring(0, path.offsetByCodePoints(path.length(), -1));
+        return find(
+                        folder,
+                        new PathRange(before.equals(folder) ? null : before, path),
+                        file -> sign.equals(file.path()) || sign.equals(Signs.ofVersion(file)))
+                != null;
     }
 
-    private @Nullable String find(String folder, PathRange range, Predicate<String> wanted) throws IOException {
+    private @Nullable String find(String folder, PathRange range, Predicate<StoredFile> wanted) throws IOException {
         AtomicReference<String> found = new AtomicReference<>();
         store.listing().visit(folder, range, file -> {
-            if (wanted.test(file.path())) {
+            if (wanted.test(file)) {
                 found.set(file.path());
             }
             return found.get() == null;

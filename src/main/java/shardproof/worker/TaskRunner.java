@@ -74,6 +74,7 @@ public final class TaskRunner {
         return switch (any) {
             case Task.ListFiles task -> new Lister(context, scratch, task).run();
             case Task.Look task -> context.sight.look(task);
+            case Task.Survey task -> context.sight.confirm(context.listing(task.pass()), task);
             case Task.Split task -> FileLists.split(scratch, task);
             case Task.Scan task -> ChunkScan.run(context, stores, reader, task);
             case Task.Extract task -> secondRead.extract(task);

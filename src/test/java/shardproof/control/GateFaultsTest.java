@@ -8,10 +8,12 @@ import static shardproof.control.Site.verdicts;
 import static shardproof.reconcile.Verdict.VERIFIED;
 
 import com.google.common.reflect.Reflection;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -104,6 +106,28 @@ class GateFaultsTest extends OnSite {
         worker.close();
 
         assertNoAnswerAndNoLateRelease("no worker is connected", this::startWorker);
+    }
+
+    @Test
+    @Tag("slow")
+    void norAWorkStoreThatOnlyGivesErrors() {
+        site.store.always(Moment.BEFORE_EVIDENCE_READ, "evidence", () -> {
+            throw new IOException("Input/output error");
+        });
+
+        assertNoAnswerAndNoLateRelease("Input/output error", site.store::behave);
+    }
+
+    @Test
+    @Tag("slow")
+    void norAnInputThatHangs() {
+        CountDownLatch mended = new CountDownLatch(1);
+        site.store.always(Moment.BEFORE_LISTING, "/source/", () -> Uninterruptibles.awaitUninterruptibly(mended));
+        try {
+            assertNoAnswerAndNoLateRelease("does not answer the worker", mended::countDown);
+        } finally {
+            mended.countDown();
+        }
     }
 
     @Test

@@ -116,7 +116,7 @@ class SessionTest extends OnSite {
             session = next;
         }
 
-        var _ = new ListingPass(session, List.of(), true).run();
+        var _ = new ListingPass(session, session::run, List.of(), true).run();
         assertThat(offLoop).isEmpty();
         majority.complete(null);
         offLoop.forEach(Runnable::run);
@@ -160,7 +160,7 @@ class SessionTest extends OnSite {
 
     @Test
     void aListingsRangesAreCutOffTheLoop() {
-        CompletableFuture<Void> listing = new ListingPass(session, List.of(), true).run();
+        CompletableFuture<Void> listing = new ListingPass(session, session::run, List.of(), true).run();
         Request.Poll poll = new Request.Poll("worker", "worker", "", 1, 4, 4, List.of(), Map.of(), null);
         CompletableFuture<Reply.Assigned> reply = scheduler.poll(poll);
         assertThat(reply).isNotDone();

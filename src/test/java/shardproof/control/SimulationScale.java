@@ -34,7 +34,8 @@ record SimulationScale(long factor) {
                         listed.strayCount(),
                         listed.rest(),
                         listed.dataFiles(),
-                        listed.findings());
+                        listed.findings(),
+                        listed.sums());
             case Result.Parts parts -> new Result.Parts(magnify(parts.chunks()));
             case Result other -> other;
         };

@@ -1,10 +1,12 @@
 package shardproof.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static shardproof.control.Site.code;
 import static shardproof.control.Site.offenders;
 import static shardproof.control.Site.reason;
 import static shardproof.control.Site.verdicts;
+import static shardproof.reconcile.Verdict.MISMATCH;
 import static shardproof.reconcile.Verdict.REFUSED;
 import static shardproof.reconcile.Verdict.VERIFIED;
 
@@ -17,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -24,7 +27,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Api;
 import shardproof.api.JobStatus;
+import shardproof.api.Reply;
 import shardproof.api.Request;
+import shardproof.api.UnavailableException;
 import shardproof.common.Code;
 import shardproof.control.WatchedStore.Moment;
 import shardproof.task.Task;
@@ -35,6 +40,7 @@ import shardproof.workstore.MemoryStore;
 /** Nodes on different machines, of which one may lack a mount. Each has a store of its own. */
 class WorkerViewsTest extends OnSite {
     private static final String VOLUME = "source/shard=1/volume/";
+    private static final String LATE = "source/shard=1/z-late";
 
     private final WatchedStore sound = new WatchedStore();
     private final WatchedStore odd = new WatchedStore();
@@ -44,6 +50,7 @@ class WorkerViewsTest extends OnSite {
     /** The workers that have run any other task than a look. */
     private final Set<String> worked = ConcurrentHashMap.newKeySet();
 
+    private volatile BiConsumer<String, Task<?>> beforeTask = (_, _) -> {};
     private LoneLeader leader;
     private Api api;
 
@@ -190,8 +197,163 @@ class WorkerViewsTest extends OnSite {
         }
     }
 
+    @Test
+    void aWorkerThatJoinsWhileTheOnlyOneHangsDoesTheJob() {
+        CountDownLatch mended = new CountDownLatch(1);
+        odd.always(Moment.BEFORE_LISTING, "/", () -> Uninterruptibles.awaitUninterruptibly(mended));
+        join("odd", odd);
+        try {
+            long run = site.start(false, false);
+            Site.await(() -> site.status().toString().contains("does not answer the worker odd"));
+            join("sound", sound);
+
+            assertThat(verdicts(site.finish(run))).containsOnly(VERIFIED);
+        } finally {
+            mended.countDown();
+        }
+    }
+
+    @Test
+    void aWorkerThatHangsAfterItsLookHoldsNobodyUp() {
+        CountDownLatch mended = new CountDownLatch(1);
+        beforeTask = (worker, task) -> {
+            if (worker.equals("odd") && !(task instanceof Task.Look)) {
+                odd.always(Moment.BEFORE_LISTING, "/", () -> Uninterruptibles.awaitUninterruptibly(mended));
+            }
+        };
+        join("odd", odd);
+        join("sound", sound);
+        try {
+            assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+        } finally {
+            mended.countDown();
+        }
+    }
+
+    @Test
+    void aWorkerThatMissesALateFileIsOutvoted() throws IOException {
+        site.write(LATE, List.of(Row.of(1, 9)));
+        odd.hides = path -> path.endsWith(LATE);
+        join("odd", odd);
+        join("sound", sound);
+
+        assertThat(offenders(site.verify(), 1)).containsExactly("missing 1/9");
+        Site.await(() -> setAside().equals(List.of("odd")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void workersThatAllMissALateFileAreNotBelievedAgainstTheLeader(int count) throws IOException {
+        site.write(LATE, List.of(Row.of(1, 9)));
+        odd.hides = path -> path.endsWith(LATE);
+        for (int worker = 0; worker < count; worker++) {
+            join("odd" + worker, odd);
+        }
+
+        JobStatus status = site.verify();
+
+        assertThat(verdicts(status)).containsOnly(REFUSED);
+        assertThat(reason(status, 1)).contains(LATE);
+
+        odd.hides = _ -> false;
+        assertThat(verdicts(site.verify())).containsExactly(VERIFIED, MISMATCH, VERIFIED);
+    }
+
+    @Test
+    void twoWorkersThatDifferAreRefusedIfTheLeaderSeesNothing() throws IOException {
+        site.write(LATE, List.of(Row.of(1, 9)));
+        site.store.hides = path -> path.contains("/source/") || path.contains("/archive/");
+        odd.hides = path -> path.endsWith(LATE);
+        join("odd", odd);
+        join("sound", sound);
+
+        assertThat(verdicts(site.verify())).containsOnly(REFUSED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 4})
+    void aWorkerThatStillSeesALostArchiveFileIsOutvotedAtTheGate(int workspace) {
+        join("odd", odd);
+        join("sound", sound);
+        join("third", sound);
+        site.verify();
+        int shard = workspace % Site.SHARDS;
+        String certificate = site.certificate(shard);
+        sound.hides = path -> path.endsWith(Site.archive(workspace));
+        site.store.hides = sound.hides;
+
+        assertThat(site.release(shard, certificate).refusal()).isNotNull();
+        assertThat(verdicts(site.status())).doesNotContain(VERIFIED, REFUSED);
+    }
+
+    @Test
+    void aFileThatArrivesBetweenTwoNodesListingsCountsAndBlamesNobody() throws IOException {
+        site.write(LATE, List.of(Row.of(1, 9)));
+        sound.hides = path -> path.endsWith(LATE);
+        beforeTask = (_, task) -> {
+            if (task instanceof Task.Survey survey && survey.folder().contains("/source/")) {
+                sound.hides = _ -> false;
+            }
+        };
+        join("first", sound);
+        join("second", sound);
+
+        assertThat(offenders(site.verify(), 1)).containsExactly("missing 1/9");
+        assertThat(site.history(1)).hasSize(1);
+        assertThat(setAside()).isEmpty();
+    }
+
+    @Test
+    void aStallOfTheRealStoreAdmitsNoWorkerThatSeesAnother() {
+        odd.hides = path -> path.contains("/archive/");
+        join("odd", odd);
+        join("sound", sound);
+        site.verify();
+        CountDownLatch mended = new CountDownLatch(1);
+        for (WatchedStore real : List.of(sound, site.store)) {
+            real.always(Moment.BEFORE_LISTING, "/", () -> Uninterruptibles.awaitUninterruptibly(mended));
+        }
+        long run = site.start(false, false);
+        try {
+            Site.await(() -> site.status().toString().contains("does not answer the worker sound"));
+        } finally {
+            mended.countDown();
+        }
+
+        assertThat(verdicts(site.finish(run))).containsOnly(VERIFIED);
+        assertThat(worked).containsExactly("sound");
+    }
+
+    @Test
+    void anOutageOfTheRealStoreLeavesTheGateToNoWorkerOnAnOlderCopy() {
+        join("odd", odd);
+        join("sound", sound);
+        site.verify();
+        for (WatchedStore real : List.of(sound, site.store)) {
+            real.always(Moment.BEFORE_LISTING, "/archive/", () -> {
+                throw new IOException("Connection refused");
+            });
+        }
+
+        assertThatThrownBy(() -> site.release(0, null))
+                .isInstanceOf(UnavailableException.class)
+                .hasMessageContaining("Connection refused");
+
+        sound.behave();
+        site.store.behave();
+        assertThat(site.release(0, null).refusal()).isNull();
+    }
+
+    private List<String> setAside() {
+        return api.call(new Request.Overview()).workers().stream()
+                .filter(worker -> worker.setAside() != null)
+                .map(Reply.WorkerStatus::name)
+                .toList();
+    }
+
     private void join(String name, WatchedStore store) {
         Worker.Runner runner = (given, context, beforeFile) -> {
+            beforeTask.accept(name, given.task());
             if (!(given.task() instanceof Task.Look)) {
                 worked.add(name);
             }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import shardproof.rules.ViewRule.Views;
@@ -14,6 +15,9 @@ class ViewRuleTest {
     private static final String TOP = "/data/";
     private static final String FILE = "/data/a";
     private static final Seen FULL = new Seen(Set.of(TOP, FILE), Set.of(TOP), Map.of());
+    private static final String ELSEWHERE = "/other/a";
+    private static final Seen OLD = new Seen(Set.of(TOP, FILE, "/data/b", ELSEWHERE), Set.of(), Map.of());
+    private static final Seen NEW = new Seen(Set.of(TOP, "/data/b", ELSEWHERE), Set.of(), Map.of());
     private static final Seen EMPTY = new Seen(Set.of(), Set.of(), Map.of());
     private static final Seen DENIED = new Seen(Set.of(), Set.of(), Map.of(TOP, "denied"));
 
@@ -57,6 +61,107 @@ class ViewRuleTest {
     }
 
     @Test
+    void aWorkerThatStillSeesADeletedFileIsOutvotedByMoreWorkers() {
+        assertThat(vote(NEW, OLD, NEW, NEW)).containsOnlyKeys("0");
+        assertThat(vote(null, OLD, NEW, NEW).get("0")).contains(FILE, "older copy");
+        assertThat(vote(NEW, OLD, OLD, NEW, NEW, NEW)).containsOnlyKeys("0", "1");
+
+        assertThat(vote(NEW, OLD, NEW)).hasSize(2);
+        assertThat(vote(NEW, OLD, OLD, NEW, NEW)).hasSize(4);
+        assertThat(vote(OLD, OLD, NEW, NEW, NEW)).hasSize(4);
+    }
+
+    @Test
+    void aWorkerThatMissesAFileIsOutvotedOnlyByAMajorityThatTheLeaderDoesNotContradict() {
+        assertThat(vote(OLD, OLD, NEW)).containsOnlyKeys("1");
+        assertThat(vote(null, OLD, OLD, NEW)).containsOnlyKeys("2");
+
+        assertThat(vote(OLD, OLD, NEW, NEW)).hasSize(3);
+        assertThat(vote(NEW, OLD, OLD, OLD)).hasSize(3);
+    }
+
+    @Test
+    void whatAFailedMountHasUncoveredOutvotesNobody() {
+        Seen uncovered = new Seen(Set.of(TOP, "/data/not-mounted", ELSEWHERE), Set.of(), Map.of());
+
+        assertThat(vote(uncovered, OLD, uncovered, uncovered)).hasSize(3);
+    }
+
+    @Test
+    void aWorkerIsNotBelievedIfMostNodesSeeTheRestOfTheJobAndThisFolderEmpty() {
+        Seen emptied = new Seen(Set.of(ELSEWHERE), Set.of(), Map.of());
+
+        assertThat(vote(emptied, OLD, emptied)).hasSize(2);
+
+        assertThat(vote(emptied, OLD)).isEmpty();
+        assertThat(vote(EMPTY, OLD, EMPTY)).containsOnlyKeys("1");
+    }
+
+    @Test
+    void aTopFolderThatMostWorkersSeeEmptyNeedsTheLeadersWord() {
+        assertThat(vote(EMPTY, OLD, EMPTY, EMPTY)).hasSize(3);
+        assertThat(vote(OLD, OLD, EMPTY, EMPTY)).containsOnlyKeys("1", "2");
+    }
+
+    @Test
+    void aLeaderThatReachesABucketKnowsThatAFolderInItIsEmpty() {
+        String top = "s3://data/source/";
+        Seen old = new Seen(Set.of(top, top + "a", ELSEWHERE), Set.of(), Map.of());
+        Seen emptied = new Seen(Set.of(ELSEWHERE), Set.of(), Map.of());
+        Views lone = new Views(List.of(top), Map.of("old", old), emptied);
+        Views allLost = new Views(List.of(top), Map.of("old", old, "new", EMPTY), EMPTY);
+        Views otherLeader = new Views(List.of(top), Map.of("old", old), EMPTY);
+
+        assertThat(ViewRule.blind(lone, lone, lone)).containsOnlyKeys("old");
+        assertThat(ViewRule.blind(allLost, allLost, allLost)).hasSize(2);
+        assertThat(ViewRule.blind(otherLeader, otherLeader, otherLeader)).isEmpty();
+    }
+
+    @Test
+    void theWorkersThatAnswerDecideOnlyWithTheLeaderOrAsAMajority() {
+        assertThat(isQuorum(FULL, 9, FULL)).isTrue();
+        assertThat(isQuorum(EMPTY, 1, FULL)).isTrue();
+        assertThat(isQuorum(null, 0, FULL)).isTrue();
+        assertThat(isQuorum(EMPTY, 0, EMPTY)).isTrue();
+        assertThat(isQuorum(null, 1, FULL, FULL, FULL)).isTrue();
+
+        assertThat(isQuorum(FULL, 1)).isFalse();
+        assertThat(isQuorum(EMPTY, 2, FULL)).isFalse();
+        assertThat(isQuorum(null, 1, FULL, FULL)).isFalse();
+        assertThat(isQuorum(null, 1, EMPTY, EMPTY, EMPTY)).isFalse();
+        assertThat(isQuorum(DENIED, 0, FULL, DENIED)).isFalse();
+    }
+
+    @Test
+    void anEmptyFolderIsNotBelievedOnOneWordWhileTheLeaderStillLooks() {
+        Seen elsewhere = new Seen(Set.of(ELSEWHERE), Set.of(), Map.of());
+
+        assertThat(isQuorum(null, 0, elsewhere)).isFalse();
+        assertThat(isQuorum(null, 0, elsewhere, elsewhere)).isTrue();
+        assertThat(isQuorum(DENIED, 0, elsewhere)).isTrue();
+    }
+
+    @Test
+    void whatNoWorkerCanListNeedsNoQuorum() {
+        assertThat(isQuorum(null, 5, DENIED)).isTrue();
+    }
+
+    @Test
+    void aWorkerThatWasNotBelievedReturnsOnlyBesideThoseThatKnewBetter() {
+        Views alone = new Views(List.of(TOP), Map.of("odd", FULL), DENIED);
+
+        assertThat(ViewRule.isQuorum(alone, 0, Set.of("odd"), true)).isFalse();
+        assertThat(ViewRule.isQuorum(alone, 0, Set.of("odd"), false)).isTrue();
+        assertThat(ViewRule.isQuorum(views(FULL, FULL, FULL), 0, Set.of("first", "second"), true))
+                .isTrue();
+    }
+
+    @Test
+    void onlySignsThatSomeNodeMissesAreDisputed() {
+        assertThat(views(OLD, NEW, OLD).disputed()).containsExactly(FILE);
+    }
+
+    @Test
     void aFileThatCameOrWentMeanwhileBlamesNobody() {
         Views none = views(EMPTY, EMPTY, EMPTY);
         Views some = views(FULL, EMPTY, FULL);
@@ -76,6 +181,23 @@ class ViewRuleTest {
         assertThat(blind(EMPTY, DENIED, DENIED)).containsOnlyKeys("first");
         assertThat(blind(EMPTY, DENIED, null).get("first")).contains("no other node can confirm");
         assertThat(blind(EMPTY, EMPTY, DENIED)).isEmpty();
+    }
+
+    private static boolean isQuorum(@Nullable Seen leader, int silent, Seen... workers) {
+        return ViewRule.isQuorum(new Views(List.of(TOP), numbered(workers), leader), silent, Set.of(), true);
+    }
+
+    private static Map<String, String> vote(@Nullable Seen leader, Seen... workers) {
+        Views steady = new Views(List.of(TOP, FILE), numbered(workers), leader);
+        return ViewRule.blind(steady, steady, steady);
+    }
+
+    private static Map<String, Seen> numbered(Seen... workers) {
+        Map<String, Seen> named = new TreeMap<>();
+        for (Seen worker : workers) {
+            named.put(String.valueOf(named.size()), worker);
+        }
+        return named;
     }
 
     private static Map<String, String> blind(Seen first, Seen second, @Nullable Seen leader) {

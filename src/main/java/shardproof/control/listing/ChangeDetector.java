@@ -18,6 +18,7 @@ import shardproof.common.Refusal;
 import shardproof.control.release.DeletableCounts;
 import shardproof.control.release.ReleasedShard;
 import shardproof.control.session.Futures;
+import shardproof.control.session.RangeLister;
 import shardproof.control.session.Session;
 import shardproof.control.session.TaskFailedException;
 import shardproof.control.session.TaskFailures;
@@ -64,6 +65,11 @@ public final class ChangeDetector {
 
     public void tick() {
         views.tick();
+    }
+
+    /** For a caller that asks workers about the stores before it has them listed. */
+    public CompletableFuture<ViewCheck.Trust> compareViews() {
+        return views.compare();
     }
 
     /** Completes once the ledger has recorded a fresh listing, in which the chunks of {@code owners} can be scanned. */
@@ -136,9 +142,9 @@ public final class ChangeDetector {
 
     /** Lists and records. It starts again if a work object is lost, a live archive's file vanishes unread, or a refusal was one worker's own. */
     private CompletableFuture<ListingSnapshot> list(List<Integer> owners, Scope scope, String by, int attempt) {
-        ListingPass started = new ListingPass(session, owners, scope.sources());
+        ListingPass started = new ListingPass(session, new RangeLister(session, views)::list, owners, scope.sources());
         pass = started;
-        CompletableFuture<Void> listed = views.beforeListing().thenCompose(compared -> started.run());
+        CompletableFuture<Void> listed = views.compare().thenCompose(compared -> started.run());
         return listed.thenCompose(done -> record(started, scope, by)).exceptionallyCompose(failure -> {
             Result.Trouble trouble = TaskFailedException.of(failure);
             if (attempt < MAX_LISTINGS && trouble instanceof Result.Lost lost) {

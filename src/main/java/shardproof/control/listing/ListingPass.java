@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -42,6 +43,7 @@ public final class ListingPass {
     final Map<Integer, Digest> digests = new TreeMap<>();
 
     private final Session session;
+    private final Function<Task.ListFiles, CompletableFuture<Result.Listed>> lister;
     private final List<Integer> keep;
     private final boolean withSources;
     private final String id;
@@ -64,7 +66,12 @@ public final class ListingPass {
     private record Cut(String folder, List<Part> parts, List<Task.Known> unplaced) {}
 
     /** {@code keep} names the owners whose unscanned chunks get a list of files. Without {@code withSources}, only the archive is listed. */
-    public ListingPass(Session session, List<Integer> keep, boolean withSources) {
+    public ListingPass(
+            Session session,
+            Function<Task.ListFiles, CompletableFuture<Result.Listed>> lister,
+            List<Integer> keep,
+            boolean withSources) {
+        this.lister = lister;
         this.withSources = withSources;
         this.session = session;
         this.keep = keep;
@@ -185,7 +192,7 @@ public final class ListingPass {
                 .sorted(BY_END)
                 .toList();
         busyRanges++;
-        return session.run(new Task.ListFiles(id, folder, part.range(), known, keep, Math.max(bytes, knownBytes)))
+        return lister.apply(new Task.ListFiles(id, folder, part.range(), known, keep, Math.max(bytes, knownBytes)))
                 .thenCompose(listed -> {
                     busyRanges--;
                     add(listed);

@@ -15,6 +15,8 @@ final class Patience {
     /** Long enough for a worker to restart, and shorter than a command waits. */
     private static final int SECONDS_WITHOUT_WORKERS = 20;
 
+    private static final int STUCK_TICKS = 20 * TICKS_PER_SECOND;
+
     private final Session session;
     private int secondsWithoutWorkers;
     private @Nullable UnavailableException givenUp;
@@ -43,6 +45,10 @@ final class Patience {
                     String outage = session.scheduler.listingOutage(session.job.name(), second * TICKS_PER_SECOND);
                     if (outage != null) {
                         giveUp("a store cannot be reached: " + outage);
+                    }
+                    String stuck = session.scheduler.stuck(session.job.name(), second * TICKS_PER_SECOND, STUCK_TICKS);
+                    if (stuck != null) {
+                        giveUp("the workers cannot go on: " + stuck);
                     }
                     countSecond();
                     return watch(work, second + 1);

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -20,9 +21,8 @@ final class FairQueue {
     /** Each job once for each of its open tasks, waiting or not. */
     private final Multiset<String> open = HashMultiset.create();
 
-    private final Comparator<NavigableSet<OpenTask>> byClaim = Comparator.<NavigableSet<OpenTask>, Boolean>comparing(
-                    tasks -> !tasks.first().lists())
-            .thenComparingInt(tasks -> open.count(tasks.first().job()) - tasks.size());
+    private final Comparator<OpenTask> byClaim = Comparator.<OpenTask, Boolean>comparing(task -> !task.lists())
+            .thenComparingInt(task -> running(task.job()));
 
     void opened(OpenTask task) {
         open.add(task.job());
@@ -51,17 +51,27 @@ final class FairQueue {
         return open.contains(job);
     }
 
+    private int running(String job) {
+        return open.count(job) - Objects.requireNonNull(waitingByJob.get(job)).size();
+    }
+
     boolean isEmpty() {
         return waitingByJob.isEmpty();
     }
 
-    /** The next task among those jobs whose first task is {@code eligible}. It stays in the queue. */
+    /**
+     * The next task among those jobs whose first task is {@code eligible}. Tasks that only some workers may run are
+     * passed over. It stays in the queue.
+     */
     @Nullable
     OpenTask next(Predicate<OpenTask> eligible) {
         return waitingByJob.values().stream()
-                .filter(tasks -> eligible.test(tasks.first()))
+                .flatMap(tasks -> tasks.stream()
+                        .filter(task -> !task.placement.isNarrow() || eligible.test(task))
+                        .findFirst()
+                        .filter(eligible)
+                        .stream())
                 .min(byClaim)
-                .map(NavigableSet::first)
                 .orElse(null);
     }
 }

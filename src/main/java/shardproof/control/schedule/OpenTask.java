@@ -38,9 +38,12 @@ final class OpenTask {
     /** The one worker that may run it, if it is a question to that worker. */
     final @Nullable KnownWorker addressee;
 
+    final Placement placement;
+
     private final long number;
 
-    OpenTask(Assignment assignment, long number, @Nullable KnownWorker addressee) {
+    OpenTask(Assignment assignment, long number, @Nullable KnownWorker addressee, Placement placement) {
+        this.placement = placement;
         this.addressee = addressee;
         this.assignment = assignment;
         this.number = number;

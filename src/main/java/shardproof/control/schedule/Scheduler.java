@@ -44,6 +44,7 @@ public final class Scheduler {
     private final Dispatcher dispatcher;
     private final Map<String, OpenTask> tasks = new LinkedHashMap<>();
     private final Set<OpenTask> stalled = new LinkedHashSet<>();
+    private final Set<OpenTask> narrow = new LinkedHashSet<>();
     private final Map<String, KnownWorker> workers = new LinkedHashMap<>();
 
     /** Who holds tasks that this leader has not asked for, as after a fail-over. */
@@ -70,11 +71,19 @@ public final class Scheduler {
 
     /** The future fails with {@link TaskFailedException}, or is cancelled. */
     public CompletableFuture<Result> submit(Assignment assignment) {
+        return submit(assignment, Placement.anywhere());
+    }
+
+    /** A task that only some workers may run fails as {@link Result.Lost} once none of them can. */
+    public CompletableFuture<Result> submit(Assignment assignment, Placement placement) {
         OpenTask task = tasks.get(assignment.id());
         if (task == null) {
-            task = new OpenTask(assignment, submitted++, null);
+            task = new OpenTask(assignment, submitted++, null, placement);
             tasks.put(assignment.id(), task);
             dispatcher.open(task);
+            if (placement.isNarrow()) {
+                narrow.add(task);
+            }
             KnownWorker holder = unasked.remove(assignment.id());
             if (holder != null) {
                 holder.lease(task, ticks);
@@ -85,33 +94,43 @@ public final class Scheduler {
         return task.future;
     }
 
+    public boolean canPlace(String job, Placement placement) {
+        return present().anyMatch(worker -> faults.mayRun(worker, job, placement));
+    }
+
     /** From now on, a worker takes a job's tasks only once {@link #admit} has named it. */
     public void requireAdmission() {
         faults.requireAdmission();
     }
 
     /**
-     * Gives a task to each worker that has answered the job's last one. The futures are by worker, and fail with {@link
+     * Gives a task to each worker that has answered the job's last one, {@code but} for some. The futures are by worker, and fail with {@link
      * TaskFailedException} if it is lost.
      */
-    public Map<String, CompletableFuture<Result>> askEach(String job, Supplier<Assignment> question) {
+    public Map<String, CompletableFuture<Result>> askEach(String job, Set<String> but, Supplier<Assignment> question) {
         Map<String, CompletableFuture<Result>> answers = new LinkedHashMap<>();
-        present().filter(worker -> !worker.questions.containsKey(job)).forEach(worker -> {
-            OpenTask task = new OpenTask(question.get(), submitted++, worker);
-            tasks.put(task.id(), task);
-            worker.questions.put(job, task);
-            dispatcher.open(task);
-            dispatcher.enqueue(task);
-            answers.put(worker.poll.worker(), task.future);
-        });
+        present()
+                .filter(worker -> !worker.questions.containsKey(job) && !but.contains(worker.poll.worker()))
+                .forEach(worker -> {
+                    OpenTask task = new OpenTask(question.get(), submitted++, worker, Placement.anywhere());
+                    tasks.put(task.id(), task);
+                    worker.questions.put(job, task);
+                    dispatcher.open(task);
+                    dispatcher.enqueue(task);
+                    answers.put(worker.poll.worker(), task.future);
+                });
         return answers;
     }
 
     /**
      * Admits the workers that have {@code answered}, but for the {@code blind}, and sets those and the silent aside. If
      * only blind ones are left, the job's tasks are refused.
+     *
+     * @return how many workers have lost their admission
      */
-    public void admit(String job, Set<String> answered, Map<String, String> blind) {
+    public long admit(String job, Set<String> answered, Map<String, String> blind) {
+        List<KnownWorker> before =
+                present().filter(worker -> faults.isAdmitted(worker, job)).toList();
         present().forEach(worker -> {
             String id = worker.poll.worker();
             if (blind.containsKey(id)) {
@@ -132,6 +151,7 @@ public final class Scheduler {
             ended.forEach(this::remove);
             ended.forEach(task -> task.future.completeExceptionally(new TaskFailedException(refused)));
         }
+        return before.stream().filter(worker -> !faults.isAdmitted(worker, job)).count();
     }
 
     /** Whether some worker could be admitted to the job, and is either due to be asked or the only hope. */
@@ -225,6 +245,7 @@ public final class Scheduler {
         }
         dispatcher.time(task);
         remove(task);
+        task.placement.finishedBy(workerId);
         task.future.complete(report.result());
         return true;
     }
@@ -259,6 +280,11 @@ public final class Scheduler {
                 dispatcher.enqueue(task);
             }
         }
+        for (OpenTask task : List.copyOf(narrow)) {
+            if (narrow.contains(task) && !canPlace(task.job(), task.placement)) {
+                fail(task, new Result.Lost(List.of()));
+            }
+        }
         if (faults.expire(ticks)) {
             dispatcher.dispatchSoon();
         }
@@ -273,9 +299,28 @@ public final class Scheduler {
         return stalls.cause(ticks);
     }
 
+    /** Notes why the job's tasks wait for its nodes. With {@code outage} set, a check does not wait with them. */
+    public void holdUp(String job, String cause, boolean outage) {
+        stalls.holdUp(job, cause, outage, ticks);
+    }
+
+    /** By id, the names of the workers that have yet to answer the job's last question. */
+    public Map<String, String> silent(String job) {
+        Map<String, String> names = new LinkedHashMap<>();
+        present()
+                .filter(worker -> worker.questions.containsKey(job))
+                .forEach(worker -> names.put(worker.poll.worker(), worker.poll.name()));
+        return names;
+    }
+
     /** The cause, if a listing of the job has found its store down within the last ticks. */
     public @Nullable String listingOutage(String job, long withinTicks) {
         return stalls.listingOutage(job, ticks - withinTicks);
+    }
+
+    /** The cause, if the job's tasks have only stalled for so long within the last ticks, as on a full disk. */
+    public @Nullable String stuck(String job, long withinTicks, long forTicks) {
+        return stalls.stuck(job, ticks - withinTicks, forTicks);
     }
 
     public int slots() {
@@ -383,9 +428,10 @@ public final class Scheduler {
 
     private void remove(OpenTask task) {
         tasks.remove(task.id());
-        stalls.moved();
+        stalls.moved(task);
         dispatcher.close(task);
         stalled.remove(task);
+        narrow.remove(task);
         if (task.addressee != null) {
             task.addressee.questions.remove(task.job(), task);
         }

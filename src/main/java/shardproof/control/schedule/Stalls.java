@@ -14,20 +14,37 @@ final class Stalls {
     /** By job, when a task last found a store down. */
     private final Map<String, Stall> outages = new HashMap<>();
 
+    /** By job, the stalls since a task of it last ended. */
+    private final Map<String, Series> stuck = new HashMap<>();
+
     private @Nullable Stall last;
     private boolean movedSinceLast;
 
     private record Stall(String cause, long at) {}
 
+    private record Series(long firstAt, Stall latest) {}
+
     void note(OpenTask task, Result.Stalled stalled, long now) {
-        last = new Stall(stalled.cause(), now);
+        holdUp(task.job(), stalled.cause(), stalled.storeDown(), now);
+        stuck.merge(
+                task.job(),
+                new Series(now, new Stall(stalled.cause(), now)),
+                (old, next) -> new Series(old.firstAt(), next.latest()));
+    }
+
+    void holdUp(String job, String cause, boolean outage, long now) {
+        last = new Stall(cause, now);
         movedSinceLast = false;
-        if (stalled.storeDown()) {
-            outages.put(task.assignment.job(), last);
+        if (outage) {
+            outages.put(job, last);
         }
     }
 
-    void moved() {
+    void moved(OpenTask task) {
+        // A look ends although nothing else can.
+        if (task.addressee == null) {
+            stuck.remove(task.job());
+        }
         movedSinceLast = true;
     }
 
@@ -35,6 +52,14 @@ final class Stalls {
     @Nullable
     String cause(long now) {
         return last != null && (!movedSinceLast || now - last.at() <= LEAST_SHOWN_TICKS) ? last.cause() : null;
+    }
+
+    @Nullable
+    String stuck(String job, long after, long forTicks) {
+        Series series = stuck.get(job);
+        return series != null && series.latest().at() - Math.max(after, series.firstAt()) >= forTicks
+                ? series.latest().cause()
+                : null;
     }
 
     @Nullable

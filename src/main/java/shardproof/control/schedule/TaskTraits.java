@@ -25,7 +25,7 @@ record TaskTraits(int rank, int owner, long bytes, Kind kind, long effort) {
         int rank = switch (task) {
             case Task.Scan scan -> scan.chunk().owner() == FileRole.ARCHIVE ? 4 : 3;
             case Task.Kept<?> _ -> 2;
-            case Task.ListFiles _, Task.Look _ -> 0;
+            case Task.ListFiles _, Task.Survey _, Task.Look _ -> 0;
             default -> 1;
         };
         // Shards end one after another, so that their large uniqueness tasks do not all go out at once.

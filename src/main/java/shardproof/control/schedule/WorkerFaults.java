@@ -84,7 +84,13 @@ final class WorkerFaults {
     }
 
     boolean mayRun(KnownWorker worker, OpenTask task) {
-        return isAdmitted(worker, task.job()) && (!isSetAside(worker, task.job()) || affectsAll(task.job()));
+        return mayRun(worker, task.job(), task.placement);
+    }
+
+    boolean mayRun(KnownWorker worker, String job, Placement placement) {
+        return placement.allows(worker.poll.worker())
+                && isAdmitted(worker, job)
+                && (!isSetAside(worker, job) || affectsAll(job));
     }
 
     @Nullable

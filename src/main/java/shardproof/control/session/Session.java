@@ -193,6 +193,7 @@ public final class Session {
         results.flush();
         writer.end();
         scheduler.cancel(job.name());
+        alarms.cancel();
     }
 
     /** Completes once no chunk or result of the job's earlier sessions is on its way to the ledger any more. */

@@ -10,6 +10,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import shardproof.common.Json;
+import shardproof.control.schedule.Placement;
 import shardproof.ledger.Command;
 import shardproof.ledger.KeptResult;
 import shardproof.task.Assignment;
@@ -85,13 +86,25 @@ public final class TaskCache {
         return result;
     }
 
+    /** Like {@link Session#run(Task)}, on certain workers. */
+    @SuppressWarnings("unchecked") // Each type of task has one type of result.
+    <R extends Result> CompletableFuture<R> run(Task<R> task, Placement placement) {
+        return (CompletableFuture<R>) submit(session.environment.randomId(), task, placement);
+    }
+
     CompletableFuture<Result> submit(String id, Task<?> task) {
+        return submit(id, task, Placement.anywhere());
+    }
+
+    private CompletableFuture<Result> submit(String id, Task<?> task, Placement placement) {
         if (session.ended()) {
             return CompletableFuture.failedFuture(new CancellationException());
         }
         String counter = Task.counterOf(task.getClass());
         return session.scheduler
-                .submit(new Assignment(id, session.job.name(), session.revision, task, false, light.include(task)))
+                .submit(
+                        new Assignment(id, session.job.name(), session.revision, task, false, light.include(task)),
+                        placement)
                 .thenApply(result -> {
                     results.count(result instanceof Result.Partial ? "partialScanTasks" : counter, 1);
                     finishedTasks++;

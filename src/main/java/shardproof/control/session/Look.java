@@ -1,0 +1,152 @@
+package shardproof.control.session;
+
+import static shardproof.control.session.Environment.TICKS_PER_SECOND;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import shardproof.rules.ViewRule.Views;
+import shardproof.task.Assignment;
+import shardproof.task.Result;
+import shardproof.task.Task;
+
+/** One question to all nodes, and the answers as they come in. Used only on the leader's loop. */
+final class Look {
+    /** How long a node may lag behind a quorum, so that one hung mount stops nobody else. */
+    private static final int PATIENCE_TICKS = 5 * TICKS_PER_SECOND;
+
+    private static final int SHOWN_AFTER_TICKS = 10 * TICKS_PER_SECOND;
+
+    /** Longer than a worker tries to reach a store that is down. */
+    private static final int OUTAGE_AFTER_TICKS = 60 * TICKS_PER_SECOND;
+
+    final Task.Look task;
+
+    private final Session session;
+    private final String job;
+    private final long beganAt;
+    private final Quorum quorum;
+    private final Set<String> asked = new TreeSet<>();
+    private final Set<String> open = new TreeSet<>();
+    private final Map<String, Result.Seen> workers = new TreeMap<>();
+    private final CompletableFuture<Optional<Views>> ended = new CompletableFuture<>();
+    private Result.@Nullable Seen leader;
+    private int ticksWaited;
+
+    interface Quorum {
+        boolean isMet(Views views, int silentWorkers);
+    }
+
+    /** {@code beganAt} is the tick at which this question was first asked. */
+    Look(Session session, Task.Look task, long beganAt, Quorum quorum) {
+        this.beganAt = beganAt;
+        this.session = session;
+        this.task = task;
+        this.quorum = quorum;
+        job = session.job.name();
+    }
+
+    /** The result is empty if too few nodes could look, so that all must be asked again. */
+    CompletableFuture<Optional<Views>> ended() {
+        return ended;
+    }
+
+    void start() {
+        askNewcomers();
+        tickUntilEnded();
+    }
+
+    private void tickUntilEnded() {
+        if (!ended.isDone()) {
+            var _ = session.alarms.after(1).thenRun(this::tick).whenComplete((ticked, failure) -> {
+                if (failure != null) {
+                    ended.completeExceptionally(failure);
+                }
+                tickUntilEnded();
+            });
+        }
+    }
+
+    /** All that were asked so far may hang, so a worker that joins meanwhile is asked too. */
+    private void askNewcomers() {
+        Map<String, CompletableFuture<Result>> answers = session.scheduler.askEach(
+                job, asked, () -> new Assignment(session.environment.randomId(), job, session.revision, task, false));
+        asked.addAll(answers.keySet());
+        open.addAll(answers.keySet());
+        answers.forEach((worker, answer) -> {
+            var _ = TaskFailures.succeeds(answer.thenAccept(seen -> workers.put(worker, (Result.Seen) seen)))
+                    .whenComplete((succeeded, failure) -> {
+                        if (failure != null) {
+                            ended.completeExceptionally(failure);
+                        }
+                        open.remove(worker);
+                        endIfAllHaveAnswered();
+                    });
+        });
+        endIfAllHaveAnswered();
+    }
+
+    boolean needsLeader() {
+        return leader == null && !ended.isDone();
+    }
+
+    void addLeader(Result.Seen seen) {
+        leader = seen;
+        endIfAllHaveAnswered();
+    }
+
+    private void tick() {
+        if (ended.isDone()) {
+            return;
+        }
+        if (hasQuorum()) {
+            if (++ticksWaited > PATIENCE_TICKS) {
+                ended.complete(Optional.of(views()));
+            }
+            return;
+        }
+        Optional<String> failure = Stream.concat(workers.values().stream(), Stream.ofNullable(leader))
+                .flatMap(seen -> seen.failed().values().stream())
+                .findFirst();
+        if (open.isEmpty() && !workers.isEmpty() && ++ticksWaited > PATIENCE_TICKS) {
+            holdUp(failure);
+            ended.complete(Optional.empty());
+            return;
+        }
+        if (session.alarms.ticks() - beganAt > SHOWN_AFTER_TICKS) {
+            holdUp(Optional.empty());
+        }
+        askNewcomers();
+    }
+
+    private void holdUp(Optional<String> failure) {
+        String silent = session.scheduler.silent(job).values().stream()
+                .findFirst()
+                .map(name -> "the worker " + name)
+                .orElse("the leader");
+        session.scheduler.holdUp(
+                job,
+                failure.orElse("the job's input does not answer " + silent + "; check its mounts and its endpoint"),
+                failure.isPresent() || session.alarms.ticks() - beganAt > OUTAGE_AFTER_TICKS);
+    }
+
+    private void endIfAllHaveAnswered() {
+        if (open.isEmpty()
+                && (workers.isEmpty() ? session.scheduler.silent(job).isEmpty() : leader != null && hasQuorum())) {
+            ended.complete(Optional.of(views()));
+        }
+    }
+
+    private boolean hasQuorum() {
+        return quorum.isMet(views(), session.scheduler.silent(job).size());
+    }
+
+    private Views views() {
+        return new Views(task.signs(), new TreeMap<>(workers), leader);
+    }
+}

@@ -1,0 +1,195 @@
+package shardproof.control.session;
+
+import static shardproof.control.session.Environment.TICKS_PER_SECOND;
+
+import com.google.common.collect.Sets;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
+import shardproof.control.schedule.Placement;
+import shardproof.store.Listing;
+import shardproof.store.PathRange;
+import shardproof.task.Result;
+import shardproof.task.Task;
+import shardproof.worker.Sight;
+
+/**
+ * Lists the ranges of one listing, and has other nodes confirm each. Nothing in one worker's answer shows that it sees an
+ * older copy of the store. Where two nodes differ, all are asked about the files in question, and the {@link ViewCheck}
+ * decides whether those have just changed, or whom to set aside.
+ */
+public final class RangeLister {
+    private static final int MOST_ATTEMPTS = 8;
+    private static final int MOST_NAMED_PARTS = 4;
+    private static final int MOST_SIGNS_A_NODE = 4;
+
+    /** The leader's mount may hang, and then no other node takes its work over. */
+    private static final int LEADER_TICKS = 60 * TICKS_PER_SECOND;
+
+    private final Session session;
+    private final ViewCheck views;
+    private final Listing leaderListing;
+    private boolean leaderFailed;
+
+    /** What a second node saw of a range, and how to ask that node again. {@code worker} is null for the leader. */
+    private record Witness(
+            @Nullable String worker,
+            List<Long> sums,
+            Function<Task.Survey, CompletableFuture<Optional<Result.Surveyed>>> ask) {}
+
+    public RangeLister(Session session, ViewCheck views) {
+        this.session = session;
+        this.views = views;
+        leaderListing = views.store().listing();
+    }
+
+    public CompletableFuture<Result.Listed> list(Task.ListFiles task) {
+        return session.environment.oneProcess() ? session.run(task) : list(task, 1);
+    }
+
+    private CompletableFuture<Result.Listed> list(Task.ListFiles task, int attempt) {
+        if (attempt > MOST_ATTEMPTS) {
+            return CompletableFuture.failedFuture(new TaskFailedException(Result.Refused.of(new Refusal(
+                    Code.STORE_UNAVAILABLE, task.folder() + ": the nodes keep listing this folder differently"))));
+        }
+        Placement first = Placement.anywhere();
+        return session.tasks
+                .run(task, first)
+                .thenCompose(listed -> confirm(task, listed, first.finisher()))
+                .thenCompose(confirmed ->
+                        confirmed.map(CompletableFuture::completedFuture).orElseGet(() -> list(task, attempt + 1)));
+    }
+
+    /** The result is empty if the range must be listed anew. */
+    private CompletableFuture<Optional<Result.Listed>> confirm(
+            Task.ListFiles task, Result.Listed listed, String lister) {
+        PathRange covered = listed.rest().isEmpty()
+                ? task.range()
+                : new PathRange(task.range().after(), listed.rest().getFirst().after());
+        return witnesses(new Task.Survey(task.pass(), task.folder(), covered, List.of()), lister)
+                .thenCompose(witnesses -> {
+                    List<Witness> differing = witnesses.stream()
+                            .filter(witness -> !witness.sums().equals(listed.sums()))
+                            .toList();
+                    if (differing.isEmpty()) {
+                        boolean believed = session.scheduler.canPlace(session.job.name(), Placement.on(lister));
+                        return CompletableFuture.completedFuture(
+                                Optional.of(listed).filter(_ -> believed || !witnesses.isEmpty()));
+                    }
+                    // A worker may remember the folders of a pass.
+                    String pass = session.environment.randomId();
+                    return Futures.each(
+                                    differing,
+                                    witness -> isExplained(
+                                            new Task.Survey(pass, task.folder(), covered, parts(listed, witness)),
+                                            lister,
+                                            witness))
+                            .thenCompose(explained -> explained.contains(false)
+                                    ? CompletableFuture.completedFuture(Optional.empty())
+                                    : listAgain(task, lister));
+                });
+    }
+
+    /**
+     * The leader cannot list as much as all workers do. So it confirms only a lone worker's ranges, and the first of each
+     * top folder, in case two workers share an older copy.
+     */
+    private CompletableFuture<List<Witness>> witnesses(Task.Survey survey, String lister) {
+        Placement second = Placement.notOn(lister);
+        return views.watch(run(survey, second)).thenCompose(answer -> {
+            Optional<Witness> worker = answer.map(surveyed -> new Witness(
+                    second.finisher(), surveyed.sums(), again -> run(again, Placement.on(second.finisher()))));
+            if (worker.isPresent() && survey.range().after() != null) {
+                return CompletableFuture.completedFuture(List.of(worker.get()));
+            }
+            return askLeader(survey, leaderListing)
+                    .thenApply(own -> own.map(surveyed -> new Witness(
+                            null,
+                            surveyed.sums(),
+                            again -> askLeader(again, views.store().listing()))))
+                    .thenApply(leader ->
+                            Stream.concat(worker.stream(), leader.stream()).toList());
+        });
+    }
+
+    /** Whether both nodes are still believed, once all have looked at files that these two see differently. */
+    private CompletableFuture<Boolean> isExplained(Task.Survey survey, String lister, Witness witness) {
+        return views.watch(run(survey, Placement.on(lister)))
+                .thenCombine(
+                        views.watch(witness.ask().apply(survey)),
+                        (one, other) -> one.flatMap(mine -> other.map(theirs -> differences(mine, theirs))))
+                .thenCompose(signs -> {
+                    if (signs.isEmpty() || signs.get().isEmpty()) {
+                        return CompletableFuture.completedFuture(signs.isPresent());
+                    }
+                    return views.settle(signs.get())
+                            .thenApply(believed -> believed.workers().contains(lister)
+                                    && (witness.worker() == null
+                                            ? believed.leaderAnswered()
+                                            : believed.workers().contains(witness.worker())));
+                });
+    }
+
+    /** Either files have changed meanwhile, or the lister has only just caught up with them. Its next answer is right in both cases. */
+    private CompletableFuture<Optional<Result.Listed>> listAgain(Task.ListFiles task, String lister) {
+        Task.ListFiles again = new Task.ListFiles(
+                session.environment.randomId(),
+                task.folder(),
+                task.range(),
+                task.known(),
+                task.keep(),
+                task.bytesSeen());
+        return views.watch(run(again, Placement.on(lister)));
+    }
+
+    /** The result is empty if no such worker is left. */
+    private <R extends Result> CompletableFuture<Optional<R>> run(Task<R> task, Placement placement) {
+        if (!session.ended() && !session.scheduler.canPlace(session.job.name(), placement)) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        return session.tasks
+                .run(task, placement)
+                .thenApply(Optional::of)
+                .exceptionallyCompose(failure -> TaskFailedException.of(failure) instanceof Result.Lost
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /** The result is empty if the leader has no view of the folder, which it need not have. */
+    private CompletableFuture<Optional<Result.Surveyed>> askLeader(Task.Survey survey, Listing listing) {
+        if (leaderFailed || !views.leaderSees(survey.folder())) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        CompletableFuture<Optional<Result.Surveyed>> answer = TaskFailures.ignore(
+                session.offLoop(() -> Optional.of(Sight.survey(listing, survey))), Optional.empty());
+        return CompletableFuture.anyOf(answer, session.alarms.after(LEADER_TICKS))
+                .thenApply(either -> {
+                    leaderFailed |= !answer.isDone();
+                    return answer.getNow(Optional.empty());
+                });
+    }
+
+    private static List<Integer> parts(Result.Listed listed, Witness witness) {
+        return IntStream.range(0, listed.sums().size())
+                .filter(part -> !listed.sums().get(part).equals(witness.sums().get(part)))
+                .limit(MOST_NAMED_PARTS)
+                .boxed()
+                .toList();
+    }
+
+    private static List<String> differences(Result.Surveyed one, Result.Surveyed other) {
+        Set<String> mine = new TreeSet<>(one.signs());
+        Set<String> theirs = new TreeSet<>(other.signs());
+        return Stream.of(Sets.difference(mine, theirs), Sets.difference(theirs, mine))
+                .flatMap(own -> own.stream().limit(MOST_SIGNS_A_NODE))
+                .toList();
+    }
+}
