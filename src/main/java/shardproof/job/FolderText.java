@@ -53,11 +53,20 @@ public final class FolderText {
         }
     }
 
-    /** As {@link #asEnginesRead}, under the rules for text in a file: an int has no leading zeros, and nothing is rounded. */
+    /** The value of a column that a source's file leaves to its folder, unless the name is inexact or ambiguous. */
     public static byte @Nullable [] exactly(ColumnType type, String text) {
+        return losesNothing(type, text) && !isDuckDbsNull(text) ? asEnginesRead(type, text) : null;
+    }
+
+    /** By the rules for text in a file: an int has no leading zeros, and nothing is rounded. */
+    static boolean losesNothing(ColumnType type, String text) {
         String decoded = percentDecode(text);
-        boolean exact = decoded != null && (decoded.equals(NULL_FOLDER) || Values.losesNothing(type, decoded));
-        return exact ? asEnginesRead(type, text) : null;
+        return decoded != null && (decoded.equals(NULL_FOLDER) || Values.losesNothing(type, decoded));
+    }
+
+    /** DuckDB reads this as NULL, and wrote it for NULL up to version 1.4. Other engines take it for text. */
+    private static boolean isDuckDbsNull(String text) {
+        return text.equalsIgnoreCase("null");
     }
 
     /**
@@ -69,6 +78,9 @@ public final class FolderText {
         byte[] usual = asEnginesRead(type, text);
         if (usual != null) {
             values.putEncoded(usual, 0);
+        }
+        if (isDuckDbsNull(text)) {
+            values.putNull();
         }
         String decoded = percentDecode(text);
         if (decoded == null || decoded.equals(NULL_FOLDER)) {

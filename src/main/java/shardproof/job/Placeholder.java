@@ -42,7 +42,7 @@ sealed interface Placeholder {
                 return null;
             }
             // Zeros that the pattern asks for are no part of the value.
-            boolean exact = column.type() == ColumnType.INT || FolderText.exactly(column.type(), text) != null;
+            boolean exact = column.type() == ColumnType.INT || FolderText.losesNothing(column.type(), text);
             return new PathMatch(-1, Map.of(column.name(), value), exact ? null : column.name());
         }
     }

@@ -62,6 +62,10 @@ class SourceFolderColumnsTest {
             'ab'::BLOB | bytes | ab | VERIFIED
             unhex('61ff') | bytes | a%5CxFF | VERIFIED
             'ab'::BLOB | bytes | ac | columns-differ
+            NULL::TEXT | string | NULL | VERIFIED
+            NULL::INT | int | NULL | VERIFIED
+            'NULL' | string | NULL | VERIFIED
+            NULL::TEXT | string | %4EULL | columns-differ
             """)
     void aFolderAgreesWithItsFileInAnyWritersSpelling(String value, String type, String folder, String outcome)
             throws IOException, SQLException {
@@ -79,6 +83,23 @@ class SourceFolderColumnsTest {
         site.write("arc/a.parquet", "SELECT 1 AS id, " + archived + "::INT AS version");
         site.describe("version: int", "path: 'src/version=2/shard={shard}/'", "path: arc/", "optional: [version]");
         assertThat(site.outcome()).isEqualTo(verdict);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            NULL | 'NULL' | value-invalid
+            null | 'null' | value-invalid
+            NULL | NULL::TEXT | value-invalid
+            %4EULL | 'NULL' | VERIFIED
+            __HIVE_DEFAULT_PARTITION__ | NULL::TEXT | VERIFIED
+            __HIVE_DEFAULT_PARTITION__ | 'NULL' | MISMATCH
+            """)
+    void aFolderThatEnginesReadInTwoWaysGivesNoValue(String folder, String archived, String outcome)
+            throws IOException, SQLException {
+        site.write("src/shard=0/v=" + folder + "/a.parquet", "SELECT 1 AS id");
+        site.write("arc/a.parquet", "SELECT 1 AS id, " + archived + " AS v");
+        site.describe("v: string");
+        assertThat(site.outcome()).isEqualTo(outcome);
     }
 
     @Test

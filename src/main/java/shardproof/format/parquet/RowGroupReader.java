@@ -4,18 +4,19 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static shardproof.format.RowReader.BATCH_ROWS;
 
+import com.google.common.primitives.Booleans;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.format.ColumnValues;
 import shardproof.format.FileFault;
 import shardproof.format.PathValues;
 import shardproof.format.RowReader;
+import shardproof.job.FolderText;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
 import shardproof.row.ColumnVector;
@@ -244,8 +245,11 @@ final class RowGroupReader implements RowReader.Batch {
         if (value != null && value.length == 0) {
             throw FileFault.of(
                             Code.VALUE_INVALID,
-                            "the file leaves it to a folder whose name cannot be read exactly as %s",
-                            column.typeText())
+                            "the file leaves it to a folder whose name cannot be read exactly as %s. If that name is"
+                                    + " NULL, which engines read in two ways, rename it to %s for NULL, or to %%4EULL"
+                                    + " for the text",
+                            column.typeText(),
+                            FolderText.NULL_FOLDER)
                     .inColumn(column.name());
         }
         return value;
@@ -260,13 +264,16 @@ final class RowGroupReader implements RowReader.Batch {
 
     private void checkFolder(String name, ColumnVector values) throws FileFault {
         byte[] encoded = requireNonNull(path.unbound().get(name));
+        boolean[] agrees = new boolean[size];
         ColumnVector expected = new ColumnVector(values.type(), 1);
         for (int at = 0; at < encoded.length; at += Encoding.length(encoded, at)) {
-            expected.clear();
             expected.repeat(Arrays.copyOfRange(encoded, at, at + Encoding.length(encoded, at)), 1);
-            if (IntStream.range(0, size).allMatch(row -> values.same(row, expected, 0))) {
-                return;
+            for (int row = 0; row < size; row++) {
+                agrees[row] |= values.same(row, expected, 0);
             }
+        }
+        if (!Booleans.contains(agrees, false)) {
+            return;
         }
         String cause = "a folder in the file's path is named after it, and a row holds another value than that folder.";
         if (!context.isArchive()) {
