@@ -1,13 +1,14 @@
 package shardproof.cli;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -45,29 +46,36 @@ final class ExplainCommand extends JobCommand {
     @Option(names = "--values", description = "Also print the values, which are customers' data.")
     private boolean values;
 
+    /** The advice is the shard's reason, which says which rows must be kept. */
+    private record Listed(
+            int shard, Offender offender, @Nullable String advice) {}
+
     @Override
     public Integer call() throws IOException {
         Job job = load().job();
         Map<String, String> key = canonicalKey(job);
-        Map<Integer, Offender> found = new TreeMap<>();
+        List<Listed> found = new ArrayList<>();
         try (Connection service = where.read()) {
             for (ShardStatus shard : service.status(job, scope.orAll(job)).shards()) {
                 StatusReport.offenders(service.withAllOffenders(job, shard)).stream()
                         .filter(offender ->
                                 offender.key().equals(key) || offender.key().equals(typedKey))
-                        .forEach(offender -> found.put(shard.shard(), offender));
+                        .forEach(offender -> found.add(new Listed(shard.shard(), offender, shard.reason())));
             }
         }
         if (found.isEmpty()) {
             throw new BadInputException("no MISMATCH shard lists this key; `offenders` prints those that are listed");
         }
-        for (Map.Entry<Integer, Offender> listed : found.entrySet()) {
-            Offender offender = listed.getValue();
-            say("Shard " + listed.getKey() + ": " + offender.kind().label() + ". " + meaning(offender.kind()));
+        for (Listed listed : found) {
+            Offender offender = listed.offender();
+            say("Shard " + listed.shard() + ": " + offender.kind().label() + ". " + meaning(offender.kind()));
             if (offender.archiveCopy() != null) {
                 say("At the verdict: " + StatusReport.detail(offender) + ".");
             }
-            explain(job, listed.getKey(), offender, RowCopy.find(job, offender));
+            if (listed.advice() != null) {
+                say("Before any repair in this shard: " + listed.advice() + ".");
+            }
+            explain(job, listed.shard(), offender, RowCopy.find(job, offender));
         }
         return ExitCode.OK;
     }

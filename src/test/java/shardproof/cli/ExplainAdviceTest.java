@@ -1,0 +1,42 @@
+package shardproof.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ExplainAdviceTest {
+    private SqlSite site;
+
+    @BeforeEach
+    void writeBothSides(@TempDir Path temporary) throws IOException, SQLException {
+        site = new SqlSite(temporary.toRealPath());
+        site.write("src/shard=0/a.parquet", "SELECT 1 AS id, 'old' AS body");
+        site.write("arc/a.parquet", "SELECT 1 AS id, 'old' AS body");
+        site.describe("body: string");
+    }
+
+    @Test
+    void anAlteredKeyOfAReleasedShardIsToBeKept() throws IOException, SQLException {
+        site.run("verify", site.job(), "--shard", 0, "--release").expect(0);
+
+        assertThat(explainAfterANewExport()).contains("altered", "so keep it");
+    }
+
+    @Test
+    void anyOtherMayBeRepaired() throws IOException, SQLException {
+        assertThat(explainAfterANewExport()).contains("altered").doesNotContain("keep");
+    }
+
+    private String explainAfterANewExport() throws IOException, SQLException {
+        Files.delete(site.root().resolve("src/shard=0/a.parquet"));
+        site.write("src/shard=0/b.parquet", "SELECT 1 AS id, 'new' AS body");
+        assertThat(site.outcome()).isEqualTo("MISMATCH");
+        return site.run("explain", site.job(), "id=1").expect(0).out();
+    }
+}
