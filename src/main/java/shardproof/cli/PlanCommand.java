@@ -8,14 +8,21 @@ import java.math.MathContext;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import shardproof.api.Request;
+import shardproof.api.ShardStatus;
+import shardproof.cli.client.Connection;
 import shardproof.cli.output.Text;
 import shardproof.common.BadInputException;
+import shardproof.job.Job;
 import shardproof.job.JobFile;
 import shardproof.job.ShardSet;
 import shardproof.store.Store;
@@ -24,7 +31,11 @@ import shardproof.survey.Plan;
 import shardproof.survey.Plan.Figure;
 import shardproof.survey.Planner;
 
-@Command(description = "Check a job against a sample, and estimate what verify will read and take.")
+@Command(
+        description = {
+            "Check a job against a sample, and estimate what verify will read and take.",
+            "Once sources have been released and deleted, give --state or --server, which know of the releases."
+        })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class PlanCommand extends Subcommand {
     private static final int SHOWN_PROBLEMS = 20;
@@ -45,6 +56,9 @@ final class PlanCommand extends Subcommand {
     @Option(names = "--cores", paramLabel = "N", description = "Worker cores to plan for (default: this machine's).")
     int cores = Runtime.getRuntime().availableProcessors();
 
+    @Mixin
+    private final ConnectionOptions where = new ConnectionOptions();
+
     @Override
     public Integer call() throws IOException {
         if (cores < 1) {
@@ -55,9 +69,10 @@ final class PlanCommand extends Subcommand {
         List<Integer> wanted = shards == null
                 ? file.job().shards()
                 : ShardSet.parse(shards, file.job().shardCount());
+        Set<Integer> released = released(file.job(), wanted);
         Plan plan;
         try (Store store = Stores.open()) {
-            plan = Planner.plan(file, wanted, store);
+            plan = Planner.plan(file, wanted, released, store);
         }
         PrintWriter out = out();
         out.println(file.job().name() + ", shards " + ShardSet.format(wanted));
@@ -66,7 +81,22 @@ final class PlanCommand extends Subcommand {
             printCost(out, plan);
         }
         printFindings(out, plan);
+        if (!where.given() && plan.sourceFallsShort()) {
+            out.println("If the missing source files were released and deleted, give --state or --server.");
+        }
         return plan.problems().isEmpty() ? ExitCode.OK : ExitCode.UNDECIDED;
+    }
+
+    private Set<Integer> released(Job job, List<Integer> wanted) throws IOException {
+        if (!where.given()) {
+            return Set.of();
+        }
+        try (Connection service = where.read()) {
+            return service.call(new Request.Status(job.name(), job, wanted, false)).shards().stream()
+                    .filter(shard -> Boolean.TRUE.equals(shard.released()))
+                    .map(ShardStatus::shard)
+                    .collect(Collectors.toSet());
+        }
     }
 
     private static void printSizes(PrintWriter out, Plan plan, boolean ranged) {

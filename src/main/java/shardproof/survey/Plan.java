@@ -8,8 +8,9 @@ import java.util.Map;
  *
  * @param problems what would keep a shard from its verdict
  * @param notes what is worth knowing besides
+ * @param sourceFallsShort whether a problem is that source files or rows are missing, as they are after a deletion
  */
-public record Plan(Side source, Side archive, List<String> problems, List<String> notes) {
+public record Plan(Side source, Side archive, List<String> problems, List<String> notes, boolean sourceFallsShort) {
     /**
      * One side's size and cost.
      *

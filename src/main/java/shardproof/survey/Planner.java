@@ -53,8 +53,11 @@ public final class Planner {
     private final Random random = Folders.repeatableRandom();
     private final Set<String> problems = new LinkedHashSet<>();
     private final List<String> notes = new ArrayList<>();
+    private final Set<Integer> released;
+    private boolean sourceFallsShort;
 
-    private Planner(JobFile file, Store store) {
+    private Planner(JobFile file, Set<Integer> released, Store store) {
+        this.released = released;
         job = file.job();
         layout = new Layout(job);
         trialScan = new TrialScan(job, layout, ShardRule.of(job, file.map()));
@@ -65,13 +68,15 @@ public final class Planner {
     /**
      * Looks at these shards' sources and the whole archive.
      *
+     * @param released the shards whose source files may be gone
      * @throws IOException if a store cannot be listed
      */
-    public static Plan plan(JobFile file, List<Integer> shards, Store store) throws IOException {
-        Planner planner = new Planner(file, store);
+    public static Plan plan(JobFile file, List<Integer> shards, Set<Integer> released, Store store) throws IOException {
+        Planner planner = new Planner(file, released, store);
         Plan.Side source = planner.source(shards);
         Plan.Side archive = planner.archive();
-        return new Plan(source, archive, List.copyOf(planner.problems), List.copyOf(planner.notes));
+        return new Plan(
+                source, archive, List.copyOf(planner.problems), List.copyOf(planner.notes), planner.sourceFallsShort);
     }
 
     private Plan.Side source(List<Integer> asked) throws IOException {
@@ -98,12 +103,21 @@ public final class Planner {
         if (all && !listed.exact()) {
             present.addAll(findFolders(absent(shards, present)).keySet());
         }
-        List<Integer> absent = absent(shards, present);
+        Map<Boolean, List<Integer>> byRelease =
+                absent(shards, present).stream().collect(Collectors.partitioningBy(released::contains));
+        List<Integer> deleted = byRelease.getOrDefault(true, List.of());
+        List<Integer> absent = byRelease.getOrDefault(false, List.of());
+        if (!deleted.isEmpty()) {
+            notes.add("Released and deleted: shards " + ShardSet.format(deleted) + ".");
+        }
         if (!absent.isEmpty()) {
+            sourceFallsShort = true;
             problems.add("No data file for shards %s; the first should be in %s"
                     .formatted(ShardSet.format(absent), layout.sourceFolder(absent.getFirst())));
         }
-        return withCounts(measure("source", tops, listed, Set.copyOf(shards)::contains), shards);
+        return withCounts(
+                measure("source", tops, listed, Set.copyOf(shards)::contains),
+                shards.stream().filter(shard -> !deleted.contains(shard)).toList());
     }
 
     /** A shard of which the database counted no row needs no file. */
@@ -129,7 +143,7 @@ public final class Planner {
         return folders;
     }
 
-    /** The database's counts are better than an estimate, and must equal an exact count. */
+    /** The database's counts are better than an estimate, and must equal an exact count, but for released files that are gone. */
     private Plan.Side withCounts(Plan.Side side, List<Integer> shards) {
         List<Long> counts = shards.stream()
                 .map(shard -> job.sources().get(shard).rows())
@@ -140,7 +154,14 @@ public final class Planner {
             return side;
         }
         long counted = counts.stream().mapToLong(Long::longValue).sum();
-        if (side.rows().exact() && side.rows().value() != counted) {
+        long unreleased = shards.stream()
+                .filter(shard -> !released.contains(shard))
+                .mapToLong(
+                        shard -> Objects.requireNonNull(job.sources().get(shard).rows()))
+                .sum();
+        if (side.rows().exact()
+                && (side.rows().value() < unreleased || side.rows().value() > counted)) {
+            sourceFallsShort |= side.rows().value() < unreleased;
             problems.add("The source holds %d rows, but source.rows gives %d."
                     .formatted(side.rows().value(), counted));
             return side;
@@ -148,7 +169,7 @@ public final class Planner {
         return new Plan.Side(
                 side.files(),
                 side.bytes(),
-                new Figure(counted, true),
+                unreleased == counted ? new Figure(counted, true) : side.rows(),
                 side.sampledFiles(),
                 side.sampledRows(),
                 side.sampledOutside(),

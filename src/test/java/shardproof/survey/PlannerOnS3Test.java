@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import javax.net.ServerSocketFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -123,7 +124,7 @@ class PlannerOnS3Test {
                     "AWS_SHARED_CREDENTIALS_FILE",
                     Files.createFile(folder.resolve("credentials")).toString());
             try (Store store = Stores.open(variables)) {
-                assertThat(Planner.plan(job, List.of(0), store).problems())
+                assertThat(Planner.plan(job, List.of(0), Set.of(), store).problems())
                         .singleElement()
                         .asString()
                         .contains("export_info_x.json", "FAILED");
@@ -133,7 +134,7 @@ class PlannerOnS3Test {
 
     private Plan plan() throws IOException {
         try (Store store = Stores.open(server.environment("http://127.0.0.1"))) {
-            return Planner.plan(job, List.of(0), store);
+            return Planner.plan(job, List.of(0), Set.of(), store);
         }
     }
 }
