@@ -65,6 +65,11 @@ public final class Locations {
         return PathPattern.escape(text);
     }
 
+    /** A column's name as it is written in a pattern's braces. */
+    public static String placeholder(String column) {
+        return NamePattern.spelling(column);
+    }
+
     private static String withSlash(String path) {
         return path.endsWith("/") ? path : path + "/";
     }

@@ -70,12 +70,20 @@ record NamePattern(String text, List<String> literals, List<Placeholder> placeho
         Column column = columns.stream()
                 .filter(candidate -> candidate.name().equals(name))
                 .findFirst()
+                .or(() -> columns.stream()
+                        .filter(candidate -> spelling(candidate.name()).equals(name))
+                        .findFirst())
                 .orElseThrow(() -> new BadInputException(
                         "{%s} is not {shard}, {*}, a column of the job, or an int column with a width as in {id:09}"
                                 .formatted(content)));
         require(width == 0 || column.type() == ColumnType.INT, "{%s}: only an int takes a width", content);
         require(!column.type().isNested(), "{%s}: a path cannot name a list, a map or a struct", content);
         return new Placeholder.Value(column, width);
+    }
+
+    /** How braces name a column. {@code {shard}} is a shard's number even in a job that has a column of that name. */
+    static String spelling(String column) {
+        return column.equals("shard") ? "column.shard" : column;
     }
 
     boolean hasWildcard() {
@@ -145,7 +153,7 @@ record NamePattern(String text, List<String> literals, List<Placeholder> placeho
             String value = name.substring(prefix.length());
             return column.type() == ColumnType.INT && !value.isEmpty() && DIGIT.matchesAllOf(value)
                     ? "%s, whose number is padded to %d digits; {%s:0%d} would fit it"
-                            .formatted(mismatch, Math.max(1, width), column.name(), value.length())
+                            .formatted(mismatch, Math.max(1, width), spelling(column.name()), value.length())
                     : "%s: its value is no %s".formatted(mismatch, column.typeText());
         }
         int equals = name.indexOf('=');

@@ -84,9 +84,9 @@ public final class EditRule {
 
     private static boolean passesOver(Job job, String column, String archivePath, SideSettings settings) {
         // A job's path never names an optional column, so a folder that held its values is passed over now.
-        String folder = "{" + column + "}";
+        String folder = "{" + Locations.placeholder(column);
         return job.archiveSettings().uncompared().contains(settings.nameInFiles(column))
-                || (archivePath.contains(folder)
+                || ((archivePath.contains(folder + "}") || archivePath.contains(folder + ":0"))
                         && Locations.overlap(Locations.topFolder(archivePath), Locations.topFolder(job.archivePath())));
     }
 

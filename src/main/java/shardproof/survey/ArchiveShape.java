@@ -63,7 +63,11 @@ record ArchiveShape(String pattern, List<String> columns) {
                     .map(type -> new Binding(level, type, evidence(level, type, source)))
                     .filter(binding -> binding.evidence() != Evidence.NONE)
                     .forEach(bindings::add);
-            if (level.word().equals("shard")) {
+            // Query engines take a column of that name from the folder, whatever the shards are.
+            boolean namesColumn = bindings.stream()
+                    .anyMatch(binding ->
+                            binding.level().depth() == level.depth() && binding.evidence() == Evidence.SAME_NAME);
+            if (level.word().equals("shard") && !namesColumn) {
                 placeholders.put(level.depth(), "{shard}");
             }
         }
@@ -75,8 +79,8 @@ record ArchiveShape(String pattern, List<String> columns) {
             String name = binding.column().name();
             if (!placeholders.containsKey(binding.level().depth())
                     && !columns.contains(name)
-                    && !name.matches("shard|\\*|.*[{}].*")) {
-                placeholders.put(binding.level().depth(), "{" + name + width(binding) + "}");
+                    && !name.matches("\\*|.*[{}].*")) {
+                placeholders.put(binding.level().depth(), "{" + Locations.placeholder(name) + width(binding) + "}");
                 columns.add(name);
             }
         }
