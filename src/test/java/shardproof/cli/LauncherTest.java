@@ -18,6 +18,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The real launcher and build script, around a one-class program and a stand-in for Maven that counts its calls. */
 @Tag("slow")
@@ -159,6 +161,24 @@ class LauncherTest {
         Result result = Result.of(launcher()).expect(70);
         assertThat(result.out()).isEmpty();
         assertThat(result.err()).contains("Broken.java: error", "the build failed");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SHARDPROOF_JAVA_OPTS,-Xmx8gb", "SHARDPROOF_JAVA_OPTS,-Xmx1k", "JAVA_TOOL_OPTIONS,-XX:+NoSuchFlag"})
+    void aJvmThatRefusesItsFlagsIsNoVerdict(String variable, String flag) throws Exception {
+        ProcessBuilder launcher = launcher("verify");
+        launcher.environment().put(variable, flag);
+        Result result = Result.of(launcher).expect(70);
+        assertThat(result.out()).isEmpty();
+        assertThat(result.err()).contains("the JVM does not start").containsAnyOf("heap", "NoSuchFlag");
+    }
+
+    @Test
+    void norIsOneThatHasNoRoom() throws Exception {
+        Result.of(launcher("--home")).expect(0);
+        ProcessBuilder launcher = launcher("verify");
+        launcher.command().addAll(0, List.of("bash", "-c", "ulimit -v 500000 && exec \"$@\"", "bash"));
+        assertThat(Result.of(launcher).expect(70).err()).contains("the JVM does not start");
     }
 
     private Path changeAndBuild(String content) throws Exception {
