@@ -5,12 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 @Tag("slow")
 class ReleaseArchiveTest {
+    private static final Pattern TOOL = Pattern.compile("(?<![.\\w])(scripts|tools)/[\\w-]+");
+
     @Test
     void runsTheMainJobOnAClusterOutsideTheCheckout(@TempDir Path root) throws Exception {
         String archive = Result.of(Result.process(Path.of("."), "scripts/package", root))
@@ -22,6 +27,13 @@ class ReleaseArchiveTest {
                 .expect(0);
         assertThat(home.resolve("docs/commands.md")).exists();
         assertThat(home.resolve("pom.xml")).doesNotExist();
+        for (String page : List.of("docs/walk-through.md", "docs/stores.md")) {
+            assertThat(TOOL.matcher(Files.readString(home.resolve(page)))
+                            .results()
+                            .map(MatchResult::group))
+                    .isNotEmpty()
+                    .allSatisfy(tool -> assertThat(home.resolve(tool)).isExecutable());
+        }
 
         Path temporary = Files.createDirectory(root.resolve("tmp"));
         ProcessBuilder demo = Result.process(root, home.resolve("shardproof"), "demo");
