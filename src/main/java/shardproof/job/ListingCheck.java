@@ -154,11 +154,15 @@ public final class ListingCheck {
         }
     }
 
-    /** The shards, or else the archive, whose rows could lie in a folder. No query engine reads a hidden one. */
+    /**
+     * The shards, or else the archive, whose rows could be lost in a folder. A shard's count of rows would show
+     * that, and no query engine reads a hidden folder of the archive.
+     */
     private List<Integer> readersOf(String folder, PathPattern archive) {
         if (!folder.startsWith(archive.root())) {
             return layout.sourceFolders().overlapping(folder).stream()
-                    .filter(shard -> !layout.skips(shard, folder))
+                    .filter(shard -> !layout.skips(shard, folder)
+                            && layout.job().sources().get(shard).rows() == null)
                     .boxed()
                     .toList();
         }

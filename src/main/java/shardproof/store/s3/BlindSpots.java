@@ -20,17 +20,22 @@ import shardproof.store.PathRange;
 final class BlindSpots {
     private static final int REQUESTS = 16;
 
-    /** Markers, and the names that Spark, Hive, Trino, DuckDB and Arrow make up for files. No writer names a folder so. */
+    /** Markers, and the names that writers make up for files. No writer names a folder so. */
     private static final Pattern NO_FOLDERS_NAME = Pattern.compile(String.join(
             "|",
             "|[_.].*|.*_\\$folder\\$",
-            "part-(?:[mr]-)?[0-9]{5}.*|(?:part|data)[-_.][0-9]+\\.parquet",
-            "[0-9]{6}_[0-9]+(?:_copy_[0-9]+)?|bucket_[0-9]{5}.*|[0-9]{8}_[0-9]{6}_[0-9]{5}_.*",
+            // Spark, Hadoop, Flink, Arrow, Dask, DuckDB and Snowflake
+            "part-(?:[mr]-)?[0-9]{5}.*|part-[0-9]+-[0-9]+|(?:part|data)[-_.][0-9]+\\.parquet|data(?:_[0-9]+){3}.*",
+            // Hive, Trino and Athena
+            "[0-9]{6}_[0-9]+(?:_.*)?|bucket_[0-9]{5}.*|[0-9]{8}_[0-9]{6}_[0-9]{5}_.*",
+            // Redshift and BigQuery
+            ".*[0-9]{4}_part_[0-9]+|(?:.*[^0-9])?0{6}[0-9]{6}",
             ".*\\p{XDigit}{8}(?:-?\\p{XDigit}{4}){3}-?\\p{XDigit}{12}.*"));
 
-    /** Spark and Hadoop give folders such names too, but leave a marker in them. */
+    /** A file's extension, or a draft's. Spark and Hadoop give folders such names too, but leave a marker in them. */
     private static final Pattern FILES_NAME =
-            Pattern.compile("(?i).*\\.(?:parquet|parq|pqt?|snappy|gz|gzip|zstd?|lz4|json|csv|txt|md|log)");
+            Pattern.compile("(?i).*\\.(?:parquet|parq|pqt?|snappy|gz|gzip|zstd?|lz4|json"
+                    + "|csv|txt|md|log|tmp|temp|part|partial|inprogress|_copying_|bak|old|lock)(?:[^a-z/][^/]*)?");
 
     /** It takes more than ten times as many to cut a folder short. With fewer, an unlisted key is merely new. */
     private static final int MANY_DELETED = 1000;

@@ -64,6 +64,10 @@ class BlindSpotsTest {
             src/a/shard=0/x.parquet src/a/shard=0/_SUCCESS src/a/shard=0/.x.crc src/a/shard=0/ src/a/shard=0_$folder$ | []
             src/a/README src/notes.txt src/LOGS src/a/shard=0/LOGS src/_started arc/ws=0/LOGS | []
             arc/ws=0/000000_0 arc/ws=0/20270107_101500_00001_abcde_1 arc/ws=0/part-00000 arc/ws=0/t.snappy.parquet | []
+            arc/ws=0/a.parquet.tmp -arc/ws=0/a.parquet.tmp arc/ws=0/b._COPYING_ -arc/ws=0/b._COPYING_ arc/ws=0/c.tmp-12 | []
+            arc/ws=0/0000_part_00 arc/ws=0/t-000000000007 arc/ws=0/part-0-1 arc/ws=0/data_0_1_0 arc/ws=0/000001_0_copy_2 | []
+            arc/ws=0/t.parquet/2024-01 | [-1]
+            src/a/shard=2/7/x.parquet src/a/shard=2/7 | []
             arc/ws=0/t.parquet -arc/ws=0/t.parquet arc/README -arc/README | []
             """)
     void minioHidesAFolderBehindAnObjectOfItsName(String keys, String refused) throws IOException {
@@ -148,8 +152,8 @@ class BlindSpotsTest {
                         name: j
                         columns: {ws: int}
                         key: [ws]
-                        shards: {count: 2, column: ws, rule: modulo}
-                        source: {path: '%1$ssrc/{*}/shard={shard}/', skip: [LOGS]}
+                        shards: {count: 3, column: ws, rule: modulo}
+                        source: {path: '%1$ssrc/{*}/shard={shard}/', skip: [LOGS], shards: {2: {rows: 1}}}
                         archive: {path: '%1$sarc/ws={ws}/', skip: [LOGS]}
                         """.formatted(bucket)))
                 .job());
