@@ -1,5 +1,6 @@
 package shardproof.cli;
 
+import com.google.common.base.Joiner;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -122,6 +123,12 @@ final class ExplainCommand extends JobCommand {
         if (found.omitted() > 0) {
             say("These files hold " + Text.count(found.omitted()) + " more copies, which were compared too.");
         }
+        found.outside()
+                .asMap()
+                .forEach(
+                        (file, rows) -> say(
+                                "Keep row " + Joiner.on(", ").join(rows) + " of " + file
+                                        + ": it has this key outside the job's range, is not compared, and may be another job's released row."));
         List<Integer> all = IntStream.range(0, job.columns().size()).boxed().toList();
         List<Integer> differing =
                 all.stream().filter(column -> RowCopy.differ(copies, column)).toList();

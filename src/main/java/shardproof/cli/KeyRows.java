@@ -5,37 +5,48 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 import shardproof.format.FileFault;
 import shardproof.format.RowReader;
+import shardproof.job.Job;
+import shardproof.job.RangeBounds;
 import shardproof.row.Column;
 import shardproof.row.Encoder;
 import shardproof.row.Values;
 
-/** Chooses the rows of one key from a whole file. */
+/** Chooses the rows of one key from a whole file, as far as they lie in the job's range. */
 final class KeyRows implements RowReader.RowChoice {
     private final List<Column> columns;
     private final Map<String, String> key;
+    private final @Nullable RangeBounds range;
     private final Encoder encoder = new Encoder();
     private final Queue<Long> numbers = new ArrayDeque<>();
+    private final List<Long> outside = new ArrayList<>();
     private long rowsBefore;
 
-    KeyRows(List<Column> columns, Map<String, String> key) {
-        this.columns = columns;
+    KeyRows(Job job, Map<String, String> key) {
+        columns = job.columns();
+        range = job.rangeBounds();
         this.key = key;
     }
 
     @Override
     public boolean needs(int column) {
-        return key.containsKey(columns.get(column).name());
+        return key.containsKey(columns.get(column).name()) || (range != null && range.column() == column);
     }
 
     @Override
     public int choose(RowReader.Batch batch, int[] wanted) throws FileFault {
         int count = 0;
         for (int row = 0; row < batch.size(); row++) {
-            if (hasKey(batch, row)) {
+            if (!hasKey(batch, row)) {
+                continue;
+            }
+            if (range == null || range.contains(value(batch, range.column(), row), 0)) {
                 wanted[count++] = row;
                 numbers.add(rowsBefore + row + 1);
+            } else {
+                outside.add(rowsBefore + row + 1);
             }
         }
         rowsBefore += batch.size();
@@ -45,6 +56,11 @@ final class KeyRows implements RowReader.RowChoice {
     /** The number in its file, from 1, of the next row that was chosen. */
     long nextNumber() {
         return numbers.remove();
+    }
+
+    /** The numbers of the key's rows that were passed over. */
+    List<Long> outsideTheRange() {
+        return outside;
     }
 
     List<byte[]> values(RowReader.Batch batch, int row) throws FileFault {

@@ -1,6 +1,8 @@
 package shardproof.cli;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -38,8 +40,9 @@ record RowCopy(String side, String file, long row, List<byte[]> values) {
      * The copies of a key in some files.
      *
      * @param omitted how many more there are. None of them differs in a column in which the {@code shown} agree.
+     * @param outside by file, the key's rows outside the job's range, which are not among the copies
      */
-    record Found(List<RowCopy> shown, long omitted) {}
+    record Found(List<RowCopy> shown, long omitted, ListMultimap<String, Long> outside) {}
 
     /** Whether the copies differ in a column. */
     static boolean differ(List<RowCopy> copies, int column) {
@@ -52,6 +55,7 @@ record RowCopy(String side, String file, long row, List<byte[]> values) {
     static Found find(Job job, Offender offender) throws IOException {
         var layout = new Layout(job);
         List<RowCopy> copies = new ArrayList<>();
+        ListMultimap<String, Long> outside = LinkedListMultimap.create();
         var omitted = new AtomicLong();
         try (Store stores = Stores.open();
                 var reader = new ParquetReader(job.columns())) {
@@ -67,7 +71,7 @@ record RowCopy(String side, String file, long row, List<byte[]> values) {
                     MemorySegment content = arena.allocate(file.size());
                     store.read(file, content);
                     // Only the key's rows are converted, since one outside the job's range need not fit its types.
-                    var rows = new KeyRows(job.columns(), offender.key());
+                    var rows = new KeyRows(job, offender.key());
                     reader.readAgain(
                             FileContent.of(content),
                             ReadOptions.of(job, data.owner()),
@@ -85,12 +89,13 @@ record RowCopy(String side, String file, long row, List<byte[]> values) {
                                     }
                                 }
                             });
+                    outside.putAll(path, rows.outsideTheRange());
                 } catch (FileFault fault) {
                     throw new IOException(path + ": " + fault.getMessage(), fault);
                 }
             }
         }
-        return new Found(copies, omitted.get());
+        return new Found(copies, omitted.get(), outside);
     }
 
     /** Whether the row differs in a column in which all the copies agree. */

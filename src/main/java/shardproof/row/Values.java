@@ -30,6 +30,10 @@ public final class Values {
     private static final int QUOTED_CHARACTERS = 63;
 
     private static final String FAR_SECONDS = " seconds from 1970";
+
+    /** The timestamps that are shown, but lie beyond the years that are parsed. */
+    private static final Pattern FAR_TIMESTAMP = Pattern.compile("[+-][0-9]{8,}-.*Z|.*" + FAR_SECONDS);
+
     private static final Pattern LIKE_AN_ESCAPE = Pattern.compile("\\\\(?=x(?:5c|[89a-f][0-9a-f]))");
 
     private Values() {}
@@ -71,7 +75,7 @@ public final class Values {
     public static String respell(ColumnType type, String text) {
         boolean shownOnly = type == ColumnType.STRING
                 || type == ColumnType.JSON
-                || (type == ColumnType.TIMESTAMP && text.endsWith(FAR_SECONDS));
+                || (type == ColumnType.TIMESTAMP && FAR_TIMESTAMP.matcher(text).matches());
         return shownOnly ? text : text(type, parse(type, text));
     }
 

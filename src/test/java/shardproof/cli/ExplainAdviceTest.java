@@ -33,6 +33,21 @@ class ExplainAdviceTest {
         assertThat(explainAfterANewExport()).contains("altered").doesNotContain("keep");
     }
 
+    @Test
+    void aCopyOutsideTheRangeIsToBeKeptAndIsNotCompared() throws IOException, SQLException {
+        site.write("src/shard=0/a.parquet", "SELECT 1 AS id, 2024 AS year, 5 AS n");
+        site.write("arc/a.parquet", "FROM (VALUES (1, 2024, 5), (1, 2023, 0.5), (1, 2024, 5)) t(id, year, n)");
+        site.describe(
+                "year: int, n: int", "path: 'src/shard={shard}/'", "path: arc/", "range: {column: year, from: 2024}");
+        assertThat(site.outcome()).isEqualTo("MISMATCH");
+
+        assertThat(site.run("explain", site.job(), "id=1").expect(0).out())
+                .containsPattern("archive +1 (?s:.*)archive +3 ")
+                .doesNotContainPattern("archive +2 ")
+                .containsPattern("Keep row 2 of .*arc/a.parquet: .*outside the job's range")
+                .contains("equal in every column");
+    }
+
     private String explainAfterANewExport() throws IOException, SQLException {
         Files.delete(site.root().resolve("src/shard=0/a.parquet"));
         site.write("src/shard=0/b.parquet", "SELECT 1 AS id, 'new' AS body");

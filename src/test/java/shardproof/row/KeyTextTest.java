@@ -39,6 +39,15 @@ class KeyTextTest {
         assertThat(Values.respell(ColumnType.TIMESTAMP, "1970-01-01 00:00:00")).isEqualTo(timestamp(0));
     }
 
+    @Test
+    void eachOfThoseTextsIsTakenBack() {
+        assertThat(LongStream.range(0, 63)
+                        .flatMap(bits -> LongStream.of(1L << bits, -1L << bits))
+                        .mapToObj(KeyTextTest::timestamp))
+                .allSatisfy(text ->
+                        assertThat(Values.respell(ColumnType.TIMESTAMP, text)).isEqualTo(text));
+    }
+
     private static String string(String latin1) {
         Encoder out = new Encoder();
         out.putBytes(ColumnType.STRING, latin1.getBytes(ISO_8859_1), 0, latin1.length());
