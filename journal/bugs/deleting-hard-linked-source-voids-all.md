@@ -1,4 +1,4 @@
-# Deleting a source file that the archive links voids the other shards (open)
+# Deleting a source file that the archive links voided the other shards
 
 **Found by** the tester of the deletion gate (a model).
 
@@ -6,8 +6,13 @@
 
 **Cause.** Removing one name of a file sets its change time, which is part of a local version.
 
-**Why it is open.** No fix was tried. Versions are stored in manifests, which certificates sign, so a file that is read again and found equal
-still gives another manifest. Leaving the change time out would miss a write whose modification time was set back. It fails safe:
-`verify` passes the shards again.
+**Fix.** If a listing differs from the verified archive only in the change times of files that share an inode with released ones, those files
+are read again. With the same SHA-256, the listing counts as the verified one. The manifest keeps the earlier versions.
 
-**Test.** `HardLinksTest`, which is expected to fail.
+**Wrong turns.** Leaving the change time out would miss a write whose modification time was set back.
+
+**Still open.** Under `archive.live`, such a deletion still voids the released shard itself, and any other whose rows that file holds.
+
+**Cost.** One more read of each such file, and a pass over the changed pages at each later listing.
+
+**Test.** `HardLinksTest`

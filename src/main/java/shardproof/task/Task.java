@@ -278,6 +278,14 @@ public sealed interface Task<R extends Result> {
             implements Task<Result.Recognized> {}
 
     /**
+     * Finds whether a listing differs from an archive's node only in hard links of {@code released} files.
+     *
+     * @param now in the order of the node's pages
+     */
+    @JsonTypeName("unlinked")
+    record Unlinked(String node, List<Files> now, List<Page> released) implements Task<Result.Recognized> {}
+
+    /**
      * Asks the store when the shards' files expire, from every {@code parts}th page of an archive's node. Part 0 also
      * requires that the folders above both sides may be listed.
      */

@@ -8,8 +8,11 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import shardproof.job.Layout;
 import shardproof.manifest.FileEntry;
 import shardproof.store.StoredFile;
@@ -62,6 +65,20 @@ final class FileIdentities {
             return Files.getAttribute(Path.of(entry.path()), "unix:nlink").equals(1);
         } catch (NoSuchFileException e) {
             return false;
+        }
+    }
+
+    /** Whether the very file that was listed has been changed since, as by the deletion of its other name. */
+    static boolean changedSince(FileEntry entry) throws IOException {
+        try {
+            Map<String, Object> now = Files.readAttributes(Path.of(entry.path()), "unix:ino,ctime");
+            return LocalVersion.of(entry.file())
+                    .filter(then -> Long.valueOf(then.inode()).equals(now.get("ino"))
+                            && !FileTime.from(then.changedNanos(), TimeUnit.NANOSECONDS)
+                                    .equals(now.get("ctime")))
+                    .isPresent();
+        } catch (NoSuchFileException e) {
+            return true;
         }
     }
 

@@ -209,7 +209,7 @@ record SameFiles(TaskContext context, Manifests manifests) {
         return index >= 0
                 && switch (task.by()) {
                     case CONTENT, SERVED_FILE -> true;
-                    case LOCAL_VERSION -> FileIdentities.hasOneName(entry);
+                    case LOCAL_VERSION -> FileIdentities.hasOneName(entry) && !FileIdentities.changedSince(entry);
                     case SAME_FILE -> isAsOld(entry, earlier, index) && FileIdentities.hasOneName(entry);
                 };
     }

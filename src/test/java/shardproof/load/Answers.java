@@ -99,7 +99,7 @@ record Answers(Estate estate, Set<Integer> damaged) {
             case Task.CrossCheck _ -> new Result.Contradicted(List.of(), null, List.of());
             case Task.Survey _ -> new Result.Surveyed(List.of(), List.of());
             case Task.Look task -> new Result.Seen(Set.copyOf(task.signs()), Set.of(), Map.of());
-            case Task.Recognize _, Task.Remains _ -> new Result.Recognized(List.of(), false);
+            case Task.Recognize _, Task.Remains _, Task.Unlinked _ -> new Result.Recognized(List.of(), false);
             case Task.Expiry _ -> new Result.Expiries(Map.of(), null);
             case Task.Identify _ -> new Result.Identified(List.of(), null);
             case Task.Match _ -> throw new UnsupportedOperationException("the load loses no manifest");

@@ -122,8 +122,13 @@ record Costs(Answers answers, double compression) {
                 int objects = task.source().size() + task.archive().size();
                 yield onScratch(2L * objects, (long) objects * SHARD_SUMMARY_BYTES);
             }
-            case Task.Look _, Task.Survey _, Task.CrossCheck _, Task.Redigest _, Task.Recognize _, Task.Remains _ ->
-                onObjects(1, 0);
+            case Task.Look _,
+                    Task.Survey _,
+                    Task.CrossCheck _,
+                    Task.Redigest _,
+                    Task.Recognize _,
+                    Task.Remains _,
+                    Task.Unlinked _ -> onObjects(1, 0);
             case Task.Collect task -> onObjects(2L * task.leads().size(), 0);
             case Task.Reread _, Task.WritePages _, Task.Decode _ -> onObjects(1, 0);
             case Task.Join task ->

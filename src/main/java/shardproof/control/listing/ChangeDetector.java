@@ -173,9 +173,11 @@ public final class ChangeDetector {
                 listed.chunks, listed.digests, listed.refusals(), scope.sources(), session.state(), Map.of(), null);
         List<Integer> shards = scope.sources() ? session.job.shards() : List.of();
         Map<Integer, String> causes = new TreeMap<>();
+        CompletableFuture<Digest> counts = new LinkedArchive(session, listing).digest();
         CompletableFuture<Optional<Command.LiveArchive>> archive = session.job.live()
                 ? readLive(listing, scope, causes)
-                : explainArchive(listing, causes).thenApply(explained -> Optional.empty());
+                : counts.thenCompose(files -> explainArchive(listing, files, causes))
+                        .thenApply(explained -> Optional.empty());
         Command.Stamp stamp = session.environment.stamp(by);
         CompletableFuture<Command.Observe> observed = Futures.each(shards, shard -> sourceFiles(listing, shard, causes))
                 .thenCombine(
@@ -183,7 +185,7 @@ public final class ChangeDetector {
                         (sources, live) -> new Command.Observe(
                                 session.job.name(),
                                 session.revision,
-                                listing.digest(FileRole.ARCHIVE),
+                                counts.join(),
                                 scope.sources() ? sources : null,
                                 scope.sources()
                                         ? shards.stream()
@@ -254,11 +256,9 @@ public final class ChangeDetector {
                 : explain(standing.manifest(), listing, shard, causes).thenApply(explained -> listed);
     }
 
-    private CompletableFuture<Void> explainArchive(ListingSnapshot listing, Map<Integer, String> causes) {
+    private CompletableFuture<Void> explainArchive(ListingSnapshot listing, Digest files, Map<Integer, String> causes) {
         List<Decision.Basis> standing = listing.state().standing();
-        return standing.isEmpty()
-                        || listing.digest(FileRole.ARCHIVE)
-                                .equals(listing.state().archiveFiles())
+        return standing.isEmpty() || files.equals(listing.state().archiveFiles())
                 ? Futures.done()
                 : explain(standing.getFirst().archiveNode(), listing, FileRole.ARCHIVE, causes);
     }
