@@ -1,6 +1,8 @@
 package shardproof.row;
 
 import java.util.Arrays;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 import java.util.stream.IntStream;
 
 /**
@@ -119,6 +121,11 @@ public final class ColumnVector extends ValueWriter {
         forget();
         copies.clear();
         data = copies.array();
+    }
+
+    /** Tells the listener how many bytes the copies need, before more memory is taken for them. It may throw. */
+    public void beforeGrowth(@Nullable IntConsumer listener) {
+        copies.beforeGrowth(listener);
     }
 
     /** As {@link #clear}, and lets go of a large array of copies. */

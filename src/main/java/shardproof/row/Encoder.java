@@ -5,6 +5,7 @@ import static shardproof.row.Encoding.INT;
 import static shardproof.row.Encoding.LONG;
 
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A growing buffer of canonical values, one after another. */
@@ -20,6 +21,7 @@ public final class Encoder extends ValueWriter {
 
     private int depth;
     private @Nullable MapEntries mapEntries;
+    private @Nullable IntConsumer beforeGrowth;
 
     public Encoder() {
         this(new byte[64]);
@@ -33,6 +35,10 @@ public final class Encoder extends ValueWriter {
     /** The buffer, valid until the next write. */
     public byte[] array() {
         return bytes;
+    }
+
+    void beforeGrowth(@Nullable IntConsumer listener) {
+        beforeGrowth = listener;
     }
 
     public int size() {
@@ -137,9 +143,16 @@ public final class Encoder extends ValueWriter {
         int start = size;
         int needed = Math.addExact(start + ColumnVector.SLACK_BYTES, length);
         if (needed > bytes.length) {
-            bytes = Arrays.copyOf(bytes, Math.max(needed, bytes.length + (bytes.length >> 1)));
+            grow(needed);
         }
         size = start + length;
         return start;
+    }
+
+    private void grow(int needed) {
+        if (beforeGrowth != null) {
+            beforeGrowth.accept(needed);
+        }
+        bytes = Arrays.copyOf(bytes, Math.max(needed, bytes.length + (bytes.length >> 1)));
     }
 }

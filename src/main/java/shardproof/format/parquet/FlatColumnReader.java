@@ -40,7 +40,7 @@ final class FlatColumnReader implements ColumnReader {
     private final ReadContext context;
     private final ColumnType type;
     private final ChunkReader chunk;
-    private final Memory.Share copies;
+    private final Memory.Copies copies;
     private final Memory.Share convertedShare;
     private ColumnVector converted;
     private Object dictionaryIdentity = new Object();
@@ -56,7 +56,7 @@ final class FlatColumnReader implements ColumnReader {
         this.context = context;
         this.type = type;
         chunk = new ChunkReader(context, true);
-        copies = context.memory.new Share();
+        copies = context.memory.new Copies();
         convertedShare = context.memory.new Share();
         converted = new ColumnVector(type, 0);
     }
@@ -134,7 +134,6 @@ final class FlatColumnReader implements ColumnReader {
                     convert(values, count, present, out);
                 }
             }
-            copies.resize(2L * out.copiedBytes());
         }
         row += rows;
         return way == Lookup.SHARED
@@ -216,7 +215,7 @@ final class FlatColumnReader implements ColumnReader {
     private void convert(StoredValues values, int count, int[] present, ColumnVector out) throws FileFault {
         ColumnPlan.Flat conversions = requireNonNull(plan);
         try {
-            conversions.conversion().convert(values, count, out);
+            copies.convert(conversions.conversion(), values, count, out);
         } catch (InvalidValueException strict) {
             FileFault fault = new FileFault(Code.VALUE_INVALID, String.valueOf(strict.getMessage()))
                     .inColumn(name(), row + present[out.size()]);
@@ -225,7 +224,7 @@ final class FlatColumnReader implements ColumnReader {
             }
             try {
                 out.clear();
-                conversions.lenient().convert(values, count, out);
+                copies.convert(conversions.lenient(), values, count, out);
             } catch (InvalidValueException _) {
                 throw fault;
             }
@@ -233,9 +232,9 @@ final class FlatColumnReader implements ColumnReader {
         }
     }
 
-    private boolean tryConvert(StoredValues values, int count, ColumnVector out) {
+    private boolean tryConvert(StoredValues values, int count, ColumnVector out) throws FileFault {
         try {
-            requireNonNull(plan).conversion().convert(values, count, out);
+            copies.convert(requireNonNull(plan).conversion(), values, count, out);
             return true;
         } catch (InvalidValueException e) {
             return false;

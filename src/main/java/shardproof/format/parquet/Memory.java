@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
 import shardproof.format.codec.Codecs;
@@ -137,6 +138,37 @@ final class Memory implements AutoCloseable {
             requestedBytes -= requested;
             requested = 0;
             listed = false;
+        }
+    }
+
+    /** The values that a conversion has copied. They are counted as they grow, since parsed text can take many times its size. */
+    final class Copies extends Share {
+        private final IntConsumer count = bytes -> {
+            try {
+                resize(2L * bytes);
+            } catch (FileFault fault) {
+                throw new NoRoom(fault);
+            }
+        };
+
+        void convert(Conversion conversion, StoredValues values, int rows, ColumnVector out) throws FileFault {
+            out.beforeGrowth(count);
+            try {
+                conversion.convert(values, rows, out);
+            } catch (NoRoom e) {
+                throw e.fault;
+            } finally {
+                out.beforeGrowth(null);
+            }
+            resize(2L * out.copiedBytes());
+        }
+    }
+
+    private static final class NoRoom extends RuntimeException {
+        final transient FileFault fault;
+
+        NoRoom(FileFault fault) {
+            this.fault = fault;
         }
     }
 

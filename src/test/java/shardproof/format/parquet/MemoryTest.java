@@ -3,8 +3,11 @@ package shardproof.format.parquet;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.sun.management.ThreadMXBean;
 import java.lang.foreign.MemorySegment;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -40,6 +43,7 @@ import shardproof.format.Tables;
 import shardproof.format.TestColumn;
 import shardproof.format.TestFile;
 import shardproof.row.Column;
+import shardproof.row.ColumnType;
 
 @Tag("slow")
 @Timeout(value = 2, unit = MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -109,6 +113,29 @@ class MemoryTest {
             assertThatThrownBy(() -> Tables.batches(reader, file, batch -> batch.column(0)))
                     .isInstanceOfSatisfying(
                             FileFault.class, fault -> assertThat(fault.code()).isEqualTo(Code.FILE_OVER_LIMIT));
+        }
+    }
+
+    @Test
+    void aJsonbValueThatOutgrowsTheHeapIsRefusedBeforeItTakesTheMemory() throws Exception {
+        MemorySegment file = new TestFile(TestColumn.text("v", "[" + "1,".repeat(2_000_000) + "1]")).segment();
+        List<Column> columns = List.of(new Column("v", ColumnType.JSONB));
+        try (RowReader ample = new ParquetReader(columns, new MemoryBudget(16L * HEAP_BYTES))) {
+            Tables.batches(
+                    ample,
+                    file,
+                    batch -> assertThat(batch.column(0).copiedBytes()).isGreaterThan(HEAP_BYTES));
+        }
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        try (RowReader reader = new ParquetReader(columns, new MemoryBudget(HEAP_BYTES))) {
+            long before = threads.getCurrentThreadAllocatedBytes();
+
+            FileFault fault = catchThrowableOfType(
+                    FileFault.class, () -> Tables.batches(reader, file, batch -> batch.column(0)));
+
+            assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(2L * HEAP_BYTES);
+            assertThat(fault.code()).isEqualTo(Code.FILE_OVER_LIMIT);
+            assertThat(fault.liesInFile()).isFalse();
         }
     }
 
