@@ -35,6 +35,9 @@ public final class Summary {
     /** A file with more cells than this would be read again for nearly any choice of buckets. */
     private static final int MANY_CELLS = 1024;
 
+    /** Files with fewer cells than that keep their digests, whatever their size, until a chunk has so many bytes of them. */
+    private static final long CHUNK_DIGEST_BYTES = 4 << 20;
+
     /** The most memory that a row takes in a table that is not yet full. */
     private static final int ROW_BYTES = 32;
 
@@ -59,6 +62,7 @@ public final class Summary {
     private final BitSet fileShards = new BitSet();
     private final Set<MisplacedKey> fileMisplaced = new LinkedHashSet<>();
     private int misplacedRoom = MOST_MISPLACED_KEYS;
+    private long digestRoomBytes = CHUNK_DIGEST_BYTES;
     private int fileDigests;
     private int tableBits;
     private int occupiedShards;
@@ -118,7 +122,7 @@ public final class Summary {
 
     /** Begins a file. If it {@code mayFail} halfway, all its cells are tracked, so that its rows can be subtracted. */
     public void beginFile(long bytes, boolean mayFail) {
-        fileDigests = Math.clamp(bytes / FILE_BYTES_PER_DIGEST, FEW_CELLS, Integer.MAX_VALUE);
+        fileDigests = Math.clamp(bytes / FILE_BYTES_PER_DIGEST, digestRoomBytes > 0 ? MANY_CELLS : FEW_CELLS, Integer.MAX_VALUE);
         digests.beginFile(mayFail ? Integer.MAX_VALUE : Math.max(fileDigests, MANY_CELLS));
         fileShards.clear();
         fileMisplaced.clear();
@@ -154,6 +158,7 @@ public final class Summary {
 
     public FileRecord endFile(int serial, boolean sound, BlockChecksums checksums, @Nullable Refusal deferredFault) {
         FileCells cells = digests.endFile(sound ? fileDigests : Integer.MAX_VALUE, MANY_CELLS);
+        digestRoomBytes -= cells.stored().remaining();
         fileMisplaced.forEach(key -> shard(key.shard()).note(key));
         return new FileRecord(
                 serial,
@@ -200,6 +205,7 @@ public final class Summary {
             file.shards().forEach(remaining::set);
             file.misplaced().forEach(key -> shard(key.shard()).note(key));
             misplacedRoom -= file.misplaced().size();
+            digestRoomBytes -= file.cells().stored().remaining();
         }
         for (FileRecord file : removed) {
             digests.add(file.cells().stored(), true);
