@@ -2,10 +2,19 @@
 
 **Found by** the tester of the operator's tools (a model).
 
-**How it shows.** One job was restored. Another was then verified and forgotten, and its manifests stayed in the work store.
+**How it showed.** One job was restored. Another was then verified and forgotten, and its manifests stayed in the work store.
 
-**Cause.** `EvidenceRemoval` gives up if any job is marked as restored, and that mark is never cleared.
+**Cause.** `EvidenceRemoval` gave up if any job was marked as restored, and that mark is never cleared. It also kept its candidates only in memory, so they stayed for good
+whenever another job had a run, the store failed or the leader changed.
 
-**Open.** No fix has been tried.
+**Fix.** At the end of the first run or `forget` after a restore or a recovery, the leader lists all evidence once. What is on that list stays for good, since a lost release may have those very
+pages. Later evidence is removed as usual. Candidates are written to a list too, and any later run that ends while no other is under way removes them. The lists lie in
+`evidence/lists/`, and the ledger holds their names (`EvidenceLists`), so they roll back with it. A lost list is made again, or if it held candidates, costs only room.
 
-**Test.** The story `manifests_stay_after_restore` in `tools/known_bugs`, which is expected to fail.
+**Rejected.** Sparing by age: a job with the same files writes a lost release's page again, which makes it young. Marking each release in the work store: those of 0.5.0 have no mark.
+
+**Cost.** Three commands of format 4, and one listing of `evidence/` for each restore.
+
+**Left.** Shard maps, pages of deletable files and nodes of an abandoned round are never removed, and neither is what the first run after a restore writes. Killed processes leave `deflate*.tmp`.
+
+**Tests.** `EvidenceRemovalTest`.

@@ -2,30 +2,8 @@
 
 import os
 import shutil
-from pathlib import Path
 
-from story import STATE, bundle, equal_sides, expect, job, put, release_and_delete, require, rows, run, verify
-
-
-def manifests_stay_after_restore(trigger: bool) -> None:
-    """`forget` removes a job's manifests, also after another job was restored."""
-    equal_sides()
-    job()
-    expect(0, verify())
-    release_and_delete(0)
-    expect(0, bundle("job.zip"))
-    if trigger:
-        shutil.rmtree("state")
-        expect(0, run("restore", "--bundle", "job.zip", *STATE))
-    expect(0, verify())
-    before = _nodes()
-    put("src2/shard=0/part.parquet", rows(0, range(50, 53)))
-    put("arc2/ws=0/part.parquet", rows(0, range(50, 53)))
-    job("trial", "src2/shard={shard}/", "arc2/ws={ws}/", shards=1)
-    expect(0, verify("trial.yaml"))
-    expect(0, run("forget", "trial.yaml", *STATE))
-    expect(0, verify())
-    require(_nodes() <= before, f"{len(_nodes() - before)} manifest nodes of the forgotten job stay")
+from story import STATE, equal_sides, expect, job, release_and_delete, require, run, verify
 
 
 def rollback_with_witness_forgets_release(trigger: bool) -> None:
@@ -53,11 +31,4 @@ def rollback_with_witness_forgets_release(trigger: bool) -> None:
     assert reply.returncode in (1, 3), reply
 
 
-def _nodes() -> set[str]:
-    return {file.name for file in Path("state/work/evidence").rglob("*") if file.is_file()}
-
-
-STORIES = [
-    manifests_stay_after_restore,
-    rollback_with_witness_forgets_release,
-]
+STORIES = [rollback_with_witness_forgets_release]

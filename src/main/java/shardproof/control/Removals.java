@@ -32,8 +32,9 @@ record Removals(Environment environment, Ledger ledger, Log log, Alarms alarms) 
         return append(Entry.of(new Command.Remove(job))
                         .about(before.context().id())
                         .answering(request))
-                .thenCompose(removed -> sweep(job, !before.runs().isEmpty()))
-                .thenCompose(swept -> manifests.run());
+                .thenCompose(removed -> manifests.note())
+                .thenCompose(noted -> sweep(job, !before.runs().isEmpty()))
+                .thenCompose(swept -> manifests.removeNoted());
     }
 
     /**

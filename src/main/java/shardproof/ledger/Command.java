@@ -69,6 +69,19 @@ public sealed interface Command {
     @JsonTypeName("Swept")
     record Swept(String jobId) implements Command {}
 
+    /** Changes the {@link EvidenceLists}. */
+    sealed interface OfEvidence extends Command {}
+
+    /** Does nothing unless the list was begun after the last of the ledger's {@code doubts}. */
+    @JsonTypeName("NoteInherited")
+    record NoteInherited(String list, long doubts) implements OfEvidence {}
+
+    @JsonTypeName("NoteUnused")
+    record NoteUnused(String list) implements OfEvidence {}
+
+    @JsonTypeName("UnusedRemoved")
+    record UnusedRemoved(List<String> lists) implements OfEvidence {}
+
     /** Ends the runs of those of the jobs that are kept. */
     @JsonTypeName("Cancel")
     record Cancel(List<String> jobs, String note) implements Command {}

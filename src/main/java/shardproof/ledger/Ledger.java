@@ -67,6 +67,8 @@ public final class Ledger implements Machine {
     /** What the removed jobs had certified. Those sources may be gone. */
     private final List<Clearance> bequeathed = new ArrayList<>();
 
+    private EvidenceLists evidenceLists = EvidenceLists.NONE;
+
     private Deliveries deliveries = new Deliveries(Deliveries.Stored.NONE);
     private @Nullable Deployment deployment;
     private boolean restored;
@@ -100,7 +102,8 @@ public final class Ledger implements Machine {
             @Nullable List<String> removed,
             @Nullable Map<String, String> unswept,
             Deliveries.@Nullable Stored deliveries,
-            @Nullable List<Clearance> bequeathed) {}
+            @Nullable List<Clearance> bequeathed,
+            @Nullable EvidenceLists evidenceLists) {}
 
     public static byte[] encode(Command command) {
         return Entry.of(command).encode();
@@ -187,6 +190,7 @@ public final class Ledger implements Machine {
         unswept.putAll(Objects.requireNonNullElse(snapshot.unswept(), Map.of()));
         bequeathed.addAll(Objects.requireNonNullElse(snapshot.bequeathed(), List.of()));
         deliveries = new Deliveries(Objects.requireNonNullElse(snapshot.deliveries(), Deliveries.Stored.NONE));
+        evidenceLists = Objects.requireNonNullElse(snapshot.evidenceLists(), EvidenceLists.NONE);
     }
 
     @Override
@@ -236,6 +240,10 @@ public final class Ledger implements Machine {
     /** What the removed jobs had certified. Those sources may be gone. */
     public synchronized List<Clearance> bequeathed() {
         return List.copyOf(bequeathed);
+    }
+
+    public synchronized EvidenceLists evidenceLists() {
+        return evidenceLists;
     }
 
     /** Whether a job of this name has been removed, and none is kept now. */
@@ -371,6 +379,7 @@ public final class Ledger implements Machine {
             }
             case Command.Restore command -> restore(command, version);
             case Command.Remove command -> remove(command.job(), version);
+            case Command.OfEvidence command -> evidenceLists = evidenceLists.apply(command);
             case Command.Swept command -> unswept.remove(command.jobId());
             case Command.Cancel command ->
                 command.jobs().stream()
@@ -380,6 +389,7 @@ public final class Ledger implements Machine {
             case Command.DiscardParts _ -> deliveries.discardUnfinished();
             case Command.DoubtHistory command -> {
                 restored = true;
+                evidenceLists = evidenceLists.doubted(version);
                 for (JobLedger job : jobs.values()) {
                     job.doubtHistory(version);
                     job.adviseKeeping("the ledger may lack a release, since " + command.cause());
@@ -578,6 +588,7 @@ public final class Ledger implements Machine {
 
     private void markRestored(Command.Stamp stamp, int version) {
         restored = true;
+        evidenceLists = evidenceLists.doubted(version);
         jobs.values().forEach(job -> job.markRestored(stamp, version));
     }
 
@@ -608,7 +619,8 @@ public final class Ledger implements Machine {
                 List.copyOf(removed),
                 new TreeMap<>(unswept),
                 deliveries.stored(),
-                List.copyOf(bequeathed));
+                List.copyOf(bequeathed),
+                evidenceLists);
     }
 
     private static void write(Snapshot snapshot, OutputStream out) {

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import shardproof.common.Sha256;
 import shardproof.store.PathRange;
@@ -17,6 +18,7 @@ import shardproof.store.Store;
 /** The durable area of the work store: manifest nodes and shard maps, each named by its SHA-256. */
 public final class EvidenceStore {
     private static final String SET_ASIDE = "removing/";
+    private static final String LISTS = "lists/";
     private static final Pattern CLUSTER = Pattern.compile("/log-([0-9a-f-]{36})[^/]*/[^/]+$");
 
     private final Store store;
@@ -82,6 +84,40 @@ public final class EvidenceStore {
     /** Deletes the copy that {@link #setAside} made, and returns the name. */
     public String dropCopy(String name, String removal) throws IOException {
         store.delete(copyOf(name, removal));
+        return name;
+    }
+
+    /** Hands over the name of every object. */
+    public void forEachName(Consumer<String> visitor) throws IOException {
+        store.listing().visit(folder, PathRange.ALL, file -> {
+            String name = file.path().substring(folder.length());
+            if (Sha256.isHex(name)) {
+                visitor.accept(name);
+            }
+            return true;
+        });
+    }
+
+    /** Stores a list of objects under a name of its own, which an {@code id} that is never used again ends. */
+    public String putList(byte[] content, String id) throws IOException {
+        String name = Sha256.hex(content) + "." + id;
+        writer.write(folder + LISTS + name, MemorySegment.ofArray(content), Store.Durability.SYNCED);
+        return name;
+    }
+
+    /** Empty if the list is absent or damaged. */
+    public Optional<byte[]> findList(String name) throws IOException {
+        try {
+            return Optional.of(store.read(folder + LISTS + name))
+                    .filter(content -> name.startsWith(Sha256.hex(content)));
+        } catch (NoSuchFileException e) {
+            return Optional.empty();
+        }
+    }
+
+    /** Returns the name. */
+    public String deleteList(String name) throws IOException {
+        store.delete(folder + LISTS + name);
         return name;
     }
 

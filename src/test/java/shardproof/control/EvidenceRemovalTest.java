@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static shardproof.control.Site.verdicts;
@@ -33,6 +34,8 @@ import shardproof.manifest.Manifest;
 @Timeout(120)
 class EvidenceRemovalTest extends OnSite {
     private static final String EVIDENCE = "state/work/evidence";
+
+    private static final Command RECOVER = new Command.Recover("test", new Command.Stamp("test", "2026-01-01T00:00:00Z"));
 
     /** A shard's history holds 50 verdicts and their voids. */
     private static final int GENERATIONS = 53;
@@ -87,7 +90,8 @@ class EvidenceRemovalTest extends OnSite {
         site.store.once(WatchedStore.Moment.BEFORE_DELETE, "/evidence/", 9, () -> site.verifyAndRelease());
         if (dies) {
             var closed = new CompletableFuture<Void>();
-            site.store.once(WatchedStore.Moment.BEFORE_DELETE, "/evidence/", 12, () -> {
+            // The run in between deletes the list of what was unused, and three pages follow.
+            site.store.once(WatchedStore.Moment.BEFORE_DELETE, "/evidence/", 13, () -> {
                 site.close();
                 closed.complete(null);
                 throw new IOException("the process has died");
@@ -109,9 +113,78 @@ class EvidenceRemovalTest extends OnSite {
     void nothingGoesAfterARecoveryWhichMayHaveLostARelease() throws IOException {
         site.verify();
         Set<String> before = stored();
-        site.append(new Command.Recover("test", new Command.Stamp("test", "2026-01-01T00:00:00Z")));
+        site.append(RECOVER);
         site.call(new Request.Forget("notes"));
         assertThat(stored()).isEqualTo(before);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void afterARecoveryOnlyLaterEvidenceGoesThoughALostReleaseHadTheSameFiles(boolean listLost) throws IOException {
+        loseARelease();
+        Set<String> released = stored();
+        site.verify();
+        Set<String> inherited = stored();
+        if (listLost) {
+            site.delete(EVIDENCE + "/lists");
+        }
+        site.writeBoth(1, Row.range(1, 1, 20));
+        site.verify();
+        Set<String> all = stored();
+
+        site.call(new Request.Forget("notes"));
+
+        assertThat(all).hasSizeGreaterThan(inherited.size());
+        assertThat(stored()).containsAll(released).isEqualTo(listLost ? all : inherited);
+    }
+
+    @Test
+    void aSecondRecoverySparesWhatCameAfterTheFirst() throws IOException {
+        site.append(RECOVER);
+        site.verify();
+        site.writeBoth(1, Row.range(1, 1, 20));
+        site.verify();
+        Set<String> before = stored();
+        site.append(RECOVER);
+
+        site.call(new Request.Forget("notes"));
+
+        assertThat(stored()).isEqualTo(before);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRemovalThatBrokeOffIsFinishedByALaterRunUnlessTheLedgerWasRecovered(boolean recovered) throws IOException {
+        site.verify();
+        Set<String> before = stored();
+        site.store.always(WatchedStore.Moment.BEFORE_EVIDENCE_READ, "/evidence/", () -> {
+            throw new IOException("the store is down");
+        });
+        site.call(new Request.Forget("notes"));
+        site.store.behave();
+        assertThat(stored()).isEqualTo(before);
+        site.close();
+        if (recovered) {
+            site.append(RECOVER);
+        }
+
+        site.writeBoth(1, Row.range(1, 1, 20));
+        site.verifyAndRelease();
+
+        assertThat(before).anyMatch(inHistory()::contains).anyMatch(not(inHistory()::contains));
+        assertThat(stored()).isEqualTo(recovered ? Sets.union(before, inHistory()) : inHistory());
+    }
+
+    /** Leaves a recovered ledger without any job, beside the manifests of a release. */
+    private void loseARelease() throws IOException {
+        site.verifyAndRelease();
+        site.close();
+        site.move(EVIDENCE, "kept");
+        site.delete("state");
+        site.call(new Request.ImportNode(new byte[] {1}));
+        site.delete(EVIDENCE);
+        site.move("kept", EVIDENCE);
+        site.append(RECOVER);
     }
 
     @Test

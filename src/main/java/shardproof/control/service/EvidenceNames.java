@@ -21,8 +21,12 @@ import shardproof.task.Result;
  * @param roots newer ones first
  */
 record EvidenceNames(Set<String> roots, Set<String> archiveNodes, Set<String> pages) {
+    static EvidenceNames empty() {
+        return new EvidenceNames(new LinkedHashSet<>(), new LinkedHashSet<>(), new HashSet<>());
+    }
+
     static EvidenceNames of(Ledger ledger, Collection<JobState> jobs) {
-        var names = new EvidenceNames(new LinkedHashSet<>(), new LinkedHashSet<>(), new HashSet<>());
+        EvidenceNames names = empty();
         for (JobState state : jobs) {
             String job = state.job().name();
             state.shards().forEach(names::add);
@@ -38,6 +42,12 @@ record EvidenceNames(Set<String> roots, Set<String> archiveNodes, Set<String> pa
         }
         ledger.bequeathed().forEach(left -> names.archiveNodes.addAll(left.archiveNodes()));
         return names;
+    }
+
+    void addAll(EvidenceNames other) {
+        roots.addAll(other.roots);
+        archiveNodes.addAll(other.archiveNodes);
+        pages.addAll(other.pages);
     }
 
     EvidenceNames without(EvidenceNames other) {

@@ -1,5 +1,7 @@
 package shardproof.control.service;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.io.IOException;
@@ -11,13 +13,19 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
+import shardproof.common.Json;
 import shardproof.common.Parallel;
+import shardproof.control.session.Appender;
 import shardproof.control.session.Environment;
 import shardproof.control.session.Futures;
 import shardproof.control.session.Session;
+import shardproof.ledger.Command;
+import shardproof.ledger.Entry;
+import shardproof.ledger.EvidenceLists;
 import shardproof.ledger.JobState;
 import shardproof.ledger.Ledger;
 import shardproof.log.Log;
@@ -30,6 +38,9 @@ import shardproof.workstore.EvidenceStore;
  * Evidence that the ledger has never named stays, since it may be that of a release which the ledger has lost. In any
  * doubt nothing is deleted, which costs only room.
  *
+ * <p>A job can also name a lost release's pages, if it has the same files. So after a restore or a recovery, all the
+ * evidence that is there is listed once, and stays for good. See {@link EvidenceLists}.
+ *
  * <p>Equal files give equal pages, so a run may write a page again while it is being deleted, even under a later leader.
  * Each batch is therefore first set aside, where reads still find it. Its copies go only once the ledger is shown to be
  * unchanged <i>after</i> the deletion, so that any later run writes the page anew. Otherwise they stay for good.
@@ -37,12 +48,18 @@ import shardproof.workstore.EvidenceStore;
 public final class EvidenceRemoval {
     private static final int BATCH = 32;
 
+    /** More than a run adds, so that the lists that wait become fewer, and few enough for the heap. */
+    private static final int MOST_LISTS = 8;
+
     private final Environment environment;
     private final Ledger ledger;
     private final Log log;
     private final EvidenceStore evidence;
     private final JobState own;
     private final EvidenceNames before;
+
+    /** What must stay as it is during a removal. */
+    private record Moment(List<JobState> jobs, long doubts) {}
 
     public EvidenceRemoval(Environment environment, Ledger ledger, Log log, JobState own) {
         this.environment = environment;
@@ -53,28 +70,94 @@ public final class EvidenceRemoval {
         before = EvidenceNames.of(ledger, List.of(own));
     }
 
-    /** The job's own runs must have no task left. Completes on the loop, and never fails. */
+    /** Records what the job has ceased to name, and removes all that waits, if it can. */
     public CompletableFuture<Void> run() {
-        List<JobState> jobs = ledger.states();
-        if (before.isEmpty() || own.restored() || jobs.stream().anyMatch(job -> job.restored() || mayWrite(job))) {
+        return note().thenCompose(noted -> removeNoted());
+    }
+
+    /** Records what the job has ceased to name. Like the other steps, it completes on the loop and never fails. */
+    public CompletableFuture<Void> note() {
+        EvidenceNames dropped = before.isEmpty() ? before : before.without(EvidenceNames.of(ledger, ledger.states()));
+        CompletableFuture<Void> inherited = lacksInherited(ledger.evidenceLists()) ? noteInherited() : Futures.done();
+        String id = dropped.isEmpty() ? null : environment.randomId();
+        return orLeave(
+                id == null
+                        ? inherited
+                        : inherited
+                                .thenCompose(_ -> environment.onLoop(
+                                        offLoop(() -> evidence.putList(Json.bytes(dropped), id))))
+                                .thenCompose(list -> append(new Command.NoteUnused(list))));
+    }
+
+    /** The job's own runs must have no task left. What cannot go now waits for the end of a later run. */
+    public CompletableFuture<Void> removeNoted() {
+        EvidenceLists lists = ledger.evidenceLists();
+        List<JobState> jobs = lists.unused().isEmpty() ? List.of() : ledger.states();
+        if (lists.unused().isEmpty() || lacksInherited(lists) || jobs.stream().anyMatch(this::mayWrite)) {
             return Futures.done();
         }
+        var moment = new Moment(jobs, lists.doubts());
         EvidenceNames named = EvidenceNames.of(ledger, jobs);
-        EvidenceNames dropped = before.without(named);
-        if (dropped.isEmpty()) {
-            return Futures.done();
-        }
+        List<String> chosen = lists.unused().stream().limit(MOST_LISTS).toList();
         String removal = environment.randomId();
-        return environment.onLoop(offLoop(() -> unreachable(dropped, named))
-                .thenCompose(batches -> requireUnchanged(jobs).thenApply(_ -> batches))
-                .thenCompose(batches -> Futures.inTurn(batches, batch -> delete(batch, removal, jobs)))
-                .exceptionally(failure -> {
-                    LoggerFactory.getLogger(EvidenceRemoval.class)
-                            .info(
-                                    "Some unused evidence stays: {}",
-                                    Futures.cause(failure).getMessage());
-                    return null;
-                }));
+        return orLeave(environment
+                .onLoop(offLoop(() -> inherited(lists)))
+                .thenCompose(inherited -> inherited.isEmpty()
+                        ? noteInherited()
+                        : offLoop(() -> unreachable(read(chosen).without(named), named, inherited.get()))
+                                .thenCompose(batches -> requireUnchanged(moment).thenApply(_ -> batches))
+                                .thenCompose(batches -> Futures.inTurn(batches, batch -> delete(batch, removal, moment)))
+                                .thenComposeAsync(_ -> append(new Command.UnusedRemoved(chosen)), environment.loop())
+                                .thenCompose(_ -> offLoop(() -> inParallel(chosen, evidence::deleteList)))
+                                .thenRun(() -> {})));
+    }
+
+    private CompletableFuture<Void> orLeave(CompletableFuture<Void> step) {
+        if (step.state() == Future.State.SUCCESS) {
+            return step;
+        }
+        return environment.onLoop(step.exceptionally(failure -> {
+            LoggerFactory.getLogger(EvidenceRemoval.class)
+                    .info("Some unused evidence stays: {}", Futures.cause(failure).getMessage());
+            return null;
+        }));
+    }
+
+    private boolean lacksInherited(EvidenceLists lists) {
+        return lists.inherited() == null
+                && (lists.doubts() > 0 || own.restored() || ledger.states().stream().anyMatch(JobState::restored));
+    }
+
+    /** Nothing that was there at the last restore is ever removed, so a list that is made at any later time has it all. */
+    private CompletableFuture<Void> noteInherited() {
+        long doubts = ledger.evidenceLists().doubts();
+        String id = environment.randomId();
+        return environment
+                .onLoop(offLoop(() -> {
+                    StringBuilder names = new StringBuilder();
+                    evidence.forEachName(name -> names.append(name).append('\n'));
+                    return evidence.putList(names.toString().getBytes(US_ASCII), id);
+                }))
+                .thenCompose(list -> append(new Command.NoteInherited(list, doubts)));
+    }
+
+    /** A name on each line. Empty if the list is lost. */
+    private Optional<String> inherited(EvidenceLists lists) throws IOException {
+        return lists.inherited() == null
+                ? Optional.of("")
+                : evidence.findList(lists.inherited()).map(content -> new String(content, US_ASCII));
+    }
+
+    private EvidenceNames read(List<String> lists) throws IOException {
+        EvidenceNames all = EvidenceNames.empty();
+        for (String list : lists) {
+            evidence.findList(list).ifPresent(content -> all.addAll(Json.parse(content, EvidenceNames.class)));
+        }
+        return all;
+    }
+
+    private CompletableFuture<Void> append(Command command) {
+        return new Appender(environment, log).append(Entry.of(command)).thenRun(() -> {});
     }
 
     /** A run names its pages only some time after it has written them. */
@@ -86,12 +169,13 @@ public final class EvidenceRemoval {
     }
 
     /** In batches. An archive's node can have many megabytes, and so is a batch of its own. */
-    private List<List<String>> unreachable(EvidenceNames dropped, EvidenceNames named) throws IOException {
+    private List<List<String>> unreachable(EvidenceNames dropped, EvidenceNames named, String inherited) throws IOException {
         if (evidence.servesSeveralClusters()) {
             return List.of();
         }
         Set<String> unused = new LinkedHashSet<>();
         Set<String> archiveNodes = walk(dropped, evidence::find, unused::add, () -> false);
+        inherited.lines().forEach(unused::remove);
         // A named node that is lost ends the removal, since it may have the same pages.
         walk(named, name -> Optional.of(evidence.get(name)), unused::remove, unused::isEmpty);
         List<List<String>> batches = new ArrayList<>();
@@ -133,18 +217,18 @@ public final class EvidenceRemoval {
         return archiveNodes;
     }
 
-    private CompletableFuture<Void> delete(List<String> batch, String removal, List<JobState> jobs) {
+    private CompletableFuture<Void> delete(List<String> batch, String removal, Moment moment) {
         return offLoop(() -> inParallel(batch, name -> evidence.setAside(name, removal)))
-                .thenCompose(_ -> requireUnchanged(jobs))
+                .thenCompose(_ -> requireUnchanged(moment))
                 .thenCompose(_ -> offLoop(() -> inParallel(batch, name -> evidence.dropCopy(name, removal))))
                 .thenRun(() -> {});
     }
 
-    private CompletableFuture<Void> requireUnchanged(List<JobState> jobs) {
+    private CompletableFuture<Void> requireUnchanged(Moment moment) {
         return log.confirm()
                 .thenRunAsync(
                         () -> {
-                            if (!ledger.states().equals(jobs)) {
+                            if (!new Moment(ledger.states(), ledger.evidenceLists().doubts()).equals(moment)) {
                                 throw new CancellationException("a job has changed meanwhile");
                             }
                         },
