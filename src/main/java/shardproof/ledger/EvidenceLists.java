@@ -28,8 +28,7 @@ public record EvidenceLists(long doubts, @Nullable String inherited, List<String
         return switch (any) {
             case Command.NoteInherited command ->
                 command.doubts() == doubts ? new EvidenceLists(doubts, command.list(), unused) : this;
-            case Command.NoteUnused command ->
-                withUnused(Stream.concat(unused.stream(), Stream.of(command.list())));
+            case Command.NoteUnused command -> withUnused(Stream.concat(unused.stream(), Stream.of(command.list())));
             case Command.UnusedRemoved command ->
                 withUnused(unused.stream().filter(list -> !command.lists().contains(list)));
         };

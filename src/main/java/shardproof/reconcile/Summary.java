@@ -122,7 +122,8 @@ public final class Summary {
 
     /** Begins a file. If it {@code mayFail} halfway, all its cells are tracked, so that its rows can be subtracted. */
     public void beginFile(long bytes, boolean mayFail) {
-        fileDigests = Math.clamp(bytes / FILE_BYTES_PER_DIGEST, digestRoomBytes > 0 ? MANY_CELLS : FEW_CELLS, Integer.MAX_VALUE);
+        fileDigests = Math.clamp(
+                bytes / FILE_BYTES_PER_DIGEST, digestRoomBytes > 0 ? MANY_CELLS : FEW_CELLS, Integer.MAX_VALUE);
         digests.beginFile(mayFail ? Integer.MAX_VALUE : Math.max(fileDigests, MANY_CELLS));
         fileShards.clear();
         fileMisplaced.clear();

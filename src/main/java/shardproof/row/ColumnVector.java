@@ -2,8 +2,8 @@ package shardproof.row;
 
 import java.util.Arrays;
 import java.util.function.IntConsumer;
-import org.jspecify.annotations.Nullable;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Canonical values of one column, without an object for each. Every type has the same shape, so that one loop hashes

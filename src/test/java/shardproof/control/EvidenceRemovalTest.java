@@ -35,7 +35,8 @@ import shardproof.manifest.Manifest;
 class EvidenceRemovalTest extends OnSite {
     private static final String EVIDENCE = "state/work/evidence";
 
-    private static final Command RECOVER = new Command.Recover("test", new Command.Stamp("test", "2026-01-01T00:00:00Z"));
+    private static final Command RECOVER =
+            new Command.Recover("test", new Command.Stamp("test", "2026-01-01T00:00:00Z"));
 
     /** A shard's history holds 50 verdicts and their voids. */
     private static final int GENERATIONS = 53;

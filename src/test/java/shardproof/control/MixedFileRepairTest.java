@@ -18,7 +18,8 @@ class MixedFileRepairTest extends OnSite {
     @Test
     void onlyThatFileIsReadAgain() throws IOException {
         site.delete("source");
-        site.write("job.yaml", Site.JOB.replace("count: 3", "count: 1").replace("archive/workspace={workspace}", "mixed"));
+        site.write(
+                "job.yaml", Site.JOB.replace("count: 3", "count: 1").replace("archive/workspace={workspace}", "mixed"));
         for (int file = 0; file < FILES; file++) {
             site.write("source/shard=0/" + file + ".parquet", rows(file));
             site.write(

@@ -84,8 +84,8 @@ public final class EvidenceRemoval {
                 id == null
                         ? inherited
                         : inherited
-                                .thenCompose(_ -> environment.onLoop(
-                                        offLoop(() -> evidence.putList(Json.bytes(dropped), id))))
+                                .thenCompose(_ ->
+                                        environment.onLoop(offLoop(() -> evidence.putList(Json.bytes(dropped), id))))
                                 .thenCompose(list -> append(new Command.NoteUnused(list))));
     }
 
@@ -106,7 +106,8 @@ public final class EvidenceRemoval {
                         ? noteInherited()
                         : offLoop(() -> unreachable(read(chosen).without(named), named, inherited.get()))
                                 .thenCompose(batches -> requireUnchanged(moment).thenApply(_ -> batches))
-                                .thenCompose(batches -> Futures.inTurn(batches, batch -> delete(batch, removal, moment)))
+                                .thenCompose(
+                                        batches -> Futures.inTurn(batches, batch -> delete(batch, removal, moment)))
                                 .thenComposeAsync(_ -> append(new Command.UnusedRemoved(chosen)), environment.loop())
                                 .thenCompose(_ -> offLoop(() -> inParallel(chosen, evidence::deleteList)))
                                 .thenRun(() -> {})));
@@ -118,14 +119,18 @@ public final class EvidenceRemoval {
         }
         return environment.onLoop(step.exceptionally(failure -> {
             LoggerFactory.getLogger(EvidenceRemoval.class)
-                    .info("Some unused evidence stays: {}", Futures.cause(failure).getMessage());
+                    .info(
+                            "Some unused evidence stays: {}",
+                            Futures.cause(failure).getMessage());
             return null;
         }));
     }
 
     private boolean lacksInherited(EvidenceLists lists) {
         return lists.inherited() == null
-                && (lists.doubts() > 0 || own.restored() || ledger.states().stream().anyMatch(JobState::restored));
+                && (lists.doubts() > 0
+                        || own.restored()
+                        || ledger.states().stream().anyMatch(JobState::restored));
     }
 
     /** Nothing that was there at the last restore is ever removed, so a list that is made at any later time has it all. */
@@ -169,7 +174,8 @@ public final class EvidenceRemoval {
     }
 
     /** In batches. An archive's node can have many megabytes, and so is a batch of its own. */
-    private List<List<String>> unreachable(EvidenceNames dropped, EvidenceNames named, String inherited) throws IOException {
+    private List<List<String>> unreachable(EvidenceNames dropped, EvidenceNames named, String inherited)
+            throws IOException {
         if (evidence.servesSeveralClusters()) {
             return List.of();
         }
@@ -228,7 +234,10 @@ public final class EvidenceRemoval {
         return log.confirm()
                 .thenRunAsync(
                         () -> {
-                            if (!new Moment(ledger.states(), ledger.evidenceLists().doubts()).equals(moment)) {
+                            if (!new Moment(
+                                            ledger.states(),
+                                            ledger.evidenceLists().doubts())
+                                    .equals(moment)) {
                                 throw new CancellationException("a job has changed meanwhile");
                             }
                         },

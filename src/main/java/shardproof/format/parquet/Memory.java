@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.IntConsumer;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
 import shardproof.format.codec.Codecs;
@@ -143,16 +142,8 @@ final class Memory implements AutoCloseable {
 
     /** The values that a conversion has copied. They are counted as they grow, since parsed text can take many times its size. */
     final class Copies extends Share {
-        private final IntConsumer count = bytes -> {
-            try {
-                resize(2L * bytes);
-            } catch (FileFault fault) {
-                throw new NoRoom(fault);
-            }
-        };
-
         void convert(Conversion conversion, StoredValues values, int rows, ColumnVector out) throws FileFault {
-            out.beforeGrowth(count);
+            out.beforeGrowth(this::count);
             try {
                 conversion.convert(values, rows, out);
             } catch (NoRoom e) {
@@ -161,6 +152,14 @@ final class Memory implements AutoCloseable {
                 out.beforeGrowth(null);
             }
             resize(2L * out.copiedBytes());
+        }
+
+        private void count(int bytes) {
+            try {
+                resize(2L * bytes);
+            } catch (FileFault fault) {
+                throw new NoRoom(fault);
+            }
         }
     }
 

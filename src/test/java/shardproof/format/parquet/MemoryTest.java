@@ -130,8 +130,8 @@ class MemoryTest {
         try (RowReader reader = new ParquetReader(columns, new MemoryBudget(HEAP_BYTES))) {
             long before = threads.getCurrentThreadAllocatedBytes();
 
-            FileFault fault = catchThrowableOfType(
-                    FileFault.class, () -> Tables.batches(reader, file, batch -> batch.column(0)));
+            FileFault fault =
+                    catchThrowableOfType(FileFault.class, () -> Tables.batches(reader, file, batch -> batch.column(0)));
 
             assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(2L * HEAP_BYTES);
             assertThat(fault.code()).isEqualTo(Code.FILE_OVER_LIMIT);
