@@ -232,6 +232,12 @@ class MisleadingArchiveTest {
         Statistics loose = new Statistics().setMax_value("c".getBytes(UTF_8)).setIs_max_value_exact(true);
         refused(with(text("v", "b"), loose), "exact");
         sound(with(new TestColumn("v", Type.BYTE_ARRAY, "b"), loose));
+
+        Statistics floats =
+                new Statistics().setMin_value(plain(Double.doubleToLongBits(1))).setIs_min_value_exact(true);
+        TestColumn two = new TestColumn("v", Type.DOUBLE, Double.doubleToLongBits(2));
+        refused(with(two, floats.setMax_value(plain(Double.doubleToLongBits(2)))), "exact");
+        sound(with(two, floats.setMax_value(plain(Double.doubleToLongBits(Double.POSITIVE_INFINITY)))));
     }
 
     @Test

@@ -82,7 +82,17 @@ final class Claims {
         }
         claims.addBound(min, exactMin);
         claims.addBound(max, exactMax);
+        // Beside an infinite bound, DuckDB answers with neither.
+        if (!claims.exactBounds.isEmpty() && (isInfinite(column, min) || isInfinite(column, max))) {
+            claims.exactBounds.clear();
+        }
         return claims;
+    }
+
+    private static boolean isInfinite(StoredColumn column, @Nullable Cursor bound) throws FileFault {
+        return bound != null
+                && column.meaning() == Meaning.FLOAT
+                && Double.isInfinite(Conversion.floatOf(Bounds.number(bound, column.width()), column.parameter()));
     }
 
     private static boolean isSame(@Nullable Cursor left, @Nullable Cursor right) {
