@@ -8,7 +8,7 @@
  *
  * Checked: one leader a term; reported entries never conflict; a leader holds what earlier terms reported;
  * no majority confirms a read that began after a later term was won.
- * Left out: snapshots (a shorter form of a prefix), pre-votes, a work store that loses marks, recoveries and progress.
+ * Left out: snapshots (a shorter form of a prefix), pre-votes, the terms in marks that are lost, recoveries and progress.
  *
  * Sizes: N nodes, TERMS and ENTRIES up to 3, RESTARTS. To make five nodes tractable, only the first CANDIDATES
  * stand for election, and they poll from the last node to the first.
@@ -16,6 +16,8 @@
  *   LATE           a write of a mark times out, and lands at any later time
  *   STRAY          the last node has a work store of its own
  *   ALL_BACK       every disk loses its last entry at once. From then on, only the marks must be honoured.
+ *   INHERIT        a new leader shows its log without a mark of its own, if an earlier leader has reported all of it
+ *   WIPE           the marks are deleted while one write may be on its way, and each node then marks what it holds
  *
  * Each of these must fail:
  *   NO_FENCE       a node trusts its disk
@@ -35,6 +37,9 @@
  *   OVERWRITE      with LATE: a node's marks share one file, so the last write to land decides
  *   TRUSTS_STORE   with STRAY: a node relies on its mark without having seen that a majority shares its store
  *   UNREAD_ABSENT  with ALL_BACK: marks that cannot be read count as absent
+ *   SHOWS_ANY      with INHERIT: it shows whatever a majority holds
+ *   STAND_IN       with WIPE: the running nodes' new marks stand in for that of an absent node
+ *   OLD_MARK       with WIPE: a node writes again the mark that it had
  */
 
 #define MAJORITY (N / 2 + 1)
@@ -79,6 +84,10 @@ byte markTerm, markLast;
 
 /* One more than the position in a write that has timed out, or 0. */
 byte inFlight;
+
+/* Whether the wipe has come, and a write from before it; and the nodes that have had no mark since. */
+bool wiped, landed;
+byte unmarked;
 
 /* Whether the poller failed to read the marks. */
 bool unread;
@@ -284,6 +293,19 @@ inline commit(i) {
   IS_HELD(i, MAJORITY) && marked[me] < i && RELIES(me) -> \
   marked[me] = i; witnesses[me] = 0; markLast = MAX(markLast, (SHARES(me) -> term[me] * 4 + i : 0)) }
 
+#ifdef SHOWS_ANY
+#define IS_KNOWN(l) true
+#else
+#define IS_KNOWN(l) ((l) == reported[1] || (l) == reported[TERMS - 1])
+#endif
+
+/* A majority has taken the new leader's log, to which it has added nothing. */
+#define SHOW d_step { \
+  leads[me] && log[me] && LAST_TERM(log[me]) < term[me] && IS_KNOWN(log[me]) \
+    && COUNT(holders[me * 4 + LENGTH(log[me])] | BIT(me)) >= MAJORITY -> \
+  for (k : 0 .. N - 1) { CHECK(!leads[k] || term[k] <= term[me] || STARTS_WITH(log[k], log[me])) }; \
+  reported[term[me]] = MAX(reported[term[me]], log[me]) }
+
 /* Its writer may repeat it, write later marks, or die. */
 #define TIME_OUT(i) d_step { IS_HELD(i, MAJORITY) && !inFlight -> inFlight = term[me] * 4 + i + 1 }
 
@@ -291,6 +313,18 @@ inline commit(i) {
 #define LANDED (inFlight - 1)
 #else
 #define LANDED MAX(markLast, inFlight - 1)
+#endif
+
+#ifdef OLD_MARK
+#define REWRITTEN 0
+#else
+#define REWRITTEN POSITION(log[me])
+#endif
+
+#ifdef STAND_IN
+#define ALL_MARKED (!(unmarked & polled))
+#else
+#define ALL_MARKED (!unmarked)
 #endif
 
 #define EACH(ACTION) :: ACTION(0) :: ACTION(1) :: ACTION(2) :: ACTION(3) :: ACTION(4)
@@ -336,12 +370,24 @@ end:
   :: d_step { SHARES(me) && term[me] > markTerm && term[me] + MARGIN <= TERMS -> markTerm = term[me] }
   :: d_step { commonTerm + MARGIN < TERMS && term[0] > commonTerm && term[1] > commonTerm && term[2] > commonTerm &&
        (N < 5 || term[N - 2] > commonTerm && term[N - 1] > commonTerm) -> commonTerm++ }
-  :: d_step { poller == me && COUNT(polled) >= MAJORITY && !POLL_DONE && SHARES(me) && !unread ->
+  :: d_step { poller == me && COUNT(polled) >= MAJORITY && !POLL_DONE && SHARES(me) && !unread && ALL_MARKED ->
        polledTerm = MAX(polledTerm, term[me]); polledLast = MAX(polledLast, POSITION(log[me]));
 #ifndef NO_MARGIN
        polledTerm = polledTerm + MARGIN;
 #endif
        admit(me, polledTerm, polledLast, true); endPoll() }
+#endif
+
+#ifdef INHERIT
+  :: SHOW
+#endif
+
+#ifdef WIPE
+  /* The marks count again once every node has one. A write from before the wipe may be among them. */
+  :: d_step { me == 0 && !wiped -> wiped = true; markLast = 0; unmarked = BIT(N) - 1; endPoll() }
+  :: d_step { unmarked & BIT(me) && poller == NOBODY && IS_SOUND(me) ->
+       unmarked = unmarked & ~BIT(me); markLast = MAX(markLast, REWRITTEN) }
+  :: d_step { unmarked & BIT(me) && poller == NOBODY && !landed -> unmarked = unmarked & ~BIT(me); landed = true }
 #endif
 
 #ifdef LATE

@@ -1,5 +1,6 @@
 package shardproof.log.raft.admission;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -42,6 +43,8 @@ public final class HighWaterMarkStore implements AutoCloseable {
     private static final Duration TICK = Duration.ofMillis(500);
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
 
+    private static final Duration QUICK_WRITE = Duration.ofSeconds(1);
+
     private final String name;
     private final MarkFiles files;
     private final ScheduledExecutorService writer = thread("log-mark-writer");
@@ -53,6 +56,8 @@ public final class HighWaterMarkStore implements AutoCloseable {
     private volatile MarkFiles.@Nullable Found lastRead;
     private volatile @Nullable String failure;
     private volatile @Nullable Stopwatch writing;
+    private volatile @Nullable Stopwatch sinceQuickWrite;
+    private volatile boolean probing;
 
     /** What the store should hold. Null until this node has something to say. */
     private @Nullable Mark wanted;
@@ -131,7 +136,7 @@ public final class HighWaterMarkStore implements AutoCloseable {
     }
 
     /** Whether a node that forgets a vote in this term would be given a floor that covers it. */
-    synchronized boolean coversVote(Epoch epoch, long term) {
+    public synchronized boolean coversVote(Epoch epoch, long term) {
         long covered = Math.max(commonTerm, isShared() ? writtenTerm : 0);
         return wanted != null && wanted.epoch() == epoch.number() && term <= covered + TERM_MARGIN;
     }
@@ -142,6 +147,22 @@ public final class HighWaterMarkStore implements AutoCloseable {
                 .filter(time -> time.elapsed().compareTo(READ_TIMEOUT) > 0)
                 .map(_ -> "it has taken no write for some seconds");
         return Optional.ofNullable(failure).or(() -> overdue);
+    }
+
+    public StoreAccess access() {
+        if (failure().isPresent() || !isShared()) {
+            return StoreAccess.FAILS;
+        }
+        Stopwatch since = sinceQuickWrite;
+        return since != null && since.elapsed().compareTo(READ_TIMEOUT) < 0 ? StoreAccess.WORKS : StoreAccess.UNKNOWN;
+    }
+
+    /** Tries a write, so that {@link #access} is known. A follower may have no mark to write for days. */
+    public void probe() {
+        Stopwatch since = sinceQuickWrite;
+        if (since == null || since.elapsed().compareTo(QUICK_WRITE) > 0) {
+            probing = true;
+        }
     }
 
     /** The marks as the last reading that succeeded found them, which may be long ago. */
@@ -175,18 +196,9 @@ public final class HighWaterMarkStore implements AutoCloseable {
     }
 
     /** The marks as they are now, unless the store is slow. */
+    @VisibleForTesting
     public Marks read() throws InterruptedException {
         return await(beginReading()).orElse(Marks.NOT_YET);
-    }
-
-    /** Whether this node can read marks now. If so, a failure to write one is most likely the store's fault, and would hit any leader. */
-    public boolean reachesStore() {
-        try {
-            return isShared() && read().byNode().values().stream().anyMatch(mark -> mark.term() != null);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            return false;
-        }
     }
 
     @Override
@@ -215,6 +227,9 @@ public final class HighWaterMarkStore implements AutoCloseable {
         writing = Stopwatch.createStarted();
         try {
             sharing.announce();
+            if (probing) {
+                writeProbe();
+            }
             if (mustReadOwn()) {
                 load(files.read().marks().of(name));
             }
@@ -246,6 +261,18 @@ public final class HighWaterMarkStore implements AutoCloseable {
         }
     }
 
+    private void writeProbe() {
+        var took = Stopwatch.createStarted();
+        try {
+            files.writeProbe();
+            sinceQuickWrite = took.elapsed().compareTo(QUICK_WRITE) < 0 ? Stopwatch.createStarted() : null;
+        } catch (IOException | RuntimeException e) {
+            LOG.debug("The work store takes no write from this node either: {}", cause(e));
+            sinceQuickWrite = null;
+        }
+        probing = false;
+    }
+
     private synchronized boolean mustReadOwn() {
         return wanted != null && stored == null;
     }
@@ -273,7 +300,8 @@ public final class HighWaterMarkStore implements AutoCloseable {
         boolean announced = sharing.isAnnounced();
         try {
             MarkFiles.Found found = files.read();
-            if (expected != null && !found.marks().of(name).covers(expected)) {
+            if ((expected != null && !found.marks().of(name).covers(expected))
+                    || (announced && !found.presences().contains(sharing.own()))) {
                 rewrite();
             }
             sharing.see(found.presences(), announced);
@@ -310,9 +338,16 @@ public final class HighWaterMarkStore implements AutoCloseable {
         return stored;
     }
 
-    /** The work store was wiped, or has gone back in time. */
+    /**
+     * The work store was wiped, or has gone back in time. An old write of another node may still land, and pass for its
+     * latest mark. So this one is incomplete until it is raised to all that this node now holds.
+     */
     private synchronized void rewrite() {
         stored = Mark.NONE;
+        if (wanted != null) {
+            seenTerm = Math.max(seenTerm, Objects.requireNonNullElse(wanted.term(), 0L));
+            wanted = new Mark(wanted.epoch(), wanted.position(), null);
+        }
     }
 
     private static ScheduledExecutorService thread(String name) {

@@ -91,6 +91,11 @@ final class MarkFiles {
         write(path(presence), presence);
     }
 
+    /** Nobody reads this file. */
+    void writeProbe() throws IOException {
+        write(prefix + "/" + config.name() + ".probe", config.name());
+    }
+
     void delete(Presence presence) throws IOException {
         config.workStore().delete(path(presence));
     }

@@ -27,6 +27,7 @@ public record PeerState(
         @Nullable Position barrier,
         Presence presence,
         boolean sharesStore,
+        StoreAccess storeAccess,
         long doubtedTerm) {
     public boolean hasReachedItsTerm() {
         return floor != null && term >= floor.term();

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param release null, like {@code markFolder}, from releases up to 0.5.0
  * @param catchUp set by a node that is not open, and wants a barrier
+ * @param settled the latest that the asker has heard of, if any
  */
 public record PeerStateRequest(
         int version,
@@ -15,7 +16,8 @@ public record PeerStateRequest(
         @Nullable String release,
         @Nullable String markFolder,
         String from,
-        @Nullable CatchUp catchUp) {
+        @Nullable CatchUp catchUp,
+        @Nullable Settled settled) {
     static final int VERSION = 2;
 
     /**

@@ -1,5 +1,6 @@
 package shardproof.log.raft.admission;
 
+import java.util.concurrent.atomic.AtomicReference;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -70,6 +71,7 @@ public final class Peers implements AutoCloseable {
     /** Why peers that run have refused this node's last request. */
     private final Map<String, String> refusals = new ConcurrentSkipListMap<>();
 
+    private final AtomicReference<@Nullable Settled> settled = new AtomicReference<>();
     private final Map<String, String> addresses;
     private boolean closed;
 
@@ -96,6 +98,7 @@ public final class Peers implements AutoCloseable {
             if (request.catchUp() != null) {
                 announced.put(request.from(), request.catchUp().address());
             }
+            Optional.ofNullable(request.settled()).ifPresent(this::passOn);
             try {
                 reply.onNext(answer.apply(request));
                 reply.onCompleted();
@@ -137,6 +140,15 @@ public final class Peers implements AutoCloseable {
                 .sorted()
                 .limit(config.majority() - 1L)
                 .reduce(Duration.ZERO, (_, slower) -> slower);
+    }
+
+    /** Keeps that word unless a later one is known, and tells it with every request from now on. */
+    public void passOn(Settled word) {
+        settled.updateAndGet(known -> known == null ? word : known.latest(word));
+    }
+
+    public Optional<Settled> settled() {
+        return Optional.ofNullable(settled.get());
     }
 
     /** How many connections to that peer have been given up. */
@@ -235,7 +247,8 @@ public final class Peers implements AutoCloseable {
                 config.release(),
                 config.markFolder(),
                 config.name(),
-                catchUp);
+                catchUp,
+                settled.get());
         var observer = new StreamObserver<PeerState>() {
             @Override
             public void onNext(PeerState report) {

@@ -48,6 +48,7 @@ final class RatisMachine extends BaseStateMachine {
     private volatile boolean paused;
     private volatile boolean overruled;
     private volatile Position lastBeforeSwap = Position.EMPTY;
+    private volatile Position lastChange = Position.EMPTY;
     private volatile @Nullable SnapshotWriter draft;
     private volatile @Nullable Path incoming;
     private volatile @Nullable String failure;
@@ -82,6 +83,10 @@ final class RatisMachine extends BaseStateMachine {
     Position overlooked() {
         Position dropped = lastBeforeSwap;
         return dropped.index() > snapshot().index() ? dropped : Position.EMPTY;
+    }
+
+    Position lastChange() {
+        return lastChange;
     }
 
     Position snapshot() {
@@ -129,6 +134,9 @@ final class RatisMachine extends BaseStateMachine {
         Message reply = Message.EMPTY;
         try {
             Batch batch = Batch.decode(content);
+            if (!batch.items().isEmpty()) {
+                lastChange = new Position(entry.getTerm(), entry.getIndex());
+            }
             // The node may have lost and won an election between a caller's append and Ratis's.
             if (batch.term() == entry.getTerm()) {
                 reply = Message.valueOf(new Batch(batch.epoch(), batch.term(), machine.apply(batch)).encode());
@@ -248,6 +256,7 @@ final class RatisMachine extends BaseStateMachine {
         try (InputStream in = new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES)) {
             machine.restore(in);
         }
+        lastChange = Position.of(snapshot.getTermIndex());
         bytesSinceSnapshot.set(0);
         setLastAppliedTermIndex(snapshot.getTermIndex());
     }

@@ -205,6 +205,11 @@ public final class RatisServer implements AutoCloseable {
         return Position.of(machine.getLastAppliedTermIndex());
     }
 
+    /** An applied entry after which only barriers and Ratis's own entries have been applied. */
+    public Position lastChange() {
+        return machine.lastChange();
+    }
+
     /** Whether every follower has acknowledged the entry to this node as the leader of that term. */
     public boolean isOnEveryNode(long term, long index) {
         long[] held = info().getFollowerMatchIndices();

@@ -1,5 +1,7 @@
 package shardproof.log.raft.replica;
 
+import com.google.common.collect.Comparators;
+import shardproof.log.raft.admission.StoreAccess;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -30,6 +32,9 @@ final class AdmissionSeeker {
     private @Nullable Poll poll;
     private String yielded = "";
 
+    /** What this node held when its mark was found incomplete, and so what must be committed to complete it. */
+    private @Nullable Position owed;
+
     /** What all nodes together have shown to be lost. It is no less lost once one of them has gone out of sight. */
     private Admission.@Nullable Wait knownLoss;
 
@@ -48,6 +53,7 @@ final class AdmissionSeeker {
      */
     Admission.Outcome seek(Replica current, List<PeerState> first, boolean early) throws InterruptedException {
         inheritDoubt(first);
+        owed = null;
         Optional<Admission.Wait> barred = Admission.barred(current.state(), first, marks.recent());
         if (barred.isPresent()) {
             return barred.get();
@@ -98,9 +104,20 @@ final class AdmissionSeeker {
             marks.seeTermEverywhere(
                     epoch, states.stream().mapToLong(PeerState::term).reduce(own.term(), Math::min));
         }
-        Position applied = current.ratis().applied();
-        if (current.isOpen() && applied.reaches(floor.last()) && !marks.isComplete(epoch)) {
-            marks.raise(epoch, own.term(), applied);
+        if (marks.isComplete(epoch)) {
+            owed = null;
+        } else if (current.isOpen()) {
+            owed = owed == null ? Comparators.max(floor.last(), current.ratis().last()) : owed;
+            Position applied = current.ratis().applied();
+            if (applied.reaches(owed)) {
+                marks.raise(epoch, own.term(), applied);
+                owed = null;
+            }
+        }
+        Optional<String> leader = current.ratis().leader();
+        if (states.stream()
+                .anyMatch(peer -> peer.storeAccess() == StoreAccess.FAILS && leader.equals(Optional.of(peer.name())))) {
+            marks.probe();
         }
     }
 

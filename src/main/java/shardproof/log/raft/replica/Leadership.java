@@ -1,5 +1,6 @@
 package shardproof.log.raft.replica;
 
+import shardproof.log.raft.admission.Peers;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
@@ -28,6 +29,7 @@ final class Leadership implements AutoCloseable {
     private final Supplier<@Nullable Replica> current;
     private final HostedMachine machine;
     private final HighWaterMarkStore marks;
+    private final Peers peers;
     private final LeadershipCheck leadershipCheck;
     private final LeadershipListener listener;
     private final Stopwatch sinceLeader = Stopwatch.createUnstarted();
@@ -44,12 +46,14 @@ final class Leadership implements AutoCloseable {
             Supplier<@Nullable Replica> current,
             HostedMachine machine,
             HighWaterMarkStore marks,
+            Peers peers,
             LeadershipCheck leadershipCheck,
             LeadershipListener listener) {
         this.name = name;
         this.current = current;
         this.machine = machine;
         this.marks = marks;
+        this.peers = peers;
         this.leadershipCheck = leadershipCheck;
         this.listener = listener;
     }
@@ -106,7 +110,7 @@ final class Leadership implements AutoCloseable {
             }
             return;
         }
-        try (var log = new TermLog(replica, term, machine, marks, leadershipCheck)) {
+        try (var log = new TermLog(replica, term, machine, marks, peers, leadershipCheck)) {
             log.open(() -> closing.getCount() > 0);
             serve(replica, term, log);
         } finally {
@@ -139,6 +143,7 @@ final class Leadership implements AutoCloseable {
             while (replica.isOpen()
                     && replica.ratis().leads(term)
                     && log.failure().isEmpty()) {
+                log.tellFollowers();
                 if (!pause(POLL)) {
                     break;
                 }

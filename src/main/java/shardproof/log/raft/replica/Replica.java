@@ -1,5 +1,6 @@
 package shardproof.log.raft.replica;
 
+import org.apache.ratis.protocol.RaftPeerId;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -35,6 +36,7 @@ final class Replica implements AutoCloseable {
     private volatile boolean open;
     private volatile boolean logReachesFloor;
     private volatile boolean founder;
+    private volatile List<PeerState> peerStates = List.of();
     private volatile @Nullable String handOverCause;
 
     Replica(
@@ -96,11 +98,25 @@ final class Replica implements AutoCloseable {
         founder = true;
     }
 
+    void handOver(String successor, String cause) {
+        handOverCause = cause;
+        ratis.handOver(RaftPeerId.valueOf(successor));
+    }
+
     /** Why this node last asked for another leader, if it has since the previous call. */
     Optional<String> takeHandOverCause() {
         Optional<String> cause = Optional.ofNullable(handOverCause);
         handOverCause = null;
         return cause;
+    }
+
+    /** The peers' states at the last poll. */
+    List<PeerState> peerStates() {
+        return peerStates;
+    }
+
+    void see(List<PeerState> states) {
+        peerStates = states;
     }
 
     void shut() {
@@ -160,6 +176,7 @@ final class Replica implements AutoCloseable {
                 barrier,
                 marks.presence(),
                 marks.isShared(),
+                marks.access(),
                 machine.doubtedTerm());
     }
 }

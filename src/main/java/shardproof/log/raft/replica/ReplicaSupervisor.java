@@ -224,6 +224,7 @@ final class ReplicaSupervisor {
         }
         List<PeerState> states = peers.askAll(current.isOpen() || !seeker.mayAsk(isEarly()) ? null : catchUp(current));
         marks.meet(states);
+        current.see(states);
         connections.renew(ratis, states);
         PeerState own = current.state();
         Duration extra = backOff.next(hasLeader(ratis, own), couldElect(own, states), peers.roundTrip());

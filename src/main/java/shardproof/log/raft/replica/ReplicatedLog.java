@@ -1,5 +1,6 @@
 package shardproof.log.raft.replica;
 
+import shardproof.log.raft.admission.Settled;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -62,7 +63,7 @@ public final class ReplicatedLog implements AutoCloseable {
         this.supervisor = new ReplicaSupervisor(
                 config, folder, hosted, peers, marks, watchdog, this::awaitListener, minSnapshotGapBytes);
         this.leadership = new Leadership(
-                config.name(), supervisor::replica, hosted, marks, new LeadershipCheck(config, peers), listener);
+                config.name(), supervisor::replica, hosted, marks, peers, new LeadershipCheck(config, peers), listener);
     }
 
     /**
@@ -141,6 +142,11 @@ public final class ReplicatedLog implements AutoCloseable {
     @Nullable
     Replica replica() {
         return supervisor.replica();
+    }
+
+    @VisibleForTesting
+    Optional<Settled> settled() {
+        return peers.settled();
     }
 
     private void awaitListener() {

@@ -1,5 +1,9 @@
 package shardproof.log.raft.replica;
 
+import shardproof.log.raft.admission.Peers;
+import shardproof.log.raft.admission.PeerState;
+import shardproof.log.raft.admission.Settled;
+import shardproof.log.raft.admission.StoreAccess;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -33,6 +37,11 @@ final class TermLog implements Log, AutoCloseable {
     /** How long an entry waits for its mark before the log counts as stalled. */
     private static final Duration STALL = Duration.ofSeconds(10);
 
+    /** How long it waits before the leader makes way for a node that can write marks, and then between attempts. */
+    private static final Duration MAKE_WAY = Duration.ofSeconds(5);
+
+    private static final Duration MAKE_WAY_AGAIN = Duration.ofSeconds(2);
+
     private static final String NO_MARK = "a control node lacks an entry, and the work store takes no mark of it";
     private static final Duration RECHECK = Duration.ofMillis(100);
     private static final Duration POLL = Duration.ofNanos(250_000);
@@ -44,6 +53,8 @@ final class TermLog implements Log, AutoCloseable {
     private final long term;
     private final HostedMachine machine;
     private final HighWaterMarkStore marks;
+    private final Peers peers;
+    private final LeadershipCheck check;
     private final BatchingLog writes;
 
     /** Reads that arrive during one confirmation share the next, as appends share a commit. */
@@ -51,15 +62,18 @@ final class TermLog implements Log, AutoCloseable {
 
     private volatile @Nullable Unsettled unsettled;
     private volatile boolean stalled;
+    private @Nullable Settled told;
 
-    TermLog(Replica replica, long term, HostedMachine machine, HighWaterMarkStore marks, LeadershipCheck check) {
+    TermLog(Replica replica, long term, HostedMachine machine, HighWaterMarkStore marks, Peers peers, LeadershipCheck check) {
         this.replica = replica;
         this.term = term;
         this.machine = machine;
         this.marks = marks;
+        this.peers = peers;
+        this.check = check;
         writes = BatchingLog.start(this::commit);
         reads = BatchingLog.start(none -> {
-            confirmLeading(check);
+            confirmLeading();
             return none;
         });
     }
@@ -69,7 +83,12 @@ final class TermLog implements Log, AutoCloseable {
         RatisServer ratis = replica.ratis();
         List<byte[]> opening = machine.openingEntries(replica.epoch());
         // Ratis has committed an entry of its own in this term.
-        settle(opening.isEmpty() ? ratis.applied() : ratis.commit(term, opening).position(), running);
+        Position begun = opening.isEmpty() ? ratis.applied() : ratis.commit(term, opening).position();
+        // What an earlier leader has settled can be shown at once, even if the work store takes no mark.
+        settle(begun, running, () -> peers.settled()
+                .filter(word -> word.position().term() < term)
+                .filter(word -> word.covers(replica.epoch(), ratis.lastChange()))
+                .isPresent());
     }
 
     @Override
@@ -104,6 +123,15 @@ final class TermLog implements Log, AutoCloseable {
         return stalled ? Optional.of(NO_MARK) : Optional.empty();
     }
 
+    /** Tells the followers how far the log is settled, once it is at rest, so that a successor can answer reads. */
+    void tellFollowers() {
+        Settled word = peers.settled().orElse(null);
+        if (unsettled == null && word != null && !word.equals(told)) {
+            told = word;
+            var _ = check.stillLeads(replica, term);
+        }
+    }
+
     Optional<String> failure() {
         return writes.failure();
     }
@@ -122,7 +150,7 @@ final class TermLog implements Log, AutoCloseable {
         unsettled = batch;
         HostedMachine.Deferral deferral = machine.deferNext(term);
         try {
-            settle(replica.ratis().commit(term, entries).position(), () -> true);
+            settle(replica.ratis().commit(term, entries).position(), () -> true, () -> false);
             unsettled = null;
             batch.settled().complete(null);
             return apply(deferral).orElseThrow(() -> new NotLeaderException("this node no longer leads"));
@@ -143,13 +171,17 @@ final class TermLog implements Log, AutoCloseable {
         }
     }
 
-    private void settle(Position position, BooleanSupplier running) {
+    /** @param needless whether all that can be shown is known to be settled without this entry */
+    private void settle(Position position, BooleanSupplier running, BooleanSupplier needless) {
         RatisServer ratis = replica.ratis();
         marks.raise(replica.epoch(), term, position);
         boolean lagging = !ratis.isOnEveryNode(term, position.index() - 1);
         var waited = Stopwatch.createStarted();
-        Duration patience = STALL;
+        Duration patience = MAKE_WAY;
         for (boolean hurried = false; !ratis.isOnEveryNode(term, position.index()); ) {
+            if (needless.getAsBoolean()) {
+                return;
+            }
             if (marks.isShared() && marks.holds(replica.epoch(), position)) {
                 // A follower may have forgotten the entry, and read the marks, just before this one was written.
                 ratis.commit(term, List.of());
@@ -158,13 +190,10 @@ final class TermLog implements Log, AutoCloseable {
             if (!replica.isOpen() || !ratis.leads(term) || !running.getAsBoolean()) {
                 throw new NotLeaderException("this node no longer leads");
             }
+            stalled = waited.elapsed().compareTo(STALL) > 0;
             if (waited.elapsed().compareTo(patience) > 0) {
-                patience = waited.elapsed().plus(STALL);
-                stalled = true;
-                // A leader that stays can still answer reads, and a new one cannot before it has written a mark.
-                if (ratis.isOnMajorityOfFollowers(position.index()) && !marks.reachesStore()) {
-                    throw new NotLeaderException(NO_MARK);
-                }
+                patience = waited.elapsed().plus(MAKE_WAY_AGAIN);
+                successor(position).ifPresent(peer -> replica.handOver(peer, NO_MARK + " from this node"));
             }
             if (!hurried && (lagging || waited.elapsed().compareTo(FOLLOWER_WAIT) > 0)) {
                 hurried = true;
@@ -174,10 +203,24 @@ final class TermLog implements Log, AutoCloseable {
             LockSupport.parkNanos(Math.clamp(waited.elapsed().toNanos() / 10, POLL.toNanos(), FOLLOWER_WAIT.toNanos()));
         }
         stalled = false;
+        peers.passOn(new Settled(replica.epoch(), position));
+    }
+
+    /** A peer that could settle the entry. A leader that stays can still answer reads, so no other will do. */
+    private Optional<String> successor(Position position) {
+        if (!marks.coversVote(replica.epoch(), term + 1) && !replica.ratis().isOnMajorityOfFollowers(position.index())) {
+            return Optional.empty();
+        }
+        return replica.peerStates().stream()
+                .filter(peer -> peer.storeAccess() == StoreAccess.WORKS)
+                .filter(peer -> LeadershipCheck.wouldFollow(peer, replica.epoch(), term))
+                .filter(peer -> peer.last().reaches(position))
+                .map(PeerState::name)
+                .findFirst();
     }
 
     /** The barrier may be queued behind an append that waits for its mark, so the check is repeated meanwhile. */
-    private void confirmLeading(LeadershipCheck check) {
+    private void confirmLeading() {
         CompletableFuture<Void> barrier = null;
         while (failure().isPresent() || !check.stillLeads(replica, term)) {
             barrier = barrier == null ? barrier() : barrier;

@@ -94,6 +94,7 @@ class AdmissionTest {
                 null,
                 new Presence("b", 0, UUID.randomUUID()),
                 false,
+                StoreAccess.UNKNOWN,
                 0);
         assertThat(Admission.superseding(2, report("a", 2, new Position(2, 9)), List.of(stray)))
                 .isEmpty();
@@ -123,6 +124,7 @@ class AdmissionTest {
                 null,
                 new Presence(name, 0, UUID.randomUUID()),
                 false,
+                StoreAccess.UNKNOWN,
                 0);
     }
 }

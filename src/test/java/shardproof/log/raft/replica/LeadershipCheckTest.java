@@ -1,5 +1,6 @@
 package shardproof.log.raft.replica;
 
+import shardproof.log.raft.admission.StoreAccess;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -72,6 +73,7 @@ class LeadershipCheckTest {
                 null,
                 new Presence("peer", 0, UUID.randomUUID()),
                 true,
+                StoreAccess.UNKNOWN,
                 0);
         return LeadershipCheck.wouldFollow(report, EPOCH, 5);
     }

@@ -99,12 +99,15 @@ class MajorityTest {
             away.stop();
             forgetful.backUp();
             cluster.holdWrites(leader, true);
+            cluster.holdWrites(forgetful, true);
             Log log = leader.log;
             CompletableFuture<byte[]> appended = log.append(ListMachine.entry("lost"));
             cluster.await("the entry", () -> forgetful.machine.entries().contains("lost"));
             assertThat(leader.machine.entries()).containsExactly("verdict");
 
             leader.isolate(true);
+            forgetful.stop();
+            cluster.holdWrites(forgetful, false);
             restart(forgetful, Disk.OLD);
             away.start();
             cluster.write("after");
@@ -122,7 +125,7 @@ class MajorityTest {
         try (var cluster = started(3)) {
             Node leader = cluster.write();
             cluster.besides(leader).getFirst().stop();
-            cluster.holdWrites(leader, true);
+            cluster.nodes.forEach(node -> cluster.holdWrites(node, true));
             Log log = leader.log;
             var _ = log.append(ListMachine.padded("large", TestCluster.SNAPSHOT_GAP_BYTES));
             cluster.await("the snapshot", () -> leader.machine.entries().contains("large"));
@@ -144,10 +147,13 @@ class MajorityTest {
             away.stop();
             forgetful.backUp();
             cluster.holdWrites(leader, true);
+            cluster.holdWrites(forgetful, true);
             var _ = leader.log.append(ListMachine.padded("lost", TestCluster.SNAPSHOT_GAP_BYTES));
             cluster.await("the snapshot", leader::hasSnapshot);
 
             leader.isolate(true);
+            forgetful.stop();
+            cluster.holdWrites(forgetful, false);
             restart(forgetful, Disk.OLD);
             away.start();
             cluster.write("after");

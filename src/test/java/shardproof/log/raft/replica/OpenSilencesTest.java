@@ -24,12 +24,10 @@ class OpenSilencesTest {
     Path root;
 
     @Test
-    @KnownBug("no answers after a fail-over while the work store takes no writes")
-    void aMajorityAnswersWhileTheWorkStoreTakesNoWrites() throws IOException {
+    @KnownBug("no answers if the leader dies during a write while the work store takes none")
+    void aMajorityAnswersAlthoughTheLastEntryMayBeUnsettled() throws IOException {
         try (var cluster = started()) {
-            Node leader = cluster.write();
-            cluster.nodes.forEach(node -> cluster.holdWrites(node, true));
-            leader.stop();
+            LeaderWithoutStoreTest.leaveAnUnsettledEntry(cluster);
             assertAnswers(cluster, "mend the store");
         }
     }

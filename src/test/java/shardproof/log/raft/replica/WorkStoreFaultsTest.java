@@ -1,5 +1,8 @@
 package shardproof.log.raft.replica;
 
+import java.util.stream.Stream;
+import java.util.HashMap;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
@@ -59,6 +62,53 @@ class WorkStoreFaultsTest {
             cluster.await("a decision", () -> away.isOpen() || says(away, LATER_ENTRY));
             assertThat(away.isOpen()).isFalse();
             assertThat(cluster.start().agreed()).containsExactly("verdict", "early", "release");
+        }
+    }
+
+    /** The late mark is then the only one of its node, and the only sound copy of the release is on that node. */
+    @Test
+    void aWriteThatLandsAfterAWipeHidesNoRelease() throws Exception {
+        try (var cluster = started(3)) {
+            Node leader = cluster.write();
+            Node away = cluster.besides(leader).getFirst();
+            Node forgetful = cluster.besides(leader).getLast();
+            Map<Path, byte[]> late = new HashMap<>();
+            cluster.await("a copy of its marks", () -> {
+                try (var files = Files.newDirectoryStream(cluster.markFolder(), leader.name + "*.json")) {
+                    for (Path file : files) {
+                        late.put(file, Files.readAllBytes(file));
+                    }
+                    return true;
+                } catch (IOException pruned) {
+                    return false;
+                }
+            });
+            away.isolate(true);
+            cluster.write("release");
+            cluster.await("the release", () -> forgetful.machine.entries().contains("release"));
+            leader.stop();
+            cluster.wipeWork();
+            for (Node node : List.of(away, forgetful)) {
+                cluster.await(
+                        "its first file since the wipe",
+                        () -> Stream.ofNullable(cluster.markFolder().toFile().list())
+                                .flatMap(Stream::of)
+                                .anyMatch(name -> name.startsWith(node.name)));
+            }
+            cluster.stop();
+            for (var file : late.entrySet()) {
+                Files.write(file.getKey(), file.getValue());
+            }
+            forgetful.wipe();
+            cluster.resetConnections();
+            cluster.heal();
+
+            for (Node node : List.of(away, forgetful)) {
+                node.start();
+            }
+            cluster.await("a decision", () -> away.isOpen() || says(away, "The work store "));
+            assertThat(cluster.nodes).noneMatch(Node::isOpen);
+            assertThat(cluster.start().agreed()).containsExactly("verdict", "release");
         }
     }
 
