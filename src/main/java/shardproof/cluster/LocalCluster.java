@@ -1,5 +1,6 @@
 package shardproof.cluster;
 
+import shardproof.cluster.access.RecordedRevocations;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import java.io.IOException;
@@ -139,10 +140,12 @@ public final class LocalCluster {
             NodeProcesses.stop(Maps.filterKeys(running, restart.node()::equals).values());
         }
         credentials.complete(LocalLayout.members(plan.servers()));
-        refuseRevoked(Role.READER, plan);
+        Set<String> revoked = revoked(plan);
+        refuseRevoked(Role.READER, revoked);
         if (!plan.nodes().stream().allMatch(Node::isControl)) {
-            refuseRevoked(Role.WORKER, plan);
+            refuseRevoked(Role.WORKER, revoked);
         }
+        reportRevokedControls(plan, revoked, waiting);
         PrivateFiles.createFolder(folder.resolve("logs"));
         if (plan.work() == null) {
             PrivateFiles.createFolder(folder.resolve("work"));
@@ -160,7 +163,7 @@ public final class LocalCluster {
                 cluster = record(plan, running);
             }
             refusePaused(Maps.filterKeys(running, wanted::contains));
-            Optional<String> obstacle = readiness.obstacle(cluster.nodes(), started.keySet());
+            Optional<String> obstacle = readiness.obstacle(cluster.nodes(), started.keySet(), revoked);
             // A node that was killed a moment ago may have looked alive until now.
             if (obstacle.isEmpty() && wanted.stream().map(running::get).allMatch(NodeProcesses::isRunning)) {
                 return cluster;
@@ -176,11 +179,31 @@ public final class LocalCluster {
         }
     }
 
+    /** The names that any control node will refuse. */
+    private Set<String> revoked(ClusterFile plan) throws IOException {
+        Set<String> names = new HashSet<>();
+        for (Member control : LocalLayout.members(plan.servers())) {
+            names.addAll(new RevocationList(credentials.of(control)).names());
+            names.addAll(new RecordedRevocations(folder.resolve(control.name())).names());
+        }
+        return names;
+    }
+
+    private static void reportRevokedControls(ClusterFile plan, Set<String> revoked, Consumer<String> told) {
+        List<Member> controls = LocalLayout.members(plan.servers());
+        List<String> out =
+                controls.stream().map(Member::name).filter(revoked::contains).toList();
+        if (out.size() > controls.size() / 2) {
+            throw new BadInputException("the control nodes " + String.join(", ", out) + " are revoked, so no majority is"
+                    + " left. Make a new cluster, and 'restore' the bundles there");
+        }
+        out.forEach(name -> told.accept(name + " is revoked, so only the other nodes count"));
+    }
+
     /** The cluster would never be seen to be ready. */
-    private void refuseRevoked(Role role, ClusterFile plan) {
+    private void refuseRevoked(Role role, Set<String> revoked) {
         String name = credentials.of(role).token(role).name();
-        if (LocalLayout.members(plan.servers()).stream()
-                .anyMatch(control -> new RevocationList(credentials.of(control)).contains(name))) {
+        if (revoked.contains(name)) {
             throw new BadInputException(
                     "the credential " + name + " is revoked. Make another with 'credentials add --role "
                             + Token.label(role) + "', and put its folder in the place of "

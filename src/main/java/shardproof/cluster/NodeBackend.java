@@ -1,5 +1,7 @@
 package shardproof.cluster;
 
+import java.io.IOException;
+import shardproof.cluster.access.RecordedRevocations;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -47,6 +49,7 @@ final class NodeBackend implements LeadershipListener, Backend, Closeable {
     private final LoadingCache<Token, Api> leaderClients;
     volatile @Nullable ReplicatedLog replica;
     private final RevocationList revoked;
+    private final RecordedRevocations recorded;
     private final Thread revocations =
             Thread.ofPlatform().name("revocations").daemon().unstarted(this::watchRevocations);
     private volatile @Nullable LeaderService service;
@@ -56,8 +59,10 @@ final class NodeBackend implements LeadershipListener, Backend, Closeable {
 
     private CompletableFuture<?> recording = CompletableFuture.completedFuture(null);
 
-    NodeBackend(String name, ControlNode.Config config, Store store, RevocationList revoked) {
+    NodeBackend(String name, ControlNode.Config config, Store store, RevocationList revoked) throws IOException {
         this.revoked = revoked;
+        recorded = new RecordedRevocations(config.folder());
+        revoked.add(recorded.names());
         this.name = name;
         this.config = config;
         this.store = store;
@@ -138,7 +143,9 @@ final class NodeBackend implements LeadershipListener, Backend, Closeable {
         try {
             while (true) {
                 Thread.sleep(REVOCATION_POLL);
-                revoked.add(ledger.revoked());
+                Set<String> names = ledger.revoked();
+                revoked.add(names);
+                recorded.add(names);
                 serveOrRecordRevocations();
             }
         } catch (InterruptedException closed) {

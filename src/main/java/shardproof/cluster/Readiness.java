@@ -29,11 +29,11 @@ final class Readiness {
     }
 
     /**
-     * What there is still to wait for, if anything.
+     * What there is still to wait for, if anything. A revoked control node never joins, and is not waited for.
      *
      * @throws UnavailableException if no waiting can help
      */
-    Optional<String> obstacle(List<ClusterFile.Node> nodes, Set<String> started) throws IOException {
+    Optional<String> obstacle(List<ClusterFile.Node> nodes, Set<String> started, Set<String> revoked) throws IOException {
         for (ClusterFile.Node node : nodes) {
             if (started.contains(node.name())
                     && !NodeFolder.hasStarted(Path.of(node.data()), Objects.requireNonNull(node.pid()))) {
@@ -43,7 +43,7 @@ final class Readiness {
         List<String> waiting = new ArrayList<>();
         boolean allNeedRecovery = true;
         for (ClusterFile.Node node : nodes) {
-            if (node.url() != null) {
+            if (node.url() != null && !revoked.contains(node.name())) {
                 NodeHealth health = health(node.name(), node.url());
                 if (health.state() == NodeHealth.State.WAITING) {
                     waiting.add(node.name() + ": " + health.detail());

@@ -1,5 +1,6 @@
 package shardproof.cluster;
 
+import shardproof.cluster.access.RecordedRevocations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -117,6 +118,34 @@ class RevocationTest {
                             cluster.node(member.name()), "The credential " + leader.name() + " is revoked");
                 }
             }
+        }
+    }
+
+    @Test
+    @Timeout(400)
+    void aRevokedControlNodeStaysOutAfterARestartWithOutdatedLists() throws Exception {
+        Path folder = temporary.resolve("cluster");
+        try (var cluster = TestCluster.start(folder, Map.of(), "--workers=0")) {
+            Authority.open(folder.resolve("credentials")).revoke("control-0");
+            for (String name : List.of("control-1", "control-2")) {
+                while (new RecordedRevocations(folder.resolve(name)).names().isEmpty()) {
+                    Thread.sleep(50);
+                }
+            }
+            cluster.down().expect(0);
+            for (Node node : cluster.file().nodes()) {
+                Files.writeString(folder.resolve("credentials/" + node.name() + "/revoked"), "");
+                Files.delete(Path.of(node.log()));
+            }
+
+            assertThat(cluster.up().expect(0).err()).contains("control-0 is revoked");
+            assertThat(Files.readString(Path.of(cluster.node("control-1").log())))
+                    .containsSubsequence("The credential control-0 is revoked", "listens on");
+            assertThat(cluster.leader().name()).isNotEqualTo("control-0");
+
+            cluster.down().expect(0);
+            Files.writeString(folder.resolve("credentials/control-2/revoked"), "control-1");
+            assertThat(cluster.up().expect(2).err()).contains("no majority is left");
         }
     }
 

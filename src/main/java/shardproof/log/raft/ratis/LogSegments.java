@@ -1,5 +1,6 @@
 package shardproof.log.raft.ratis;
 
+import java.io.OutputStream;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -19,6 +20,9 @@ final class LogSegments {
     private static final Duration POLL = Duration.ofMillis(50);
     private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(30);
 
+    /** The entries up to the first that cannot be read. */
+    private record Content(List<Position> entries, boolean whole) {}
+
     private LogSegments() {}
 
     /**
@@ -29,7 +33,7 @@ final class LogSegments {
      */
     static void joinTo(RaftStorage storage, long snapshotIndex) throws IOException {
         for (LogSegmentPath segment : LogSegmentPath.getLogSegmentPaths(storage)) {
-            List<Position> entries = entries(segment);
+            List<Position> entries = read(segment).entries();
             if ((entries.isEmpty() ? Position.EMPTY : entries.getLast()).index() < snapshotIndex) {
                 Files.delete(segment.getPath());
             } else if (!entries.isEmpty()) {
@@ -45,7 +49,7 @@ final class LogSegments {
     /** For use before the log is loaded. */
     static Position last(RaftStorage storage) throws IOException {
         for (LogSegmentPath segment : LogSegmentPath.getLogSegmentPaths(storage).reversed()) {
-            List<Position> entries = entries(segment);
+            List<Position> entries = read(segment).entries();
             if (!entries.isEmpty()) {
                 return entries.getLast();
             }
@@ -64,15 +68,42 @@ final class LogSegments {
         }
     }
 
-    private static List<Position> entries(LogSegmentPath segment) throws IOException {
+    /**
+     * For use before the log is loaded. Ratis cuts a segment off at the first read that fails, which only damage justifies.
+     * So unless there is some, such a failure ends the load instead.
+     */
+    static void protectIfWhole(RaftStorage storage) throws IOException {
+        for (LogSegmentPath segment : LogSegmentPath.getLogSegmentPaths(storage)) {
+            if (!read(segment).whole()) {
+                return;
+            }
+        }
+        RatisInternals.set(storage, "logCorruptionPolicy", CorruptionPolicy.EXCEPTION);
+    }
+
+    /** A segment counts as damaged only if its bytes can be read, and fail to parse twice. */
+    private static Content read(LogSegmentPath segment) throws IOException {
+        Content content = parse(segment);
+        if (content.whole()) {
+            return content;
+        }
+        Files.copy(segment.getPath(), OutputStream.nullOutputStream());
+        return parse(segment);
+    }
+
+    private static Content parse(LogSegmentPath segment) {
         List<Position> entries = new ArrayList<>();
-        LogSegment.readSegmentFile(
-                segment.getPath().toFile(),
-                segment.getStartEnd(),
-                RatisSettings.MAX_APPEND,
-                CorruptionPolicy.WARN_AND_RETURN,
-                null,
-                entry -> entries.add(new Position(entry.getTerm(), entry.getIndex())));
-        return entries;
+        try {
+            LogSegment.readSegmentFile(
+                    segment.getPath().toFile(),
+                    segment.getStartEnd(),
+                    RatisSettings.MAX_APPEND,
+                    CorruptionPolicy.EXCEPTION,
+                    null,
+                    entry -> entries.add(new Position(entry.getTerm(), entry.getIndex())));
+            return new Content(entries, true);
+        } catch (IOException e) {
+            return new Content(entries, false);
+        }
     }
 }

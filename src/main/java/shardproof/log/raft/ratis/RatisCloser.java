@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.util.AwaitToRun;
 
 /** Closes a running Ratis server, around two places where that can hang. */
 final class RatisCloser {
@@ -13,9 +12,8 @@ final class RatisCloser {
 
     private RatisCloser() {}
 
-    static void close(RaftServer server, RaftServer.Division division) throws IOException {
-        // The log would join its cache's evictor while it holds the lock that the evictor waits for.
-        ((AwaitToRun) RatisInternals.get(division.getRaftLog(), "cacheEviction")).close();
+    static void close(RaftServer server, RaftServer.Division division, Evictor evictor) throws IOException {
+        evictor.end();
 
         // Ratis waits until all that is committed has been applied, even if its thread can apply nothing more. The next
         // run applies those entries anyway, and the close still waits for that thread to end.

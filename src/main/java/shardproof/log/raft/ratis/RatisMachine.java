@@ -123,6 +123,7 @@ final class RatisMachine extends BaseStateMachine {
         load(snapshot);
         Position covered = snapshot == null ? Position.EMPTY : Position.of(snapshot.getTermIndex());
         LogSegments.joinTo(raftStorage, covered.index());
+        LogSegments.protectIfWhole(raftStorage);
         TermFile.raise(raftStorage, covered.term());
         TermFile.raise(raftStorage, LogSegments.last(raftStorage).term());
     }

@@ -74,7 +74,10 @@ public final class RatisServer implements AutoCloseable {
     private final LeaderStallDetector stallDetector = new LeaderStallDetector(Ticker.systemTicker());
     private final ClientId client = ClientId.randomId();
     private final AtomicLong calls = new AtomicLong();
-    private volatile boolean started;
+
+    /** Null until the server has started. */
+    private volatile @Nullable Evictor evictor;
+
     private CompletableFuture<?> snapshotting = CompletableFuture.completedFuture(null);
 
     public RatisServer(
@@ -123,7 +126,7 @@ public final class RatisServer implements AutoCloseable {
     /** Loads the disk and listens. */
     public void start() throws IOException {
         server.start();
-        started = true;
+        evictor = Evictor.install(division.getRaftLog());
     }
 
     public DivisionInfo info() {
@@ -333,8 +336,9 @@ public final class RatisServer implements AutoCloseable {
     @Override
     public void close() throws IOException {
         shutdownFilter.refuse();
-        if (started) {
-            RatisCloser.close(server, division);
+        Evictor running = evictor;
+        if (running != null) {
+            RatisCloser.close(server, division, running);
         } else {
             server.close();
         }

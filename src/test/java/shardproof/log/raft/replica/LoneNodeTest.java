@@ -50,6 +50,24 @@ class LoneNodeTest {
         }
     }
 
+    /** A link to a folder stands for a file whose reads fail. */
+    @Test
+    void aSegmentThatCannotBeReadIsNotDeleted() throws IOException {
+        try (var cluster = new TestCluster(root, 1).start()) {
+            Node node = writeAVoidAfterABackup(cluster);
+            node.stop();
+            Path segment = node.files("log_").getLast();
+            Files.delete(segment);
+            Files.createSymbolicLink(segment, Files.createDirectory(root.resolve("unreadable")));
+            node.start();
+            assertWaits(cluster, node);
+            node.stop();
+            try (var files = Files.walk(node.folder)) {
+                assertThat(files.filter(Files::isSymbolicLink)).hasSize(1);
+            }
+        }
+    }
+
     private static Node writeAVoidAfterABackup(TestCluster cluster) throws IOException {
         Node node = cluster.write("verdict");
         node.stop();
