@@ -44,13 +44,28 @@ only while it has seen a majority's names in its own store. The name also carrie
 - **An old majority that reaches neither the store nor a recovered node** (K14). It sees what a sound majority sees in a partition with the store down, and must answer
   reads there. A lease from the store would silence both. It can record nothing, since that needs a mark, and a recovery now needs `--lost` for each of its nodes.
 - **A replaced machine with the same credential** is the same node to everyone. Peers reach it only through its host name.
-- **A wipe of the marks between a write's timeout and its landing** leaves that mark alone in the store. It misleads only if its writer is dead, another disk is lost, and all other nodes have written theirs again.
+- **Old writes of several nodes that all land after a wipe** leave the store as a restored backup would. [One such write](bugs/late-mark-after-wipe.md) does no harm.
 - **A mount that goes away under a running leader** is noticed within five seconds.
 
 ## The silences that stay
 
-K22: a new leader with a node down needs a mark of its own term, as [reads without marks](reads-without-marks.md) shows. A store that retried for minutes hid
-that cause, so a write that takes over three seconds is now named too.
+Each has two histories that the running nodes cannot tell apart, and that need different answers. A is the absent node, and B and C run.
 
-K31: a leader could write a stand-in for an absent node's deleted mark, after a barrier. On paper that covers the absent node's replies but not its votes, and a
-stand-in that lands late after a second wipe would hide a later leader's entries. It was not built. The waiting nodes name the missing mark and the cure.
+**K22, if the leader goes during a write.** B and C hold an entry of A's, and no mark can be written. A may have reported it, so they must not hide it. Or A may have died
+before it was settled. If they show it then, B can lose its disk, be admitted by the old marks, and help a node without the entry to win. Only a mark of the new term prevents that, as
+[reads without marks](reads-without-marks.md) shows. What A is known to have settled is free of this doubt, and is now shown at once.
+
+**K31, if a mark is ahead of B and C.** A has reported an entry that only A still holds. Any answer would lack it.
+
+**K31, if A's mark was deleted.** Suppose that B and C could write any files which let them open without it. Those writes, or the store client's repeats of them, may land at any later time. So let A return,
+lead, and report a void with B while C is cut off. Let the marks be deleted again, the old writes land, and B's disk go back. B and C now see byte for byte what they saw the first time, and open without the void.
+
+| Variant, with three nodes and one entry | States | Result |
+|---|---|---|
+| `INHERIT`: a new leader shows what was reported; two terms, and three | 3.4 and 54 million | Holds |
+| `SHOWS_ANY`: it shows whatever a majority holds | 7.9 million | Fails |
+| `WIPE`: the marks are deleted, one old write lands, and the other nodes mark what they hold | 52 million | Holds |
+| `OLD_MARK`: they write their old marks again | 17 million | Fails |
+| `STAND_IN`: the running nodes' new marks suffice | 17 million | Fails |
+
+In each silence the caller is told the cause and the cure, which `SilenceCauseTest` and `MajorityTest` check. A store that retried for minutes once hid that cause, so a write that takes over three seconds is named too.

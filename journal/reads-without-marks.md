@@ -19,13 +19,13 @@ A snapshot, a later leader's entry or the end of the term applies the batch earl
 
 Two more things stood in a read's way. When the peers took over 100 ms, it fell back on a barrier, which queued behind the waiting append; it now keeps asking the peers meanwhile. A barrier of
 its own was tried on paper: it would time out behind a large batch on a slow link, and end the term. And the leader resigned. It now stays, unless it cannot even read the store and the other running
-nodes are a majority without it. The same rule frees a new leader that alone is cut off from the store, which used to wait for ever. After 10 s, requests that would write fail with the cause.
+nodes are a majority without it. The same rule frees a new leader that alone is cut off from the store, which used to wait for ever. [A hand-over](bugs/leader-cut-from-store-keeps-leading.md) has since replaced it. After 10 s, requests that would write fail with the cause.
 
 `MajorityTest.readsGoOnWhileANodeIsDownAndTheWorkStoreTakesNoWrites` fails if the batch is applied at once. The 8 s were not measured again.
 
 ## What is left, and a cure that is wrong
 
-**If the leader changes while a node is down and the store takes no writes, nothing is answered.** It looked as if a new leader could serve without a mark of its own when an older mark covers its last
+**If the leader changes during a write, while a node is down and the store takes no writes, nothing is answered.** [Otherwise its successor answers reads](bugs/known-k22-no-answers.md). It looked as if a new leader could serve without a mark of its own when an older mark covers its last
 real entry. That is Raft's "figure 8" in another form. A leader commits an entry and marks it late. A follower forgets it, is admitted by the older marks, and elects the third node, which appends one entry of its own.
 The first node wins again, finds the entry marked, and shows it. The follower forgets once more. Now the third node's log ends in a later term than the mark, passes the floor, and wins without the entry.
 Only a mark of the present term closes that, just as only an entry of the present term commits. This was reasoned, and not modelled.

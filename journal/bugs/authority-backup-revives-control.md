@@ -6,8 +6,8 @@
 
 **Cause.** The ledger recorded every revocation but a control node's.
 
-**Fix.** It records those too. A node that restarts with an old list learns of it once it has applied the entry, so the revoked node can still vote in that first election.
+**Fix.** It records those too. A node that restarted with an old list still learnt of it only after the first election, in which the revoked node could vote. So each node now keeps the recorded names in its folder, and reads them before it listens. A node that has lost its folder too knows only its list until it has caught up.
 
-**Cost.** None.
+**Cost.** The file `node.revoked`.
 
 **Test.** `RevocationTest`.

@@ -6,8 +6,8 @@
 
 **Cause.** The log joins its evictor under a lock that the evictor may want, and the close waits for a thread that spins once it has failed.
 
-**Fix.** The evictor is ended first, and the other thread is told to stop after 2 s. When Ratis closes itself, the first of these is still left to the watchdog.
+**Fix.** The evictor is ended first, and the other thread is told to stop after 2 s. Since Ratis can also close itself, the log is given an evictor whose close does not wait.
 
 **Cost.** Three private members of Ratis are used, which the test pins.
 
-**Test.** `ClosingTest.aNodeClosesAlthoughApplyingFailsMeanwhile`.
+**Test.** `ClosingTest.aNodeClosesAlthoughApplyingFailsMeanwhile`, and `EvictorTest`.

@@ -6,6 +6,6 @@
 
 **Cause.** Only its owner writes a mark again, and admission needs the mark of every absent node.
 
-**Open.** A stand-in for the mark was [considered and not built](../marks-that-cannot-mislead.md). The waiting nodes name the mark and the cure.
+**Open.** Letting the running nodes' new marks stand in for it loses a reported entry in the model (`STAND_IN`), and [no other cure is safe](../marks-that-cannot-mislead.md#the-silences-that-stay). The waiting nodes name the mark and the cure.
 
-**Test.** `OpenSilencesTest.aMajorityRestartsWithoutTheMarkOfAnAbsentNode`, which is marked as a known bug.
+**Test.** `SilenceCauseTest`, and `OpenSilencesTest.aMajorityRestartsWithoutTheMarkOfAnAbsentNode`, which is marked as a known bug.

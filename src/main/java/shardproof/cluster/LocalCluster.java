@@ -1,6 +1,5 @@
 package shardproof.cluster;
 
-import shardproof.cluster.access.RecordedRevocations;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import java.io.IOException;
@@ -21,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.api.Role;
 import shardproof.api.UnavailableException;
 import shardproof.cluster.ClusterFile.Node;
+import shardproof.cluster.access.RecordedRevocations;
 import shardproof.cluster.access.RevocationList;
 import shardproof.cluster.access.Token;
 import shardproof.common.BadInputException;
@@ -194,8 +194,8 @@ public final class LocalCluster {
         List<String> out =
                 controls.stream().map(Member::name).filter(revoked::contains).toList();
         if (out.size() > controls.size() / 2) {
-            throw new BadInputException("the control nodes " + String.join(", ", out) + " are revoked, so no majority is"
-                    + " left. Make a new cluster, and 'restore' the bundles there");
+            throw new BadInputException("the control nodes " + String.join(", ", out)
+                    + " are revoked, so no majority is" + " left. Make a new cluster, and 'restore' the bundles there");
         }
         out.forEach(name -> told.accept(name + " is revoked, so only the other nodes count"));
     }

@@ -1,11 +1,10 @@
 package shardproof.cluster;
 
-import java.io.IOException;
-import shardproof.cluster.access.RecordedRevocations;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import java.io.Closeable;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -19,6 +18,7 @@ import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Api;
 import shardproof.api.Service;
+import shardproof.cluster.access.RecordedRevocations;
 import shardproof.cluster.access.RevocationList;
 import shardproof.cluster.access.Token;
 import shardproof.cluster.http.Backend;

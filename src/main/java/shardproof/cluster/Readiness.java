@@ -33,7 +33,8 @@ final class Readiness {
      *
      * @throws UnavailableException if no waiting can help
      */
-    Optional<String> obstacle(List<ClusterFile.Node> nodes, Set<String> started, Set<String> revoked) throws IOException {
+    Optional<String> obstacle(List<ClusterFile.Node> nodes, Set<String> started, Set<String> revoked)
+            throws IOException {
         for (ClusterFile.Node node : nodes) {
             if (started.contains(node.name())
                     && !NodeFolder.hasStarted(Path.of(node.data()), Objects.requireNonNull(node.pid()))) {

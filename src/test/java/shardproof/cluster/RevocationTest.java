@@ -1,6 +1,5 @@
 package shardproof.cluster;
 
-import shardproof.cluster.access.RecordedRevocations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -21,6 +20,7 @@ import shardproof.cli.Result;
 import shardproof.cluster.ClusterFile.Node;
 import shardproof.cluster.access.Authority;
 import shardproof.cluster.access.Credential;
+import shardproof.cluster.access.RecordedRevocations;
 
 @Tag("slow")
 class RevocationTest {

@@ -1,10 +1,9 @@
 package shardproof.cluster;
 
-import java.io.IOException;
-import java.nio.file.FileAlreadyExistsException;
-import shardproof.cli.Result;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -16,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import shardproof.api.Request;
 import shardproof.api.Role;
 import shardproof.api.UnavailableException;
+import shardproof.cli.Result;
 import shardproof.cluster.ClusterFile.Node;
 
 /** Where a running majority must stay silent, its callers hear why, and what ends the silence. */
@@ -60,8 +60,9 @@ class SilenceCauseTest {
                 .expect(0);
         try (var cluster = TestCluster.start(folder.resolve("cluster"), Map.of(), "--workers=0")) {
             Node leader = cluster.leader();
-            List<Node> followers =
-                    cluster.file().nodes().stream().filter(node -> !node.equals(leader)).toList();
+            List<Node> followers = cluster.file().nodes().stream()
+                    .filter(node -> !node.equals(leader))
+                    .toList();
             cluster.signal("KILL", followers.getFirst());
             Path marks = folder.resolve("cluster/work/evidence/witness");
             blockWithAFile(marks);

@@ -1,9 +1,9 @@
 package shardproof.log.raft.ratis;
 
-import java.io.OutputStream;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -18,6 +18,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcConfigKeys;
@@ -69,7 +70,7 @@ public final class RatisServer implements AutoCloseable {
     private final RaftServer server;
     private final RaftServer.Division division;
     private final ElectionTimeouts timeouts;
-    private final Rejoining rejoining = new Rejoining();
+    private final Rejoining rejoining;
     private final ShutdownConnectionFilter shutdownFilter = new ShutdownConnectionFilter();
     private final LeaderStallDetector stallDetector = new LeaderStallDetector(Ticker.systemTicker());
     private final ClientId client = ClientId.randomId();
@@ -86,8 +87,10 @@ public final class RatisServer implements AutoCloseable {
             Epoch epoch,
             HostedMachine hosted,
             long minSnapshotGapBytes,
+            Function<String, CompletableFuture<Optional<Position>>> endOfPeersLog,
             UnaryOperator<NettyServerBuilder> front)
             throws IOException {
+        this.rejoining = new Rejoining(Ticker.systemTicker(), endOfPeersLog);
         this.others = config.others();
         this.epoch = epoch;
         this.machine = new RatisMachine(hosted);

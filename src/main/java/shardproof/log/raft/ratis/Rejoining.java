@@ -3,34 +3,34 @@ package shardproof.log.raft.ratis;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.jspecify.annotations.Nullable;
+import shardproof.log.raft.Position;
 
 /**
- * Whether a follower has heard a new leader, or its leader after a silence, and still lacks committed entries. Until it
- * has them the cluster has no failure to spare, so it must not look healthy.
+ * Whether a follower has heard a new leader, or its leader after a silence, and still lacks entries that the leader had
+ * then. Until it has them the cluster has no failure to spare, so it must not look healthy.
+ *
+ * <p>It asks the leader where its log ends, since no append shows that. One may have waited in a partition, and Ratis
+ * lowers the commit index in each to the end of what it has sent to that follower.
  */
 final class Rejoining {
     private static final Duration SILENCE = Duration.ofSeconds(1);
 
-    /** What a partition held back arrives within this time of its end, and tells of an older commit. */
-    private static final Duration BACKLOG = Duration.ofMillis(500);
-
-    private static final long UNKNOWN = Long.MAX_VALUE;
-
     private final Stopwatch sinceHeard;
-    private final Stopwatch sinceReturn;
+    private final Function<String, CompletableFuture<Optional<Position>>> endOfLog;
     private long term;
-    private long needed = UNKNOWN;
+    private @Nullable CompletableFuture<Optional<Position>> needed;
     private volatile boolean behind;
 
-    Rejoining() {
-        this(Ticker.systemTicker());
-    }
-
-    Rejoining(Ticker ticker) {
+    /** @param endOfLog asks the node of that name, and gives nothing if it does not answer */
+    Rejoining(Ticker ticker, Function<String, CompletableFuture<Optional<Position>>> endOfLog) {
+        this.endOfLog = endOfLog;
         sinceHeard = Stopwatch.createStarted(ticker);
-        sinceReturn = Stopwatch.createStarted(ticker);
     }
 
     boolean isBehind() {
@@ -38,23 +38,27 @@ final class Rejoining {
     }
 
     synchronized void hear(AppendEntriesRequestProto append) {
-        if (append.getLeaderTerm() >= term) {
-            if (append.getLeaderTerm() > term || sinceHeard.elapsed().compareTo(SILENCE) > 0) {
-                behind = true;
-                needed = UNKNOWN;
-                sinceReturn.reset().start();
-            } else if (needed == UNKNOWN && sinceReturn.elapsed().compareTo(BACKLOG) >= 0) {
-                needed = append.getLeaderCommit();
-            }
-            term = append.getLeaderTerm();
-            sinceHeard.reset().start();
+        if (append.getLeaderTerm() < term) {
+            return;
+        }
+        if (append.getLeaderTerm() > term || sinceHeard.elapsed().compareTo(SILENCE) > 0) {
+            behind = true;
+            needed = null;
+        }
+        term = append.getLeaderTerm();
+        sinceHeard.reset().start();
+        if (behind && (needed == null || (needed.isDone() && needed.join().isEmpty()))) {
+            needed = endOfLog.apply(append.getServerRequest().getRequestorId().toStringUtf8());
         }
     }
 
     synchronized void answer(AppendEntriesRequestProto append, AppendEntriesReplyProto reply) {
-        if (append.getLeaderTerm() == term
+        if (needed != null
+                && append.getLeaderTerm() == term
                 && reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
-                && reply.getNextIndex() > needed) {
+                && needed.getNow(Optional.empty())
+                        .filter(end -> reply.getNextIndex() > end.index())
+                        .isPresent()) {
             behind = false;
         }
     }

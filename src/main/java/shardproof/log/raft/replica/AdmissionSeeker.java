@@ -1,7 +1,6 @@
 package shardproof.log.raft.replica;
 
 import com.google.common.collect.Comparators;
-import shardproof.log.raft.admission.StoreAccess;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -18,6 +17,7 @@ import shardproof.log.raft.admission.HighWaterMarkStore;
 import shardproof.log.raft.admission.Marks;
 import shardproof.log.raft.admission.PeerState;
 import shardproof.log.raft.admission.Peers;
+import shardproof.log.raft.admission.StoreAccess;
 
 /** Gathers what {@link Admission} needs from the peers and the work store. Only the supervisor's thread uses it. */
 final class AdmissionSeeker {

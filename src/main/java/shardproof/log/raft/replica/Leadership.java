@@ -1,6 +1,5 @@
 package shardproof.log.raft.replica;
 
-import shardproof.log.raft.admission.Peers;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
@@ -14,6 +13,7 @@ import org.slf4j.LoggerFactory;
 import shardproof.log.NotLeaderException;
 import shardproof.log.raft.HostedMachine;
 import shardproof.log.raft.admission.HighWaterMarkStore;
+import shardproof.log.raft.admission.Peers;
 import shardproof.log.raft.ratis.RatisServer;
 
 /**

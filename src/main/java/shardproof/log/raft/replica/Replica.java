@@ -1,10 +1,10 @@
 package shardproof.log.raft.replica;
 
-import org.apache.ratis.protocol.RaftPeerId;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.jspecify.annotations.Nullable;
 import shardproof.log.NotLeaderException;
 import shardproof.log.raft.Epoch;
@@ -59,6 +59,7 @@ final class Replica implements AutoCloseable {
                 epoch,
                 machine,
                 minSnapshotGapBytes,
+                peer -> peers.ask(peer, null).thenApply(answer -> answer.map(PeerState::last)),
                 server -> server.addService(peers.service(this::answer)).intercept(fence));
         // Voters would refuse it otherwise, in rounds that burden a busy machine. A lone node has none to refuse it.
         ratis.standOnlyIf(() -> logReachesFloor);

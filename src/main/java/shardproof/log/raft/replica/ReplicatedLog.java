@@ -1,6 +1,5 @@
 package shardproof.log.raft.replica;
 
-import shardproof.log.raft.admission.Settled;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -23,6 +22,7 @@ import shardproof.log.raft.ReplicaConfig;
 import shardproof.log.raft.admission.Admission;
 import shardproof.log.raft.admission.HighWaterMarkStore;
 import shardproof.log.raft.admission.Peers;
+import shardproof.log.raft.admission.Settled;
 
 /**
  * One control node's share of a log that Apache Ratis replicates. It recovers by itself from pauses, full disks and

@@ -1,9 +1,5 @@
 package shardproof.log.raft.replica;
 
-import shardproof.log.raft.admission.Peers;
-import shardproof.log.raft.admission.PeerState;
-import shardproof.log.raft.admission.Settled;
-import shardproof.log.raft.admission.StoreAccess;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -22,6 +18,10 @@ import shardproof.log.NotLeaderException;
 import shardproof.log.raft.HostedMachine;
 import shardproof.log.raft.Position;
 import shardproof.log.raft.admission.HighWaterMarkStore;
+import shardproof.log.raft.admission.PeerState;
+import shardproof.log.raft.admission.Peers;
+import shardproof.log.raft.admission.Settled;
+import shardproof.log.raft.admission.StoreAccess;
 import shardproof.log.raft.ratis.RatisServer;
 
 /**
@@ -64,7 +64,13 @@ final class TermLog implements Log, AutoCloseable {
     private volatile boolean stalled;
     private @Nullable Settled told;
 
-    TermLog(Replica replica, long term, HostedMachine machine, HighWaterMarkStore marks, Peers peers, LeadershipCheck check) {
+    TermLog(
+            Replica replica,
+            long term,
+            HostedMachine machine,
+            HighWaterMarkStore marks,
+            Peers peers,
+            LeadershipCheck check) {
         this.replica = replica;
         this.term = term;
         this.machine = machine;
@@ -83,12 +89,17 @@ final class TermLog implements Log, AutoCloseable {
         RatisServer ratis = replica.ratis();
         List<byte[]> opening = machine.openingEntries(replica.epoch());
         // Ratis has committed an entry of its own in this term.
-        Position begun = opening.isEmpty() ? ratis.applied() : ratis.commit(term, opening).position();
+        Position begun = opening.isEmpty()
+                ? ratis.applied()
+                : ratis.commit(term, opening).position();
         // What an earlier leader has settled can be shown at once, even if the work store takes no mark.
-        settle(begun, running, () -> peers.settled()
-                .filter(word -> word.position().term() < term)
-                .filter(word -> word.covers(replica.epoch(), ratis.lastChange()))
-                .isPresent());
+        settle(
+                begun,
+                running,
+                () -> peers.settled()
+                        .filter(word -> word.position().term() < term)
+                        .filter(word -> word.covers(replica.epoch(), ratis.lastChange()))
+                        .isPresent());
     }
 
     @Override
@@ -208,7 +219,8 @@ final class TermLog implements Log, AutoCloseable {
 
     /** A peer that could settle the entry. A leader that stays can still answer reads, so no other will do. */
     private Optional<String> successor(Position position) {
-        if (!marks.coversVote(replica.epoch(), term + 1) && !replica.ratis().isOnMajorityOfFollowers(position.index())) {
+        if (!marks.coversVote(replica.epoch(), term + 1)
+                && !replica.ratis().isOnMajorityOfFollowers(position.index())) {
             return Optional.empty();
         }
         return replica.peerStates().stream()

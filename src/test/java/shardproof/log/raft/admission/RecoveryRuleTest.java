@@ -57,6 +57,19 @@ class RecoveryRuleTest {
 
     private static PeerState report(String name, Position last) {
         var presence = new Presence(name, 0, UUID.randomUUID());
-        return new PeerState(name, UUID.randomUUID(), EPOCH, true, 2, last, null, false, null, presence, true, StoreAccess.UNKNOWN, 0);
+        return new PeerState(
+                name,
+                UUID.randomUUID(),
+                EPOCH,
+                true,
+                2,
+                last,
+                null,
+                false,
+                null,
+                presence,
+                true,
+                StoreAccess.UNKNOWN,
+                0);
     }
 }

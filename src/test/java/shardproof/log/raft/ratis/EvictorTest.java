@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
@@ -32,6 +33,7 @@ class EvictorTest {
                     Epoch.first(config.group()),
                     new HostedMachine(new ListMachine()),
                     TestCluster.SNAPSHOT_GAP_BYTES,
+                    _ -> new CompletableFuture<>(),
                     UnaryOperator.identity())) {
                 server.start();
                 var log = (RaftLogBase) ((RaftServer.Division) RatisInternals.get(server, "division")).getRaftLog();
@@ -39,9 +41,10 @@ class EvictorTest {
                 var installed = (Evictor) RatisInternals.get(log, "cacheEviction");
                 installed.end();
                 var eager = new AwaitToRun("eager", () -> {
-                    wantsLock.set(true);
-                    log.writeLock().close();
-                }).start();
+                            wantsLock.set(true);
+                            log.writeLock().close();
+                        })
+                        .start();
                 RatisInternals.set(installed, "real", eager);
 
                 var closing = new FutureTask<>(() -> {

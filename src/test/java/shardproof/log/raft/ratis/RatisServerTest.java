@@ -245,6 +245,7 @@ class RatisServerTest {
                 Epoch.first(config.group()),
                 hosted,
                 TestCluster.SNAPSHOT_GAP_BYTES,
+                _ -> new CompletableFuture<>(),
                 front);
         server.start();
     }

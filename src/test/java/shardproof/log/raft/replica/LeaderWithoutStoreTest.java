@@ -1,13 +1,13 @@
 package shardproof.log.raft.replica;
 
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -103,8 +103,9 @@ class LeaderWithoutStoreTest {
         Node leader = cluster.write();
         refuseLaterMarks(cluster);
         cluster.await("the entry", () -> {
-            cluster.anyLeader().map(node -> node.log).ifPresent(log -> log.append(ListMachine.entry("void")));
-            return cluster.besides(away).stream().anyMatch(node -> node.machine.entries().contains("void"));
+            var _ = cluster.anyLeader().map(node -> node.log).map(log -> log.append(ListMachine.entry("void")));
+            return cluster.besides(away).stream()
+                    .anyMatch(node -> node.machine.entries().contains("void"));
         });
         leader.stop();
         cluster.heal();

@@ -1,6 +1,5 @@
 package shardproof.log.raft.replica;
 
-import shardproof.log.raft.admission.StoreAccess;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +16,7 @@ import shardproof.log.raft.Position;
 import shardproof.log.raft.admission.Floor;
 import shardproof.log.raft.admission.PeerState;
 import shardproof.log.raft.admission.Presence;
+import shardproof.log.raft.admission.StoreAccess;
 import shardproof.log.raft.replica.TestCluster.Node;
 
 @Tag("slow")
