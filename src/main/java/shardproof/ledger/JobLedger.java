@@ -497,7 +497,7 @@ final class JobLedger {
                 return false;
             }
             Decision.Basis basis = requireNonNull(state.standing());
-            if (state.hasReleased(basis.source())) {
+            if (state.hasReleasedRows(basis.source())) {
                 return true;
             }
             var permit = new Permit(shard, basis, requireNonNull(state.statement()), termsOf(state));

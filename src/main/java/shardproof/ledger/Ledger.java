@@ -460,8 +460,9 @@ public final class Ledger implements Machine {
         String name = command.job();
         long before = countReleases(List.of(state(name)));
         // A run that is under way when its credential is revoked has read its request to release already.
-        boolean withdrawn =
-                version >= Entry.FENCED && revoked.contains(command.stamp().by());
+        // Several callers may have asked, and no name holds a comma.
+        boolean withdrawn = version >= Entry.FENCED
+                && revoked.containsAll(List.of(command.stamp().by().split(", ", -1)));
         if (withdrawn || countPermissions(others(name)) != command.otherReleases()) {
             return Outcome.UNMET;
         }

@@ -243,7 +243,7 @@ public record Clearance(Job job, Kind kind, List<Source> sources) {
                 return Stream.of(Map.entry(kind, source(export, verified.manifest(), null)));
             }
             String certificate = Objects.requireNonNull(state.decision()).statement();
-            return state.hasReleased(basis.source())
+            return state.hasReleasedRows(basis.source())
                     ? Stream.empty()
                     : Stream.of(Map.entry(kind, source(basis, List.of(basis.archiveNode()), certificate)));
         }

@@ -146,6 +146,12 @@ public record ShardState(
         return last != null && last.source().pages().equals(source.pages());
     }
 
+    /** Whether it also covers all that was read from them. An earlier reader may have passed a column over. */
+    public boolean hasReleasedRows(Decision.Source source) {
+        return hasReleased(source)
+                && Objects.requireNonNull(release()).source().rows().equals(source.rows());
+    }
+
     /** The terms of a verdict on {@code source}. Released rows keep those under which they were read. */
     public Terms terms(Decision.Source source, Job job, List<String> slots) {
         Release last = release();

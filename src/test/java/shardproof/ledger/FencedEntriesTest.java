@@ -245,6 +245,46 @@ class FencedEntriesTest {
     }
 
     @Test
+    void norDoSeveralThatAskedTogetherUnlessOneIsLeft() {
+        test.decide(NAME, 0, VERIFIED);
+        test.apply(new Command.Revoke("ana", STAMP));
+        test.apply(new Command.Revoke("bob", STAMP));
+
+        assertThat(releaseBy("ana, bob").applied()).isFalse();
+        assertThat(releaseBy("ana, eve").applied()).isTrue();
+    }
+
+    private Outcome releaseBy(String callers) {
+        var shards = List.of(new Command.Receipted(0, 0, "receipt"));
+        return test.apply(new Command.RecordRelease(NAME, shards, 0, new Command.Stamp(callers, STAMP.at())));
+    }
+
+    @Test
+    void releasedFilesThatNowGiveOtherRowsGetAPermit() {
+        test.decide(NAME, 0, VERIFIED);
+        release(new Command.Receipted(0, 0, "receipt"));
+        test.apply(new Command.Pass(NAME, Map.of(0, 0L), false, 0));
+        assertThat(state().permits()).isEmpty();
+
+        test.apply(new Command.Invalidate(NAME, List.of(0), "a column was added", STAMP));
+        long generation = state().shard(0).generation();
+        Decision wider = new Decision(
+                0,
+                generation,
+                VERIFIED,
+                null,
+                null,
+                TestLedger.basis(new Digest(9, 7, 8)),
+                null,
+                "wider",
+                Decision.READER);
+        test.apply(new Command.Decide(NAME, List.of(wider), STAMP));
+        test.apply(new Command.Pass(NAME, Map.of(0, generation), false, 0));
+
+        assertThat(state().permits()).map(Permit::certificate).containsExactly("wider");
+    }
+
+    @Test
     void aPermitIsKeptOnceAndOnlyIfItsSenderKnewThoseOfOtherJobs() {
         test.submit(job("other", 1, 10));
         test.decide("other", 0, VERIFIED);

@@ -130,6 +130,19 @@ class ClearanceTest {
     }
 
     @Test
+    void aReleaseCoversAVerdictOnlyWithBothItsFilesAndItsRows() {
+        ShardState released = Samples.released(Samples.release(JOB));
+
+        assertThat(released.hasReleasedRows(Samples.basis(ROWS).source())).isTrue();
+        assertThat(released.hasReleasedRows(
+                        verifiedOn("next", MORE_ROWS, null).verifiedBasis().source()))
+                .isFalse();
+        assertThat(released.hasReleasedRows(
+                        verifiedOn("next", ROWS, "new files").verifiedBasis().source()))
+                .isFalse();
+    }
+
+    @Test
     void aPermitOutlastsAReleaseOfFewerColumns() {
         assertThat(grounds(Samples.released(Samples.release(WITHOUT_BODY)), List.of(OF_ROOT), false))
                 .containsExactly(RELEASE, PERMIT);

@@ -417,7 +417,7 @@ public final class ReleaseCheck {
                     && deletable.containsKey(shard);
         }
         return (now.checked() || request.certificateOnly())
-                && (state.hasReleased(standing(shard).source())
+                && (state.hasReleasedRows(standing(shard).source())
                         || now.permits().stream()
                                 .anyMatch(permit -> permit.shard() == shard
                                         && permit.certificate().equals(state.statement())));
