@@ -30,7 +30,7 @@ The price is a write of each removed page, and one listing for each read that mi
 
 ## When nothing is removed
 
-Each of these leaves the candidates for good, since they are kept only in memory: another job has a run, a job changes meanwhile, the leader changes, a named manifest is lost, the ledger has ever been restored or recovered, or
+Candidates wait in a list if another job has a run, a job changes meanwhile, the leader changes, or a named manifest is lost. They stay for good if they [were there at a restore or a recovery](bugs/known-k35-manifests-stay.md), or if
 the work store has marks of two clusters. Shard maps, copies of fingerprints, pages of deletable files, and nodes of a round that was abandoned are never removed. Two `--state` folders cannot share a work store.
 
 `restore` writes a bundle's nodes before the ledger names them. A removal by another operator in those seconds is not noticed; restoring again mends it.
