@@ -202,6 +202,10 @@ public sealed interface Command {
     @JsonTypeName("CountDeletable")
     record CountDeletable(String job, Map<Integer, Trail.Deletable> counts) implements OfJob {}
 
+    /** Records whether the files of a shard's last release, read together, still give its digest {@code rows}. */
+    @JsonTypeName("Reread")
+    record Reread(String job, int shard, Digest rows, boolean borneOut) implements OfJob {}
+
     /**
      * Records that a reader has borne out the verdicts of these generations, given by shard.
      *

@@ -430,6 +430,7 @@ final class JobLedger {
                 account(decided, version);
                 return Outcome.of(decided, command.decisions().size());
             }
+            case Command.Reread command -> reread(command);
             case Command.Confirm command -> {
                 int reader = Objects.requireNonNullElse(command.reader(), Migration.FIRST_UNNAMED_READER);
                 Outcome outcome =
@@ -458,7 +459,7 @@ final class JobLedger {
             case Command.RecordRelease command -> {
                 List<Integer> released = new ArrayList<>();
                 for (Command.Receipted shard : command.shards()) {
-                    if (release(shard, command.stamp())) {
+                    if (release(shard, command.stamp(), version)) {
                         released.add(shard.shard());
                     }
                 }
@@ -684,6 +685,16 @@ final class JobLedger {
         return true;
     }
 
+    private void reread(Command.Reread command) {
+        ShardState state = shards.get(command.shard());
+        Release last = state.release();
+        if (last != null && last.source().rows().equals(command.rows())) {
+            List<Release> releases = new ArrayList<>(state.releases());
+            releases.set(releases.size() - 1, last.withBorneOut(command.borneOut()));
+            shards.set(command.shard(), state.withReleases(releases, state.holding()));
+        }
+    }
+
     private boolean confirm(int shard, long generation, int reader) {
         ShardState state = shards.get(shard);
         boolean stands = state.generation() == generation && state.verdict() == Verdict.VERIFIED;
@@ -706,7 +717,7 @@ final class JobLedger {
         return state.withReleases(releases, new ShardState.Holding(basis.manifest(), basis.archiveNode()));
     }
 
-    private boolean release(Command.Receipted request, Command.Stamp stamp) {
+    private boolean release(Command.Receipted request, Command.Stamp stamp, int version) {
         ShardState state = shards.get(request.shard());
         String certificate = state.statement();
         if (certificate == null
@@ -725,7 +736,8 @@ final class JobLedger {
             return true;
         }
         Terms terms = current ? termsOf(state) : null;
-        releases.add(new Release(basis, certificate, request.receipt(), terms, null));
+        Release made = new Release(basis, certificate, request.receipt(), terms, null);
+        releases.add(version >= Entry.FENCED ? made.after(state.release()) : made);
         shards.set(request.shard(), state.withReleases(releases, null));
         log(request.shard(), Ledger.RELEASED, null, stamp);
         return true;

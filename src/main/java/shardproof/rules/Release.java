@@ -12,6 +12,8 @@ import shardproof.common.Shared;
  * @param terms null if an earlier version recorded it under other columns than the job has now
  * @param origin set if it came from a bundle. This deployment never signs such a release's statements.
  * @param firstReceipt the statement that {@code receipt} has replaced, if a later request licensed more
+ * @param borneOut whether all its files gave its digest when they were last read together; null if only a version
+ *     before 0.6.0 has done that
  */
 public record Release(
         Decision.Basis basis,
@@ -19,7 +21,8 @@ public record Release(
         String receipt,
         @Nullable Terms terms,
         @Nullable Origin origin,
-        @Nullable String firstReceipt) {
+        @Nullable String firstReceipt,
+        @Nullable Boolean borneOut) {
 
     public Release {
         Objects.requireNonNull(basis);
@@ -29,7 +32,7 @@ public record Release(
 
     public Release(
             Decision.Basis basis, String certificate, String receipt, @Nullable Terms terms, @Nullable Origin origin) {
-        this(basis, certificate, receipt, terms, origin, null);
+        this(basis, certificate, receipt, terms, origin, null, null);
     }
 
     /** The envelopes as the releasing deployment signed them, and its public key as PEM. */
@@ -52,15 +55,28 @@ public record Release(
     }
 
     public Release withTerms(Terms other) {
-        return new Release(basis, certificate, receipt, other, origin, firstReceipt);
+        return new Release(basis, certificate, receipt, other, origin, firstReceipt, borneOut);
     }
 
     public Release withOrigin(Origin other) {
-        return new Release(basis, certificate, receipt, terms, other, firstReceipt);
+        return new Release(basis, certificate, receipt, terms, other, firstReceipt, borneOut);
     }
 
     /** The same release under a receipt that licenses more. */
     public Release withReceipt(String wider) {
-        return new Release(basis, certificate, wider, terms, origin, Objects.requireNonNullElse(firstReceipt, receipt));
+        return new Release(
+                basis, certificate, wider, terms, origin, Objects.requireNonNullElse(firstReceipt, receipt), borneOut);
+    }
+
+    public Release withBorneOut(@Nullable Boolean found) {
+        return new Release(basis, certificate, receipt, terms, origin, firstReceipt, found);
+    }
+
+    /** A release that today's reader makes after {@code last}. One that rests on the same digest knows no more of it. */
+    public Release after(@Nullable Release last) {
+        boolean repeats = last != null
+                && last.source().files().equals(source().files())
+                && last.source().rows().equals(source().rows());
+        return withBorneOut(repeats ? Objects.requireNonNull(last).borneOut : Boolean.TRUE);
     }
 }

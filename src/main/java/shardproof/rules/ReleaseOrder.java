@@ -65,7 +65,8 @@ public final class ReleaseOrder {
                         twin.receipt(),
                         kept.terms(),
                         twin.origin(),
-                        twin.firstReceipt())
+                        twin.firstReceipt(),
+                        kept.borneOut())
                 : kept;
     }
 

@@ -60,11 +60,26 @@ public record Rereading(
                 || last.reader() < Decision.READER;
     }
 
-    /** The columns that the job has gained since a release. Its digest has NULL in them, so no released file may give one. */
-    public static List<String> laterColumns(Terms released, Job job) {
+    /**
+     * The columns that a release's digest may have as NULL though a folder of its files holds them: those that the job has
+     * gained since, and the optional ones if only a version that ignored such folders has read all the files.
+     */
+    public static List<String> unreadInFolders(Release release, Job job) {
+        Terms terms = release.terms();
         return Column.names(job.columns().stream()
-                .filter(column -> !released.columns().contains(column))
+                .filter(column -> terms != null
+                        && (!terms.columns().contains(column)
+                                || (release.borneOut() == null
+                                        && terms.optional().contains(column.name()))))
                 .toList());
+    }
+
+    /** What was found while all of a release's files were there, and can no longer be seen. */
+    public static @Nullable Refusal earlierFinding(Release release, Decision.Source standIn) {
+        return Boolean.FALSE.equals(release.borneOut())
+                        && standIn.rows().equals(release.source().rows())
+                ? new Refusal(Code.RELEASED_TERMS_DIFFER, "they gave other rows while all of them were there")
+                : null;
     }
 
     /** The settings may have been edited for a later wave, whose files have fewer columns or other names. */

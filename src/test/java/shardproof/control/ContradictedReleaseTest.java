@@ -127,6 +127,18 @@ class ContradictedReleaseTest extends OnSite {
     }
 
     @Test
+    void aFindingOutlastsTheNextDeletion() throws IOException {
+        site.rot(source(1), Row.file(Row.altered(1)).bytes());
+        revokeTheWorker();
+        assertThat(verdicts(site.verify()).get(1)).isIn(MISMATCH, REFUSED);
+
+        site.delete(source(1));
+        site.write(Site.archive(0), Row.all(0));
+        assertThat(Site.reason(site.verify(), 1)).contains("gave other rows");
+        assertThat(site.release(1, null).code()).isEqualTo(Code.NOT_VERIFIED);
+    }
+
+    @Test
     void aFileThatIsLeftIsNotReadAgainForANewVerdict() throws IOException {
         site.delete(source(4));
         site.write(Site.archive(0), Row.all(0));

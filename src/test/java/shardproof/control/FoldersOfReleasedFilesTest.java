@@ -7,7 +7,6 @@ import static shardproof.reconcile.Verdict.REFUSED;
 import static shardproof.reconcile.Verdict.VERIFIED;
 
 import java.io.IOException;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import shardproof.common.Code;
 
@@ -15,16 +14,16 @@ import shardproof.common.Code;
 class FoldersOfReleasedFilesTest extends OnSite {
     private static final String LEFT_OUT = Site.JOB + "  uncompared: ['region=']\n";
 
-    @BeforeEach
-    void releaseAndDeleteHalf() throws IOException {
-        site.move(source(1), "source/shard=1/region=eu/part.parquet");
-        site.verifyAs(LEFT_OUT);
+    private void releaseAndDeleteHalf(String folder, String job) throws IOException {
+        site.move(source(1), "source/shard=1/" + folder + "/part.parquet");
+        site.verifyAs(job);
         assertThat(site.deletable(1)).hasSize(2);
         site.delete(source(4));
     }
 
     @Test
     void theColumnDoesNotPassForNullOnceItIsAdded() throws IOException {
+        releaseAndDeleteHalf("region=eu", LEFT_OUT);
         assertThat(verdicts(site.verifyAs(withOptional(Site.JOB, "region"))))
                 .containsExactly(VERIFIED, REFUSED, VERIFIED);
         assertThat(site.release(1, null).code()).isEqualTo(Code.NOT_VERIFIED);
@@ -32,16 +31,27 @@ class FoldersOfReleasedFilesTest extends OnSite {
 
     @Test
     void anotherColumnMayBeAdded() throws IOException {
+        releaseAndDeleteHalf("region=eu", LEFT_OUT);
         assertThat(verdicts(site.verifyAs(withOptional(LEFT_OUT, "mood")))).containsOnly(VERIFIED);
         assertThat(site.deletable(1)).hasSize(1);
     }
 
     @Test
     void filesThatEditedSettingsCannotReadWaitForTheFormerOnes() throws IOException {
+        releaseAndDeleteHalf("region=eu", LEFT_OUT);
         assertThat(verdicts(site.verifyAs(Site.JOB))).containsOnly(VERIFIED);
         assertThat(site.release(1, null).refusal()).contains("former settings", "region");
 
         site.verifyAs(LEFT_OUT);
+        assertThat(site.deletable(1)).hasSize(1);
+    }
+
+    @Test
+    void aFolderThatTheReleaseHasComparedStopsNothing() throws IOException {
+        releaseAndDeleteHalf("mood=__HIVE_DEFAULT_PARTITION__", withOptional(Site.JOB, "mood"));
+        site.write(Site.archive(0), Row.all(0));
+
+        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
         assertThat(site.deletable(1)).hasSize(1);
     }
 

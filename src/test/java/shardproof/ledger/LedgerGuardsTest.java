@@ -81,6 +81,7 @@ class LedgerGuardsTest {
                         "Decide[job, decisions, stamp, earlierRows]",
                         "CountDeletable[job, counts]",
                         "Confirm[job, generations, reader]",
+                        "Reread[job, shard, rows, borneOut]",
                         "Doubt[job, cause]",
                         "Resolve[job, doubts]",
                         "Enroll[job, id, shard, files, part]",

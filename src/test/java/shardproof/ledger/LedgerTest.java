@@ -165,7 +165,8 @@ class LedgerTest {
         release(0, 2, "second");
 
         assertThat(shard(0).release())
-                .isEqualTo(new Release(BASIS, "statement 2", "first", Terms.of(JOB, List.of("id")), null));
+                .isEqualTo(new Release(BASIS, "statement 2", "first", Terms.of(JOB, List.of("id")), null)
+                        .withBorneOut(true));
         assertThat(shard(0).receipt()).isEqualTo("first");
         assertThat(ledger.history(NAME)).map(Event::what).containsOnlyOnce("RELEASED");
     }

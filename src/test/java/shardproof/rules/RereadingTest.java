@@ -93,12 +93,35 @@ class RereadingTest {
     }
 
     @Test
-    void laterColumnsAreThoseThatTheReleaseLacks() {
-        Terms all = Samples.terms(Samples.JOB);
-        Job wider = Samples.JOB.withColumns(List.of(Samples.ID, Samples.LATER), List.of());
+    void foldersMayHoldLaterColumnsAndOptionalOnesThatAnEarlierVersionIgnored() {
+        Job wider = Samples.JOB.withColumns(List.of(Samples.ID, Samples.LATER), List.of("later"));
+        Release narrow = Samples.release(Samples.JOB);
 
-        assertThat(Rereading.laterColumns(all, Samples.JOB)).isEmpty();
-        assertThat(Rereading.laterColumns(all, wider)).containsExactly("later");
+        assertThat(Rereading.unreadInFolders(narrow, Samples.JOB)).isEmpty();
+        assertThat(Rereading.unreadInFolders(narrow.withBorneOut(true), wider)).containsExactly("later");
+        assertThat(Rereading.unreadInFolders(Samples.release(wider), wider)).containsExactly("later");
+        assertThat(Rereading.unreadInFolders(Samples.release(wider).withBorneOut(true), wider))
+                .isEmpty();
+        assertThat(Rereading.unreadInFolders(new Release(narrow.basis(), "c", "r", null, null), wider))
+                .isEmpty();
+    }
+
+    @Test
+    void aContradictionStaysWithItsDigest() {
+        Release release = Samples.release(Samples.JOB);
+        Release contradicted = release.withBorneOut(false);
+        Release other = Samples.release(Samples.JOB, new Digest(6, 3, 5), "other");
+
+        assertThat(Rereading.earlierFinding(release, RELEASED)).isNull();
+        assertThat(Rereading.earlierFinding(release.withBorneOut(true), RELEASED))
+                .isNull();
+        assertThat(Rereading.earlierFinding(contradicted, RELEASED)).isNotNull();
+        assertThat(Rereading.earlierFinding(contradicted, other.source())).isNull();
+
+        assertThat(release.after(null).borneOut()).isTrue();
+        assertThat(release.after(release).borneOut()).isNull();
+        assertThat(release.after(contradicted).borneOut()).isFalse();
+        assertThat(other.after(contradicted).borneOut()).isTrue();
     }
 
     private static boolean heeds(Decision last) {

@@ -19,13 +19,15 @@ import shardproof.control.session.TaskFailures;
 import shardproof.job.FileRole;
 import shardproof.job.Layout;
 import shardproof.job.ListingRefusals;
+import shardproof.ledger.Command;
 import shardproof.manifest.FileEntry;
 import shardproof.manifest.Page;
+import shardproof.reconcile.Comparison;
 import shardproof.reconcile.Digest;
 import shardproof.rules.Decision;
+import shardproof.rules.Release;
 import shardproof.rules.Rereading;
 import shardproof.rules.ShardState;
-import shardproof.rules.Terms;
 import shardproof.task.Result;
 import shardproof.task.Task;
 import shardproof.workstore.EvidenceStore;
@@ -66,11 +68,15 @@ record ReleasedFiles(ScanStage sides, int shard, Decision.Source released) {
             Refusal unread = listing.sourcesListed() || Long.valueOf(0).equals(state.dataFiles())
                     ? first(outcomes, Outcome::unread)
                     : new Refusal(Code.FILE_UNREADABLE, "the source could not be listed");
-            CompletableFuture<Optional<Refusal>> fault = known != null || allRead
-                    ? completedFuture(Optional.ofNullable(known))
-                    : laterColumnInFolder(
-                            scans, Objects.requireNonNull(state.release()).terms());
-            CompletableFuture<Optional<Digest>> digest = allRead ? digest(archive) : completedFuture(Optional.empty());
+            Release release = Objects.requireNonNull(state.release());
+            CompletableFuture<Optional<Refusal>> fault =
+                    known != null || allRead || scans.all().isEmpty()
+                            ? completedFuture(Optional.ofNullable(known))
+                            : faultOfRest(scans, release);
+            CompletableFuture<Optional<Digest>> digest = allRead
+                    ? digest(archive)
+                            .thenCompose(rows -> remember(release, rows).thenApply(done -> Optional.of(rows)))
+                    : completedFuture(Optional.empty());
             return otherContent(scans)
                     .thenCompose(changed -> fault.thenCombine(
                             digest,
@@ -82,12 +88,22 @@ record ReleasedFiles(ScanStage sides, int shard, Decision.Source released) {
         });
     }
 
-    /** With all files there, the digest shows such a column. */
-    private CompletableFuture<Optional<Refusal>> laterColumnInFolder(ScanStage.Scans scans, @Nullable Terms terms) {
+    /** No digest can be made once a file is gone, so the ledger keeps what the last one showed. */
+    private CompletableFuture<Void> remember(Release release, Digest rows) {
+        Digest then = release.source().rows();
+        boolean borneOut = rows.equals(then);
+        return Boolean.valueOf(borneOut).equals(release.borneOut())
+                ? Futures.done()
+                : sides.session().commit(new Command.Reread(sides.session().job.name(), shard, then, borneOut));
+    }
+
+    /** What the digest would show, if all files were there. */
+    private CompletableFuture<Optional<Refusal>> faultOfRest(ScanStage.Scans scans, Release release) {
         Session session = sides.session();
-        List<String> later = terms == null ? List.of() : Rereading.laterColumns(terms, session.job);
-        if (later.isEmpty() || scans.all().isEmpty()) {
-            return completedFuture(Optional.empty());
+        Refusal earlier = Rereading.earlierFinding(release, released);
+        List<String> unread = Rereading.unreadInFolders(release, session.job);
+        if (earlier != null || unread.isEmpty()) {
+            return completedFuture(Optional.ofNullable(earlier));
         }
         var evidence = new EvidenceStore(session.environment.store(), session.environment.workFolder());
         var layout = new Layout(session.job);
@@ -97,7 +113,7 @@ record ReleasedFiles(ScanStage sides, int shard, Decision.Source released) {
                         .orElseThrow(() -> new TaskFailedException(new Result.Lost(List.of(page.sha256()))));
                 for (FileEntry entry : FileEntry.parsePage(entries)) {
                     if (layout.classify(entry.file()) instanceof FileRole.Data file
-                            && !Collections.disjoint(later, file.pathValues().keySet())) {
+                            && !Collections.disjoint(unread, file.pathValues().keySet())) {
                         return Optional.of(new Refusal(
                                 Code.RELEASED_TERMS_DIFFER,
                                 entry.path() + ": a folder holds a column that the release did not compare"));
@@ -141,9 +157,9 @@ record ReleasedFiles(ScanStage sides, int shard, Decision.Source released) {
         return TaskFailures.ignore(sides.session().run(diff).thenApply(Result.Differences::overwrites), List.of());
     }
 
-    private CompletableFuture<Optional<Digest>> digest(CompletableFuture<ScanStage.Archive> archive) {
+    private CompletableFuture<Digest> digest(CompletableFuture<ScanStage.Archive> archive) {
         return sides.source(shard)
                 .thenCompose(source -> archive.thenCompose(read -> sides.compare(shard, source, read)))
-                .thenApply(comparison -> Optional.of(comparison.source()));
+                .thenApply(Comparison::source);
     }
 }
