@@ -264,7 +264,7 @@ public final class Worker implements AutoCloseable {
             unanswered.add(reports.take());
             reports.drainTo(unanswered, MAX_REPORTS - 1);
         }
-        api.call(new Request.Finish(id, List.copyOf(unanswered)));
+        Reports.handIn(api, id, unanswered);
         unanswered.forEach(report -> held.remove(report.id()));
         unanswered.clear();
     }

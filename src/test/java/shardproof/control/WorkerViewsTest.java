@@ -1,5 +1,7 @@
 package shardproof.control;
 
+import java.time.Instant;
+import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static shardproof.control.Site.code;
@@ -342,6 +344,48 @@ class WorkerViewsTest extends OnSite {
         sound.behave();
         site.store.behave();
         assertThat(site.release(0, null).refusal()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/archive/", "/archive/workspace=4/"})
+    void aWorkerThatLosesFilesDuringAnAuditVoidsNothing(String lost) {
+        join("odd", odd);
+        join("sound", sound);
+        site.verify();
+        // Whoever reads the archive first is the one that goes blind.
+        AtomicBoolean struck = new AtomicBoolean();
+        for (WatchedStore store : List.of(odd, sound)) {
+            store.always(Moment.BEFORE_READ, lost, () -> {
+                if (!struck.getAndSet(true)) {
+                    store.hides = path -> path.contains(lost);
+                }
+            });
+        }
+
+        assertThat(verdicts(site.audit())).containsOnly(VERIFIED);
+
+        assertThat(struck).isTrue();
+        assertThat(site.history(1)).hasSize(1);
+    }
+
+    @Test
+    void whatAWorkerSaidBeforeACheckSetItAsideIsAskedAgain() {
+        join("odd", odd);
+        join("sound", sound);
+        site.verify();
+        AtomicBoolean struck = new AtomicBoolean();
+        for (WatchedStore store : List.of(odd, sound)) {
+            store.expiries.put(site.path(Site.archive(0)).toString(), Instant.parse("2020-01-01T00:00:00Z"));
+        }
+        beforeTask = (worker, task) -> {
+            if (task instanceof Task.Expiry && !struck.getAndSet(true)) {
+                WatchedStore emptied = worker.equals("odd") ? odd : sound;
+                emptied.expiries.clear();
+                emptied.hides = path -> path.contains("/archive/");
+            }
+        };
+
+        assertThat(site.release(0, null).code()).isEqualTo(Code.ARCHIVE_EXPIRES);
     }
 
     private List<String> setAside() {

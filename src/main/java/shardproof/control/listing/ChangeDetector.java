@@ -1,5 +1,6 @@
 package shardproof.control.listing;
 
+import shardproof.control.session.SecondOpinion;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import java.util.Collection;
@@ -61,6 +62,9 @@ public final class ChangeDetector {
     public ChangeDetector(Session session) {
         this.session = session;
         views = new ViewCheck(session);
+        if (!session.environment.oneProcess()) {
+            session.tasks.use(new SecondOpinion(session, views));
+        }
     }
 
     public void tick() {

@@ -1,5 +1,6 @@
 package shardproof.control.release;
 
+import shardproof.control.session.ViewCheck;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
@@ -121,8 +122,9 @@ public final class ReleaseCheck {
     }
 
     private CompletableFuture<Reply.Checked> run() {
+        CompletableFuture<ViewCheck.Trust> compared = detector.compareViews();
         return session.checks
-                .after(findRemaining()
+                .after(compared.thenCompose(trust -> findRemaining())
                         .thenCompose(found -> CompletableFuture.allOf(
                                 inspectManifests(), inspectStorage(), inspectSides(), confirmSources())))
                 .thenCompose(inspected -> {
@@ -133,6 +135,7 @@ public final class ReleaseCheck {
                             caller);
                 })
                 .thenCompose(listing -> inspectFolder(listing).thenCompose(done -> findDeletable(listing)))
+                .thenRun(() -> compared.join().require())
                 .thenCompose(done -> record())
                 .thenCompose(done -> isOvertaken() && attempt < MAX_ATTEMPTS ? again() : outcomes())
                 .exceptionallyCompose(failure -> {

@@ -34,6 +34,11 @@ public final class Placement {
         finisher = worker;
     }
 
+    /** For a caller that shares a task which was open already. */
+    void finishedLike(Placement first) {
+        finisher = first.finisher;
+    }
+
     boolean isNarrow() {
         return allowed != null;
     }

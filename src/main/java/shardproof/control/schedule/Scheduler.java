@@ -85,13 +85,15 @@ public final class Scheduler {
                 narrow.add(task);
             }
             KnownWorker holder = unasked.remove(assignment.id());
-            if (holder != null) {
+            if (holder != null && placement.allows(holder.poll.worker())) {
                 holder.lease(task, ticks);
             } else {
                 dispatcher.enqueue(task);
             }
+            return task.future;
         }
-        return task.future;
+        Placement first = task.placement;
+        return task.future.whenComplete((result, failure) -> placement.finishedLike(first));
     }
 
     public boolean canPlace(String job, Placement placement) {
@@ -204,7 +206,7 @@ public final class Scheduler {
             OpenTask task = tasks.get(id);
             if (task == null && !worker.revoked.contains(id)) {
                 unasked.put(id, worker);
-            } else if (task != null && task.holders.isEmpty() && dispatcher.withdraw(task)) {
+            } else if (task != null && task.holders.isEmpty() && task.placement.allows(poll.worker()) && dispatcher.withdraw(task)) {
                 worker.lease(task, ticks);
             }
         }
@@ -232,6 +234,11 @@ public final class Scheduler {
             unasked.remove(report.id());
             return false;
         }
+        // A worker may repeat the report for which the task is now asked of another.
+        if (!task.placement.allows(workerId)) {
+            return false;
+        }
+        task.placement.finishedBy(workerId);
         KnownWorker worker = workers.get(workerId);
         if (report.result() instanceof Result.Trouble trouble) {
             // Trouble may be a woken worker's own, or long past, so only a holder's counts.
@@ -245,7 +252,6 @@ public final class Scheduler {
         }
         dispatcher.time(task);
         remove(task);
-        task.placement.finishedBy(workerId);
         task.future.complete(report.result());
         return true;
     }

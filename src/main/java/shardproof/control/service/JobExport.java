@@ -1,5 +1,6 @@
 package shardproof.control.service;
 
+import java.util.Optional;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import java.util.List;
@@ -63,7 +64,7 @@ public record JobExport(int version, JobContext context, byte @Nullable [] map, 
 
     public static JobExport parse(byte[] bytes) throws BadEvidenceException {
         try {
-            int version = Json.parse(bytes, Header.class).version();
+            int version = Optional.ofNullable(Json.parse(bytes, Header.class)).orElseThrow(() -> new BadEvidenceException("it is not the export of a job")).version();
             if (version < 1 || version > VERSION) {
                 throw new BadEvidenceException("it has format " + version + ", which needs a later shardproof");
             }

@@ -106,7 +106,7 @@ final class Look {
         }
         if (hasQuorum()) {
             if (++ticksWaited > PATIENCE_TICKS) {
-                ended.complete(Optional.of(views()));
+                end();
             }
             return;
         }
@@ -135,10 +135,22 @@ final class Look {
                 failure.isPresent() || session.alarms.ticks() - beganAt > OUTAGE_AFTER_TICKS);
     }
 
+    /** A store that has failed every worker after all their attempts is down, and the listing need not find that out again. */
+    private void end() {
+        if (!ended.isDone() && session.alarms.ticks() - beganAt > SHOWN_AFTER_TICKS) {
+            task.signs().stream()
+                    .filter(sign -> workers.values().stream().allMatch(seen -> seen.failed().containsKey(sign)))
+                    .flatMap(sign -> workers.values().stream().map(seen -> seen.failed().get(sign)))
+                    .findFirst()
+                    .ifPresent(cause -> holdUp(Optional.of(cause)));
+        }
+        ended.complete(Optional.of(views()));
+    }
+
     private void endIfAllHaveAnswered() {
         if (open.isEmpty()
                 && (workers.isEmpty() ? session.scheduler.silent(job).isEmpty() : leader != null && hasQuorum())) {
-            ended.complete(Optional.of(views()));
+            end();
         }
     }
 

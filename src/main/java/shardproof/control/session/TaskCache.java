@@ -1,5 +1,7 @@
 package shardproof.control.session;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,6 +36,7 @@ public final class TaskCache {
     private final Map<String, CompletableFuture<Result>> underWay = new HashMap<>();
 
     private final Set<String> used = new HashSet<>();
+    private @Nullable SecondOpinion secondOpinion;
     private long finishedTasks;
 
     TaskCache(Session session, KeptResults results, String salt) {
@@ -89,27 +92,34 @@ public final class TaskCache {
     /** Like {@link Session#run(Task)}, on certain workers. */
     @SuppressWarnings("unchecked") // Each type of task has one type of result.
     <R extends Result> CompletableFuture<R> run(Task<R> task, Placement placement) {
-        return (CompletableFuture<R>) submit(session.environment.randomId(), task, placement);
+        return (CompletableFuture<R>) counted(task, schedule(session.environment.randomId(), task, placement));
+    }
+
+    /** From now on, no one worker's word is taken that a file is gone. */
+    public void use(SecondOpinion given) {
+        secondOpinion = given;
     }
 
     CompletableFuture<Result> submit(String id, Task<?> task) {
-        return submit(id, task, Placement.anywhere());
+        Function<Placement, CompletableFuture<Result>> submit = placement -> schedule(id, task, placement);
+        return counted(task, secondOpinion == null ? submit.apply(Placement.anywhere()) : secondOpinion.run(submit));
     }
 
-    private CompletableFuture<Result> submit(String id, Task<?> task, Placement placement) {
+    private CompletableFuture<Result> schedule(String id, Task<?> task, Placement placement) {
         if (session.ended()) {
             return CompletableFuture.failedFuture(new CancellationException());
         }
+        return session.scheduler.submit(
+                new Assignment(id, session.job.name(), session.revision, task, false, light.include(task)), placement);
+    }
+
+    private CompletableFuture<Result> counted(Task<?> task, CompletableFuture<Result> running) {
         String counter = Task.counterOf(task.getClass());
-        return session.scheduler
-                .submit(
-                        new Assignment(id, session.job.name(), session.revision, task, false, light.include(task)),
-                        placement)
-                .thenApply(result -> {
-                    results.count(result instanceof Result.Partial ? "partialScanTasks" : counter, 1);
-                    finishedTasks++;
-                    return result;
-                });
+        return running.thenApply(result -> {
+            results.count(result instanceof Result.Partial ? "partialScanTasks" : counter, 1);
+            finishedTasks++;
+            return result;
+        });
     }
 
     public void beginRun() {

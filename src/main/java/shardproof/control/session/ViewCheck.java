@@ -121,6 +121,10 @@ public final class ViewCheck {
         }
     }
 
+    boolean suspects(String worker) {
+        return suspects.contains(worker);
+    }
+
     Store store() {
         return store;
     }
