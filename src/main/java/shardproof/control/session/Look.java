@@ -1,5 +1,8 @@
 package shardproof.control.session;
 
+import java.util.List;
+import com.google.common.collect.Iterables;
+import shardproof.job.Layout;
 import static shardproof.control.session.Environment.TICKS_PER_SECOND;
 
 import java.util.Map;
@@ -24,6 +27,8 @@ final class Look {
 
     /** Longer than a worker tries to reach a store that is down. */
     private static final int OUTAGE_AFTER_TICKS = 60 * TICKS_PER_SECOND;
+
+    private static final int FOLDERS_NAMED = 3;
 
     final Task.Look task;
 
@@ -131,8 +136,13 @@ final class Look {
                 .orElse("the leader");
         session.scheduler.holdUp(
                 job,
-                failure.orElse("the job's input does not answer " + silent + "; check its mounts and its endpoint"),
+                failure.orElse("the job's input (" + folders() + ") does not answer " + silent + "; check the store, and that node's mounts and endpoint"),
                 failure.isPresent() || session.alarms.ticks() - beganAt > OUTAGE_AFTER_TICKS);
+    }
+
+    private String folders() {
+        List<String> roots = new Layout(session.job).roots();
+        return String.join(", ", Iterables.limit(roots, FOLDERS_NAMED)) + (roots.size() > FOLDERS_NAMED ? ", ..." : "");
     }
 
     /** A store that has failed every worker after all their attempts is down, and the listing need not find that out again. */
