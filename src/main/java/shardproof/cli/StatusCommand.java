@@ -1,5 +1,8 @@
 package shardproof.cli;
 
+import shardproof.api.JobStatus;
+import shardproof.api.Request;
+import shardproof.cli.output.StatusReport;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -21,7 +24,9 @@ final class StatusCommand extends JobCommand {
         Job job = load().job();
         List<Integer> shards = scope.orAll(job);
         try (Connection service = where.read()) {
-            return ExitCode.of(service.report(job, service.status(job, shards), json, out()));
+            JobStatus status = service.call(new Request.Status(
+                    job.name(), job, shards, true, json ? null : StatusReport.OFFENDERS_SHOWN_PER_SHARD));
+            return ExitCode.of(service.report(job, status, json, out()));
         }
     }
 }

@@ -22,7 +22,7 @@ import shardproof.reconcile.Verdict;
 
 /** A job's verdicts as {@code verify}, {@code status} and {@code audit} show them to a person. */
 public record StatusReport(Job job, JobStatus status) {
-    private static final int OFFENDERS_SHOWN_PER_SHARD = 3;
+    public static final int OFFENDERS_SHOWN_PER_SHARD = 3;
     private static final int FAULTS_SHOWN = 50;
 
     public void print(PrintWriter out) {
