@@ -1,14 +1,14 @@
 package shardproof.cli;
 
-import shardproof.api.JobStatus;
-import shardproof.api.Request;
-import shardproof.cli.output.StatusReport;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import shardproof.api.JobStatus;
+import shardproof.api.Request;
 import shardproof.cli.client.Connection;
+import shardproof.cli.output.StatusReport;
 import shardproof.job.Job;
 
 @Command(description = {"Read the recorded verdicts.", "It does not look at the stores: before a deletion, use check."})

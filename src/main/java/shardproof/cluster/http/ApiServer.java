@@ -9,13 +9,19 @@ import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLParameters;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import shardproof.cluster.access.Authenticator;
 import shardproof.cluster.access.Credential;
 import shardproof.common.BadInputException;
 
 /** A control node's HTTPS port: the JDK's server, with a virtual thread for each exchange. */
 public final class ApiServer implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
+
     /** After a fail-over every worker connects at once. */
     private static final int BACKLOG = 4096;
 
@@ -31,11 +37,20 @@ public final class ApiServer implements Closeable {
         System.setProperty("sun.net.httpserver.maxReqTime", "300");
     }
 
-    private final HttpsServer server;
+    private final HttpsConfigurator tls;
+    private final ApiHandler handler;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    private final DispatcherWatchdog watchdog = new DispatcherWatchdog();
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("https-watchdog").daemon().factory());
+    private final InetSocketAddress address;
+    private HttpsServer server;
 
-    private ApiServer(HttpsServer server) {
-        this.server = server;
+    private ApiServer(HttpsServer bound, HttpsConfigurator tls, ApiHandler handler) {
+        this.tls = tls;
+        this.handler = handler;
+        address = bound.getAddress();
+        server = bound;
     }
 
     public static ApiServer start(
@@ -57,20 +72,51 @@ public final class ApiServer implements Closeable {
             throw new BadInputException(
                     "cannot listen on " + address.getHostString() + ":" + address.getPort() + ": " + e.getMessage());
         }
-        var started = new ApiServer(server);
-        server.setHttpsConfigurator(tls);
-        server.setExecutor(started.threads);
-        server.start();
+        var started = new ApiServer(server, tls, handler);
+        started.serve();
+        var _ = started.timer.scheduleWithFixedDelay(started::watch, 1, 1, TimeUnit.SECONDS);
         return started;
     }
 
     public int port() {
-        return server.getAddress().getPort();
+        return address.getPort();
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
+        timer.shutdownNow();
         server.stop(0);
         threads.shutdownNow();
+    }
+
+    private synchronized void serve() {
+        server.setHttpsConfigurator(tls);
+        server.setExecutor(exchange -> {
+            watchdog.dispatched();
+            threads.execute(exchange);
+        });
+        server.start();
+    }
+
+    private void watch() {
+        if (watchdog.tick(address)) {
+            reopen();
+        }
+    }
+
+    /** After a failure the port stays closed, which the watchdog notices in turn. */
+    private synchronized void reopen() {
+        if (timer.isShutdown()) {
+            return;
+        }
+        LOG.warn(
+                "The HTTPS port has stopped answering, as it may after a shortage of file descriptors, and is opened anew");
+        try {
+            server.stop(0);
+            server = HttpsServer.create(address, BACKLOG, "/", handler);
+            serve();
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("Cannot open the HTTPS port: {}", e.toString());
+        }
     }
 }

@@ -1,6 +1,5 @@
 package shardproof.control.listing;
 
-import shardproof.control.session.SecondOpinion;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import java.util.Collection;
@@ -20,6 +19,7 @@ import shardproof.control.release.DeletableCounts;
 import shardproof.control.release.ReleasedShard;
 import shardproof.control.session.Futures;
 import shardproof.control.session.RangeLister;
+import shardproof.control.session.SecondOpinion;
 import shardproof.control.session.Session;
 import shardproof.control.session.TaskFailedException;
 import shardproof.control.session.TaskFailures;

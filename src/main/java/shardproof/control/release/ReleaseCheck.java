@@ -1,6 +1,5 @@
 package shardproof.control.release;
 
-import shardproof.control.session.ViewCheck;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
@@ -39,6 +38,7 @@ import shardproof.control.session.Futures;
 import shardproof.control.session.ManifestInspector;
 import shardproof.control.session.Session;
 import shardproof.control.session.TaskFailedException;
+import shardproof.control.session.ViewCheck;
 import shardproof.job.FileRole;
 import shardproof.ledger.Command;
 import shardproof.ledger.JobState;

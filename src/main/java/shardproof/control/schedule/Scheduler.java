@@ -206,7 +206,10 @@ public final class Scheduler {
             OpenTask task = tasks.get(id);
             if (task == null && !worker.revoked.contains(id)) {
                 unasked.put(id, worker);
-            } else if (task != null && task.holders.isEmpty() && task.placement.allows(poll.worker()) && dispatcher.withdraw(task)) {
+            } else if (task != null
+                    && task.holders.isEmpty()
+                    && task.placement.allows(poll.worker())
+                    && dispatcher.withdraw(task)) {
                 worker.lease(task, ticks);
             }
         }

@@ -1,11 +1,11 @@
 package shardproof.control.service;
 
-import java.util.Optional;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +64,9 @@ public record JobExport(int version, JobContext context, byte @Nullable [] map, 
 
     public static JobExport parse(byte[] bytes) throws BadEvidenceException {
         try {
-            int version = Optional.ofNullable(Json.parse(bytes, Header.class)).orElseThrow(() -> new BadEvidenceException("it is not the export of a job")).version();
+            int version = Optional.ofNullable(Json.parse(bytes, Header.class))
+                    .orElseThrow(() -> new BadEvidenceException("it is not the export of a job"))
+                    .version();
             if (version < 1 || version > VERSION) {
                 throw new BadEvidenceException("it has format " + version + ", which needs a later shardproof");
             }

@@ -1,10 +1,9 @@
 package shardproof.control.session;
 
-import java.util.List;
-import com.google.common.collect.Iterables;
-import shardproof.job.Layout;
 import static shardproof.control.session.Environment.TICKS_PER_SECOND;
 
+import com.google.common.collect.Iterables;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -13,6 +12,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import shardproof.job.Layout;
 import shardproof.rules.ViewRule.Views;
 import shardproof.task.Assignment;
 import shardproof.task.Result;
@@ -136,7 +136,8 @@ final class Look {
                 .orElse("the leader");
         session.scheduler.holdUp(
                 job,
-                failure.orElse("the job's input (" + folders() + ") does not answer " + silent + "; check the store, and that node's mounts and endpoint"),
+                failure.orElse("the job's input (" + folders() + ") does not answer " + silent
+                        + "; check the store, and that node's mounts and endpoint"),
                 failure.isPresent() || session.alarms.ticks() - beganAt > OUTAGE_AFTER_TICKS);
     }
 
@@ -149,8 +150,10 @@ final class Look {
     private void end() {
         if (!ended.isDone() && session.alarms.ticks() - beganAt > SHOWN_AFTER_TICKS) {
             task.signs().stream()
-                    .filter(sign -> workers.values().stream().allMatch(seen -> seen.failed().containsKey(sign)))
-                    .flatMap(sign -> workers.values().stream().map(seen -> seen.failed().get(sign)))
+                    .filter(sign -> workers.values().stream()
+                            .allMatch(seen -> seen.failed().containsKey(sign)))
+                    .flatMap(sign ->
+                            workers.values().stream().map(seen -> seen.failed().get(sign)))
                     .findFirst()
                     .ifPresent(cause -> holdUp(Optional.of(cause)));
         }

@@ -1,7 +1,5 @@
 package shardproof.control.session;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,7 +8,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import shardproof.common.Json;
 import shardproof.control.schedule.Placement;
 import shardproof.ledger.Command;
