@@ -30,7 +30,7 @@ public record ChainRule(Job job, SideSettings source, Clearance earlier) {
         SAME,
         /** That archive's manifest is lost. */
         MANIFEST_LOST,
-        /** Some of its files have left its folder, so they may have been rewritten into this source. */
+        /** Some of its files are damaged or have left its folder, so they may have been rewritten into this source. */
         VANISHED,
         ELSEWHERE
     }
@@ -85,7 +85,7 @@ public record ChainRule(Job job, SideSettings source, Clearance earlier) {
         }
         String other = earlier.job().name();
         String doubt = finding == Finding.VANISHED
-                ? "whose archive files have changed or left their folder"
+                ? "whose archive files have changed, failed a read or left their folder"
                 : "whose manifest is lost";
         return new Refusal(
                 Code.RELEASED_ROWS_AT_RISK,

@@ -1,6 +1,7 @@
 package shardproof.rules;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.job.Job;
 import shardproof.reconcile.Digest;
@@ -37,8 +38,10 @@ public enum ReleasedCopy {
     public static boolean originalIsDamaged(List<ShardState> shards, @Nullable String doubt) {
         return doubt != null
                 || shards.stream()
-                        .anyMatch(state -> state.release() != null
-                                && (state.verdict() == Verdict.MISMATCH || state.verdict() == Verdict.REFUSED));
+                        .filter(state -> state.release() != null)
+                        // A later void does not make up for a failure.
+                        .flatMap(state -> Stream.ofNullable(state.decision()))
+                        .anyMatch(last -> last.verdict() != Verdict.VERIFIED);
     }
 
     /**

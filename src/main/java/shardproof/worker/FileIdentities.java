@@ -2,6 +2,7 @@ package shardproof.worker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -43,12 +44,16 @@ final class FileIdentities {
                 });
     }
 
-    /** What a listing shows of a file that outlasts a rename and a change of mode. */
+    /** What a listing shows of a file that outlasts a change of mode, and any rename that does not hide it. */
     static long listed(StoredFile file) {
         String identity = LocalVersion.of(file)
                 .map(version -> version.inode() + " " + version.modifiedNanos())
                 .orElseGet(() -> ObjectTime.without(file));
-        return hash(file.size() + " " + identity);
+        long hidden = Splitter.on('/')
+                .splitToStream(file.path())
+                .filter(Layout::isHidden)
+                .count();
+        return hash(file.size() + " " + identity + " " + hidden);
     }
 
     static String nameAndContent(FileEntry entry) {

@@ -78,6 +78,23 @@ class OnlyCopiesTest extends OnSite {
         assertThat(release(lossy("compact/"))).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void orWhoseOldFileHasRottedOrLiesInTheTrash(boolean rotted) throws IOException {
+        site.verifyAndRelease();
+        site.delete("source");
+        if (rotted) {
+            site.rot(archive(4), Row.file(Row.altered(4)).bytes());
+            site.audit();
+        } else {
+            site.move(archive(4), "archive/.Trash-0/part.parquet");
+        }
+        site.write("compact/all", allRows());
+        site.write("cold/all", allRows());
+
+        assertThat(release(lossy("compact/"))).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
     @Test
     void orOfWhichOnlyAPartWasMoved() throws IOException {
         site.verifyAndRelease();

@@ -26,6 +26,10 @@ class ReleasedCopyTest {
         assertThat(ReleasedCopy.originalIsDamaged(List.of(sound), "a read failed"))
                 .isTrue();
         assertThat(ReleasedCopy.originalIsDamaged(List.of(lost), null)).isTrue();
+        assertThat(ReleasedCopy.originalIsDamaged(List.of(lost.raise("touched")), null))
+                .isTrue();
+        assertThat(ReleasedCopy.originalIsDamaged(List.of(sound.raise("touched")), null))
+                .isFalse();
         assertThat(ReleasedCopy.originalIsDamaged(List.of(unread), null)).isTrue();
     }
 

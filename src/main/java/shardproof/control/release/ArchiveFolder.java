@@ -27,6 +27,7 @@ import shardproof.rules.Clearance;
 import shardproof.rules.ClearedFileRule;
 import shardproof.rules.Decision;
 import shardproof.rules.Release;
+import shardproof.rules.ReleasedCopy;
 import shardproof.rules.Terms;
 import shardproof.store.NoSuchBucketException;
 import shardproof.store.PathRange;
@@ -97,8 +98,12 @@ public record ArchiveFolder(
         return Clearance.of(job.job(), job.shards(), job.permits(), job.checked());
     }
 
-    /** Whether a fresh listing shows each archive file in which the rows of these sources were last seen. */
+    /** Whether a fresh listing shows each archive file in which these sources' rows were last seen, and no read has failed. */
     public static CompletableFuture<Boolean> isWhole(Session session, Clearance earlier) {
+        JobState owner = session.ledger.find(earlier.job().name());
+        if (owner != null && ReleasedCopy.originalIsDamaged(owner.shards(), owner.doubt())) {
+            return CompletableFuture.completedFuture(false);
+        }
         return session.run(new Task.Remains(
                         earlier.lastSeen(), folders(earlier), earlier.job().profiles()))
                 .thenApply(Result.Recognized::all);

@@ -25,7 +25,6 @@ import shardproof.rules.Clearance;
 import shardproof.rules.EarlierRows;
 import shardproof.rules.PermitRule;
 import shardproof.rules.Release;
-import shardproof.rules.ReleasedCopy;
 import shardproof.rules.ReleasedRowsGuard;
 import shardproof.rules.ShardState;
 import shardproof.task.Task;
@@ -135,20 +134,16 @@ record Guards(
                 .thenCompose(copy -> copy
                         ? CompletableFuture.completedFuture(EarlierRows.Place.SAME)
                         : ArchiveFolder.holdsNoFile(session, other.job(), alike)
-                                .thenCombine(lacksReleasedFiles(session, other, related), Boolean::logicalOr)
+                                .thenCombine(lacksReleasedFiles(session, related), Boolean::logicalOr)
                                 .thenApply(gone -> gone ? EarlierRows.Place.VANISHED : EarlierRows.Place.ELSEWHERE));
     }
 
     /** Whether files with released rows, which this job could read, have left their archive or are damaged. Others may have come since. */
-    private static CompletableFuture<Boolean> lacksReleasedFiles(
-            Session session, JobState other, List<Clearance> related) {
+    private static CompletableFuture<Boolean> lacksReleasedFiles(Session session, List<Clearance> related) {
         List<Clearance> releases = related.stream()
                 .filter(earlier -> earlier.kind().grounds() == Clearance.Grounds.RELEASE
                         && ChainRule.couldRead(session.job, session.job.archiveSettings(), earlier))
                 .toList();
-        if (!releases.isEmpty() && ReleasedCopy.originalIsDamaged(other.shards(), other.doubt())) {
-            return CompletableFuture.completedFuture(true);
-        }
         return Futures.each(releases, earlier -> TaskFailures.ignore(ArchiveFolder.isWhole(session, earlier), false))
                 .thenApply(whole -> whole.contains(false));
     }
