@@ -153,7 +153,7 @@ class ReleaseOutputTest {
         Path saved = Files.createDirectory(root.resolve("saved"));
         Result result = withTinyFiles(
                 Main.class, "manifest", site.job().toString(), "--out=" + saved, "--state=" + site.state());
-        assertThat(result.expect(3).err()).contains(saved.toString(), "File too large");
+        assertThat(result.expect(4).err()).contains(saved.toString(), "File too large");
         assertThat(saved).isEmptyDirectory();
     }
 
