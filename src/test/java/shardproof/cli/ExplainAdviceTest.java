@@ -29,6 +29,17 @@ class ExplainAdviceTest {
     }
 
     @Test
+    void soIsOneOfASourceThatWasOnlyChecked() throws IOException, SQLException {
+        site.run("verify", site.job()).expect(0);
+        Path certificate = Files.writeString(
+                site.root().resolve("0.json"),
+                site.run("certificate", site.job(), "--shard", 0).expect(0).out());
+        site.run("check", certificate, "--shard", 0).expect(0);
+
+        assertThat(explainAfterANewExport()).contains("altered", "so keep it");
+    }
+
+    @Test
     void anyOtherMayBeRepaired() throws IOException, SQLException {
         assertThat(explainAfterANewExport()).contains("altered").doesNotContain("keep");
     }
