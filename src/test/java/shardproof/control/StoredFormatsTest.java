@@ -244,8 +244,9 @@ class StoredFormatsTest {
         try (LocalLog log = LocalLog.open(folder.resolve("ledger"), new Ledger())) {
             log.append(Ledger.encode(new Command.Doubt("notes", DOUBT))).join();
         }
-        // With its mark, the copy would count as a backup.
+        // With its mark, the copy would count as a backup. So it would with its branch, once another copy has grown.
         Files.delete(folder.resolve("ledger/mark"));
+        Files.delete(folder.resolve("ledger/branch"));
         for (Path file : filesIn(folder.resolve("ledger"))) {
             Files.write(
                     Files.createDirectories(kept.resolve("ledger")).resolve(file.getFileName()),
