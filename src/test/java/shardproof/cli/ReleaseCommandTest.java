@@ -71,11 +71,20 @@ class ReleaseCommandTest {
         FileTrees.deleteIfExists(site.state().resolve("work"));
 
         assertThat(site.run("check", untouched, "--shard", 2).expect(1).err()).endsWith("verify rebuilds it\n");
+        assertThat(site.run("check", certificate, "--shard", 1).expect(1).err())
+                .contains("evidence/", "manifest --out", "Delete nothing from an earlier list");
         site.onJob("verify").expect(0);
         site.run("check", untouched, "--shard", 2).expect(0);
-        assertThat(site.run("check", certificate, "--shard", 1).expect(1).err())
-                .contains("evidence/", "manifest --out", "the list that release printed");
+        assertThat(site.run("release", certificate, "--shard", 1)
+                        .expect(0)
+                        .out()
+                        .lines())
+                .isNotEmpty()
+                .containsExactlyElementsOf(names(1));
 
+        FileTrees.deleteIfExists(site.state().resolve("work/evidence"));
+        Files.createDirectory(site.state().resolve("work/evidence"));
+        site.run("check", certificate, "--shard", 1).expect(1);
         try (Stream<Path> nodes = Files.list(saved.resolve("manifest"))) {
             for (Path node : nodes.toList()) {
                 Files.copy(node, site.state().resolve("work/evidence").resolve(node.getFileName()), REPLACE_EXISTING);
