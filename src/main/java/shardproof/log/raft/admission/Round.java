@@ -15,17 +15,19 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class Round {
     private Round() {}
 
-    /** Waits until {@code needed} answers have come or no longer can, and then gives the rest their {@code grace}. */
+    /**
+     * Waits until {@code needed} answers have come, and then gives the rest their {@code grace}. A request that fails
+     * begins the grace too, since its peer may be back at any moment, and must soon be asked again.
+     */
     static <T> void await(List<CompletableFuture<Optional<T>>> answers, int needed, Duration grace) {
         var decided = new CompletableFuture<Boolean>();
         var heard = new AtomicInteger();
-        var possible = new AtomicInteger(answers.size());
         if (needed == 0 || needed > answers.size()) {
             decided.complete(true);
         }
         for (var answer : answers) {
             var _ = answer.thenAccept(given -> {
-                if (given.isPresent() ? heard.incrementAndGet() >= needed : possible.decrementAndGet() < needed) {
+                if (given.isEmpty() || heard.incrementAndGet() >= needed) {
                     decided.complete(true);
                 }
             });

@@ -30,6 +30,12 @@ class RoundTest {
     }
 
     @Test
+    void aPausedPeerDoesNotKeepARestartingOneFromBeingAskedAgain() {
+        Round.await(List.of(silent, completedFuture(Optional.empty())), 1, Duration.ZERO);
+        assertThat(silent).isNotDone();
+    }
+
+    @Test
     void aRoundThatCannotGiveEnoughAnswersEndsAfterTheGrace() {
         Round.await(List.of(silent, completedFuture(Optional.empty())), 2, Duration.ZERO);
         Round.await(List.of(silent), 2, Duration.ZERO);
