@@ -10,7 +10,7 @@ its last look, and reports no listing, identity or fault once one of them is gon
 
 **An older copy** of a store differs from it in any file at all, so no sample finds it. `RangeLister` has a second worker list each range, and the two compare
 64 sums of names and versions. The leader stands in for a missing second worker, and also lists each top folder's first range. Where the sums differ, both name
-the files of a few parts, and up to eight of these become signs for a look by all nodes. If all agree, the files have just changed, and the first worker lists
+the files of those parts, twice by turns. What one saw before and after the other missed it becomes a sign for a look by all nodes, eight at a time. If there is none, or all agree by now, the files have just changed, and the first worker lists
 the range again, since it may only just have caught up. Otherwise the signs stay in every later look, or the stale worker would be admitted again.
 
 **The vote** on a sign is between the nodes that see it, and those that see its folder without it and lack no mount.

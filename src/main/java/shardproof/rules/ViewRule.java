@@ -1,6 +1,7 @@
 package shardproof.rules;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,9 @@ import shardproof.task.Signs;
  * gone, so where nodes see one folder differently for no visible reason, only a clear majority is believed.
  */
 public final class ViewRule {
+    /** Two for each of two nodes. */
+    public static final int TURNS = 4;
+
     private ViewRule() {}
 
     private enum Vote {
@@ -147,6 +151,20 @@ public final class ViewRule {
                         && !worker.getValue().found().isEmpty())
                 .count();
         return missing == 0 || credible > missing || (credible == 1 && missing == 1);
+    }
+
+    /**
+     * The files that one node saw both before and after another missed them. No write explains those, however busy the
+     * folder is.
+     *
+     * @param turns what two nodes saw by turns
+     */
+    public static List<String> lastingDifferences(List<Set<String>> turns) {
+        return Stream.of(0, 1)
+                .flatMap(first ->
+                        Sets.difference(Sets.intersection(turns.get(first), turns.get(first + 2)), turns.get(first + 1))
+                                .stream())
+                .toList();
     }
 
     /** @param unknown whether some workers have failed to look, and the leader cannot say that the fault is theirs */

@@ -28,8 +28,8 @@ import shardproof.workstore.ReadAhead;
  * afterwards, so a worker reports no absence once it has lost one that it had then.
  */
 public final class Sight {
-    /** Several times what the named parts of a range hold, unless another node sees only a sliver of that range. */
-    private static final int MOST_SIGNS = 10_000;
+    /** More than a range holds, unless another node sees only a sliver of that range. */
+    private static final int MOST_SIGNS = 50_000;
 
     private final Store store;
     private final List<String> roots;

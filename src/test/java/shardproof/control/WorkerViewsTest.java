@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -386,6 +387,28 @@ class WorkerViewsTest extends OnSite {
         };
 
         assertThat(site.release(0, null).code()).isEqualTo(Code.ARCHIVE_EXPIRES);
+    }
+
+    @Test
+    void steadyWritesDoNotHideThatAWorkerMissesAFile() throws IOException {
+        site.write(LATE, List.of(Row.of(1, 9)));
+        odd.hides = path -> path.endsWith(LATE);
+        // Each of the leader's listings finds hundreds of files that the worker's last one could not.
+        AtomicInteger written = new AtomicInteger();
+        AtomicBoolean listed = new AtomicBoolean();
+        beforeTask = (_, task) -> listed.set(task instanceof Task.ListFiles || task instanceof Task.Survey);
+        site.store.always(Moment.BEFORE_LISTING, "/source/", () -> {
+            for (int file = 0; file < 300 && listed.get() && written.get() < 900; file++) {
+                site.write("source/shard=0/new-" + written.incrementAndGet(), List.of());
+            }
+        });
+        join("odd", odd);
+
+        JobStatus status = site.verify();
+
+        assertThat(verdicts(status)).containsOnly(REFUSED);
+        assertThat(reason(status, 1)).contains(LATE);
+        assertThat(status.comparedAt()).isNull();
     }
 
     private List<String> setAside() {

@@ -157,6 +157,16 @@ class ViewRuleTest {
     }
 
     @Test
+    void onlyWhatOutlastsTheOtherNodesTurnIsADifference() {
+        assertThat(ViewRule.lastingDifferences(List.of(
+                        Set.of("both", "missed", "deleted"),
+                        Set.of("both", "kept", "brief", "new"),
+                        Set.of("both", "missed", "new", "newer"),
+                        Set.of("both", "kept", "new", "newer", "newest"))))
+                .containsExactly("missed", "kept");
+    }
+
+    @Test
     void onlySignsThatSomeNodeMissesAreDisputed() {
         assertThat(views(OLD, NEW, OLD).disputed()).containsExactly(FILE);
     }

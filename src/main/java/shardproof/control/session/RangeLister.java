@@ -2,19 +2,21 @@ package shardproof.control.session;
 
 import static shardproof.control.session.Environment.TICKS_PER_SECOND;
 
-import com.google.common.collect.Sets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.control.schedule.Placement;
+import shardproof.rules.ViewRule;
 import shardproof.store.Listing;
 import shardproof.store.PathRange;
 import shardproof.task.Result;
@@ -28,8 +30,8 @@ import shardproof.worker.Sight;
  */
 public final class RangeLister {
     private static final int MOST_ATTEMPTS = 8;
-    private static final int MOST_NAMED_PARTS = 4;
-    private static final int MOST_SIGNS_A_NODE = 4;
+    private static final int FIRST_NAMED_PARTS = 4;
+    private static final int MOST_SIGNS = 8;
 
     /** The leader's mount may hang, and then no other node takes its work over. */
     private static final int LEADER_TICKS = 60 * TICKS_PER_SECOND;
@@ -84,14 +86,10 @@ public final class RangeLister {
                         return CompletableFuture.completedFuture(
                                 Optional.of(listed).filter(_ -> believed || !witnesses.isEmpty()));
                     }
-                    // A worker may remember the folders of a pass.
-                    String pass = session.environment.randomId();
                     return Futures.each(
                                     differing,
                                     witness -> isExplained(
-                                            new Task.Survey(pass, task.folder(), covered, parts(listed, witness)),
-                                            lister,
-                                            witness))
+                                            task.folder(), covered, parts(listed, witness), lister, witness))
                             .thenCompose(explained -> explained.contains(false)
                                     ? CompletableFuture.completedFuture(Optional.empty())
                                     : listAgain(task, lister));
@@ -120,21 +118,54 @@ public final class RangeLister {
         });
     }
 
-    /** Whether both nodes are still believed, once all have looked at files that these two see differently. */
-    private CompletableFuture<Boolean> isExplained(Task.Survey survey, String lister, Witness witness) {
-        return views.watch(run(survey, Placement.on(lister)))
-                .thenCombine(
-                        views.watch(witness.ask().apply(survey)),
-                        (one, other) -> one.flatMap(mine -> other.map(theirs -> differences(mine, theirs))))
-                .thenCompose(signs -> {
-                    if (signs.isEmpty() || signs.get().isEmpty()) {
-                        return CompletableFuture.completedFuture(signs.isPresent());
+    /** A copy that differs throughout shows in a few parts, so the others are named only if those are explained. */
+    private CompletableFuture<Boolean> isExplained(
+            String folder, PathRange range, List<Integer> parts, String lister, Witness witness) {
+        int few = Math.min(parts.size(), FIRST_NAMED_PARTS);
+        // A worker may remember the folders of a pass, so each survey has its own.
+        Function<List<Integer>, CompletableFuture<Boolean>> explain = named -> isExplained(
+                () -> new Task.Survey(session.environment.randomId(), folder, range, named), lister, witness);
+        return explain.apply(parts.subList(0, few))
+                .thenCompose(explained -> explained && few < parts.size()
+                        ? explain.apply(parts.subList(few, parts.size()))
+                        : CompletableFuture.completedFuture(explained));
+    }
+
+    /** Whether every lasting difference between the two nodes has ended, and both are still believed. */
+    private CompletableFuture<Boolean> isExplained(Supplier<Task.Survey> survey, String lister, Witness witness) {
+        return inTurns(survey, lister, witness, new ArrayList<>()).thenCompose(differences -> {
+            if (differences.isEmpty() || differences.get().isEmpty()) {
+                return CompletableFuture.completedFuture(differences.isPresent());
+            }
+            List<String> signs = differences.get();
+            return views.settle(signs.stream().limit(MOST_SIGNS).toList())
+                    .thenApply(believed -> signs.size() <= MOST_SIGNS
+                            && believed.workers().contains(lister)
+                            && (witness.worker() == null
+                                    ? believed.leaderAnswered()
+                                    : believed.workers().contains(witness.worker())));
+        });
+    }
+
+    /** Has the two name their files by turns, and completes with the lasting differences, unless one of them has gone. */
+    private CompletableFuture<Optional<List<String>>> inTurns(
+            Supplier<Task.Survey> survey, String lister, Witness witness, List<Set<String>> seen) {
+        if (seen.size() >= 2 && seen.getLast().equals(seen.get(seen.size() - 2))) {
+            return CompletableFuture.completedFuture(Optional.of(List.of()));
+        }
+        if (seen.size() == ViewRule.TURNS) {
+            return CompletableFuture.completedFuture(Optional.of(ViewRule.lastingDifferences(seen)));
+        }
+        return views.watch(
+                        seen.size() % 2 == 0
+                                ? witness.ask().apply(survey.get())
+                                : run(survey.get(), Placement.on(lister)))
+                .thenCompose(answer -> {
+                    if (answer.isEmpty()) {
+                        return CompletableFuture.completedFuture(Optional.empty());
                     }
-                    return views.settle(signs.get())
-                            .thenApply(believed -> believed.workers().contains(lister)
-                                    && (witness.worker() == null
-                                            ? believed.leaderAnswered()
-                                            : believed.workers().contains(witness.worker())));
+                    seen.add(new TreeSet<>(answer.get().signs()));
+                    return inTurns(survey, lister, witness, seen);
                 });
     }
 
@@ -180,16 +211,7 @@ public final class RangeLister {
     private static List<Integer> parts(Result.Listed listed, Witness witness) {
         return IntStream.range(0, listed.sums().size())
                 .filter(part -> !listed.sums().get(part).equals(witness.sums().get(part)))
-                .limit(MOST_NAMED_PARTS)
                 .boxed()
-                .toList();
-    }
-
-    private static List<String> differences(Result.Surveyed one, Result.Surveyed other) {
-        Set<String> mine = new TreeSet<>(one.signs());
-        Set<String> theirs = new TreeSet<>(other.signs());
-        return Stream.of(Sets.difference(mine, theirs), Sets.difference(theirs, mine))
-                .flatMap(own -> own.stream().limit(MOST_SIGNS_A_NODE))
                 .toList();
     }
 }
