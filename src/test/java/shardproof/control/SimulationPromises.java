@@ -68,6 +68,8 @@ final class SimulationPromises {
     private final Map<String, Covered> manifests = new HashMap<>();
     private final Map<String, Long> voidedAt = new HashMap<>();
     private final Map<String, String> envelopes = new HashMap<>();
+    private final Set<String> deletedEvidence = new HashSet<>();
+    private final Set<String> lostToRecovery = new HashSet<>();
     private final Map<String, Long> assignedAt = new HashMap<>();
     private final Set<String> foundUnused = new HashSet<>();
     private final List<Committed> history = new ArrayList<>();
@@ -126,6 +128,13 @@ final class SimulationPromises {
             checkFinished(finish, before);
         }
         results = state == null ? Map.of() : ledger.results(JOB);
+        if (command instanceof Command.Recover) {
+            // The lost entries may have dropped a result, whose evidence was then rightly deleted.
+            results.values().stream()
+                    .flatMap(kept -> kept.result().objects())
+                    .filter(deletedEvidence::contains)
+                    .forEach(lostToRecovery::add);
+        }
         if (command instanceof Command.Finish
                 || command instanceof Command.Cancel
                 || command instanceof Command.Recover) {
@@ -138,6 +147,7 @@ final class SimulationPromises {
         // A copy that was set aside has a longer name. It may go if the node itself, or another copy, is there.
         String name = SimulationWorkStore.name(path);
         events.note("evidence deleted", name);
+        deletedEvidence.add(name);
         for (Committed then : history) {
             for (ShardState shard : then.shards()) {
                 Decision decision = shard.decision();
@@ -548,7 +558,8 @@ final class SimulationPromises {
             kept.result()
                     .objects()
                     .filter(forget.objects()::contains)
-                    .forEach(name -> events.require(work.everLost(name), ONCE, "%s was never lost", name));
+                    .forEach(name -> events.require(
+                            work.everLost(name) || lostToRecovery.contains(name), ONCE, "%s was never lost", name));
         }
         for (String task : forget.tasks()) {
             KeptResult kept = results.get(task);
