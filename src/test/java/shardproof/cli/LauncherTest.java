@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import shardproof.common.KnownBug;
 
 /** The real launcher and build script, around a one-class program and a stand-in for Maven that counts its calls. */
 @Tag("slow")
@@ -179,6 +180,39 @@ class LauncherTest {
         ProcessBuilder launcher = launcher("verify");
         launcher.command().addAll(0, List.of("bash", "-c", "ulimit -v 500000 && exec \"$@\"", "bash"));
         assertThat(Result.of(launcher).expect(70).err()).contains("the JVM does not start");
+    }
+
+    @Test
+    @KnownBug("without flags of the user's, a JVM that cannot start exits with 1, like a MISMATCH")
+    void norIsOneWhoseJarIsDamaged() throws Exception {
+        Path home = changeAndBuild("1");
+        Files.writeString(home.resolve("lib/shardproof.jar"), "damaged");
+        ProcessBuilder launcher = launcher("verify");
+        launcher.environment().keySet().removeIf(name -> name.contains("JAVA_") && name.contains("OPT"));
+        Result.of(launcher).expect(70);
+    }
+
+    @Test
+    void aLauncherThatIsStoppedEndsItsTrial() throws Exception {
+        Result.of(launcher("--home")).expect(0);
+        Path paused = root.resolve("paused");
+        ProcessBuilder builder = launcher("verify");
+        builder.environment()
+                .put(
+                        "SHARDPROOF_JAVA_OPTS",
+                        "-XX:+UnlockDiagnosticVMOptions -XX:+PauseAtStartup -XX:PauseAtStartupFile=paused");
+        Process launcher = builder.start();
+        while (launcher.isAlive() && !Files.exists(paused)) {
+            Thread.sleep(20);
+        }
+        ProcessHandle trial = launcher.children().findFirst().orElseThrow();
+        try {
+            launcher.destroy();
+            assertThat(launcher.waitFor()).isEqualTo(143);
+            assertThat(trial.isAlive()).isFalse();
+        } finally {
+            trial.destroyForcibly();
+        }
     }
 
     private Path changeAndBuild(String content) throws Exception {

@@ -46,7 +46,8 @@ class ReleaseArchiveTest {
         Process ended = demo.redirectOutput(Redirect.DISCARD)
                 .redirectError(Redirect.DISCARD)
                 .start();
-        while (ended.isAlive() && ended.children().noneMatch(child -> mentions(child, temporary))) {
+        Path cluster = temporary.resolve("shardproof-");
+        while (ended.isAlive() && ended.children().noneMatch(child -> mentions(child, cluster))) {
             Thread.sleep(20);
         }
         ended.destroy();
