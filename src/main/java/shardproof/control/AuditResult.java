@@ -64,9 +64,12 @@ final class AuditResult {
             return new Refusal(Code.TRY_AGAIN, "the job has been given another archive since the audit began");
         }
         Refusal unaccounted = shard < audit.shardCount() ? unaccounted(shard) : null;
-        return unaccounted != null
+        Refusal refusal = unaccounted != null
                 ? unaccounted
                 : AuditRule.withheld(run, runner.shown(shard), runner.trails().of(shard));
+        return refusal != null || shard >= audit.shardCount()
+                ? refusal
+                : new PermitRule(shard, keptState(shard), kept.permits(), null).lostBeyondRelease(runner.shown(shard));
     }
 
     private String ending() {

@@ -501,7 +501,8 @@ final class JobLedger {
             if (state.hasReleasedRows(basis.source())) {
                 return true;
             }
-            var permit = new Permit(shard, basis, requireNonNull(state.statement()), termsOf(state));
+            Release last = state.release();
+            var permit = new Permit(shard, basis, requireNonNull(state.statement()), termsOf(state), last == null ? null : last.source().rows());
             int same = Iterables.indexOf(
                     all,
                     earlier -> earlier.shard() == shard

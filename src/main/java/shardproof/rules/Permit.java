@@ -1,14 +1,28 @@
 package shardproof.rules;
 
-import shardproof.common.Shared;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import org.jspecify.annotations.Nullable;
+import shardproof.reconcile.Digest;
 
 /**
  * A VERIFIED whose certificate was handed out or passed a check, so that its source may go without a release.
  *
  * @param certificate its statement
+ * @param releasedRows those of the shard's last release at that time, if it had one
  */
-public record Permit(int shard, Decision.Basis basis, String certificate, Terms terms) {
-    public Permit {
-        certificate = Shared.copyOf(certificate);
+public record Permit(
+        int shard,
+        Decision.Basis basis,
+        String certificate,
+        Terms terms,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Digest releasedRows) {
+
+    public Permit(int shard, Decision.Basis basis, String certificate, Terms terms) {
+        this(shard, basis, certificate, terms, null);
+    }
+
+    /** Whether it came after a release of these rows, and has others too. */
+    boolean goesBeyond(Digest released) {
+        return released.equals(releasedRows) && !released.equals(basis.source().rows());
     }
 }

@@ -1,5 +1,8 @@
 package shardproof.rules;
 
+import java.util.Objects;
+import java.util.stream.Stream;
+import shardproof.reconcile.Verdict;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
@@ -32,15 +35,38 @@ public record PermitRule(
                 : null;
     }
 
+    /**
+     * Why an audit of all shards may not pass this released one; null if it may. An archive that equals the release lacks
+     * the rows that were certified since.
+     *
+     * @param audited the shard as the audit has left it
+     */
+    public @Nullable Refusal lostBeyondRelease(ShardState audited) {
+        if (audited.verdict() != Verdict.VERIFIED) {
+            return null;
+        }
+        Digest found = Objects.requireNonNull(audited.standing()).source().rows();
+        return state.release() != null
+                        && found.equals(Objects.requireNonNull(state.release()).source().rows())
+                        && own().anyMatch(permit -> permit.goesBeyond(found))
+                ? new Refusal(
+                        Code.UNACCOUNTED,
+                        "the archive holds only the released rows, but others were certified for deletion since, and"
+                                + " may now be on neither side. Put them back on both, and verify and release the shard")
+                : null;
+    }
+
     /** Why an altered row in the archive may be the only copy of an earlier one; null if not for this cause. */
     public @Nullable String whyKeepAltered() {
         return sourceHasChanged() ? CAUSE : null;
     }
 
+    private Stream<Permit> own() {
+        return permits.stream().filter(permit -> permit.shard() == shard);
+    }
+
     private boolean sourceHasChanged() {
-        List<Digest> certified = permits.stream()
-                .filter(permit -> permit.shard() == shard)
-                .map(permit -> permit.basis().source().files())
+        List<Digest> certified = own().map(permit -> permit.basis().source().files())
                 .toList();
         return !certified.isEmpty() && certified.stream().noneMatch(files -> files.equals(listed));
     }

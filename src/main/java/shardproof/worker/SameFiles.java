@@ -146,7 +146,7 @@ record SameFiles(TaskContext context, Manifests manifests) {
         }
     }
 
-    /** The files whose numbers are {@code archived} do not count for their paths alone. */
+    /** The files whose numbers are {@code archived} count only with both the path and the identity of an earlier one. */
     private Result.Recognized search(Task.Recognize task, List<Changes.Part> now, BitSet archived) throws IOException {
         By by = task.by();
         Set<String> names = new LinkedHashSet<>();
@@ -163,7 +163,7 @@ record SameFiles(TaskContext context, Manifests manifests) {
                 boolean byPath = by == By.SAME_FILE
                         && earlier.indexOf(FileIdentities.path(entry)) >= 0
                         && (index >= 0 || !archived.get(number));
-                if (names.size() < Changes.MAX_NAMES && (byPath || counts(entry, task, earlier, index))) {
+                if (names.size() < Changes.MAX_NAMES && (byPath || (!archived.get(number) && counts(entry, task, earlier, index)))) {
                     names.add(entry.path());
                 }
             });

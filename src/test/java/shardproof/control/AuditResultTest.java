@@ -65,6 +65,21 @@ class AuditResultTest {
     }
 
     @Test
+    void soIsAReleasedShardThatHasLostWhatWasCheckedSince() throws IOException {
+        site.verify(2);
+        assertThat(site.release(2, null).refusal()).isNull();
+        site.write(Site.source(2) + ".late", Row.range(2, 4, 4));
+        site.write(Site.archive(2) + ".late", Row.range(2, 4, 4));
+        site.verify();
+        assertThat(site.check(2, null).refusal()).isNull();
+        assertThat(verdicts(audit(Site.JOB))).containsExactly(VERIFIED, VERIFIED, VERIFIED);
+        site.delete("source/shard=2");
+        site.delete(Site.archive(2) + ".late");
+
+        assertThat(audit(Site.JOB).shards().getLast().code()).isEqualTo(Code.UNACCOUNTED);
+    }
+
+    @Test
     void anAuditBetweenTwoWavesPasses() throws IOException {
         assertThat(verdicts(audit(Site.JOB))).containsExactly(VERIFIED, VERIFIED);
         site.verify(2);

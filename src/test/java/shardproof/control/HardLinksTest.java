@@ -54,6 +54,15 @@ class HardLinksTest extends OnSite {
     }
 
     @Test
+    void theArchiveMayBeRenamedAfterwards() throws IOException {
+        site.delete(source(3));
+        site.move("archive", "moved");
+        site.verifyAs(Site.JOB.replace("archive/", "moved/"));
+
+        assertThat(site.deletable(2)).containsExactly(source(2), source(5));
+    }
+
+    @Test
     void aWriteWhoseTimeIsSetBackStillDoes() throws IOException {
         assertThat(site.check(1, certificate).refusal()).isNull();
         FileTime written = Files.getLastModifiedTime(site.path(archive(0)));

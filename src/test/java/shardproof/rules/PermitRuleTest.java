@@ -45,6 +45,26 @@ class PermitRuleTest {
                 .isNull();
     }
 
+    @Test
+    void anArchiveThatEqualsItsReleaseLacksWhatWasCertifiedSince() {
+        Digest more = new Digest(9, 7, 8);
+        ShardState released = Samples.released(Samples.release(JOB));
+        ShardState releasedAgain = Samples.released(Samples.release(JOB, more, "second"));
+        ShardState lost = Samples.decided(MISMATCH);
+
+        assertThat(after(released, ROWS, more).lostBeyondRelease(released).code()).isEqualTo(Code.UNACCOUNTED);
+        assertThat(after(released, ROWS, more).lostBeyondRelease(lost)).isNull();
+        assertThat(after(released, ROWS, ROWS).lostBeyondRelease(released)).isNull();
+        assertThat(after(released, null, more).lostBeyondRelease(released)).isNull();
+        assertThat(after(releasedAgain, ROWS, more).lostBeyondRelease(released)).isNull();
+        assertThat(after(Samples.pending(), ROWS, more).lostBeyondRelease(released)).isNull();
+    }
+
+    private static PermitRule after(ShardState state, Digest releasedThen, Digest certified) {
+        var permit = new Permit(0, Samples.basis(certified), "statement", Samples.terms(JOB), releasedThen);
+        return new PermitRule(0, state, List.of(permit), null);
+    }
+
     private static PermitRule rule(int shard, ShardState state, Digest listed) {
         return new PermitRule(shard, state, PERMITS, listed);
     }
