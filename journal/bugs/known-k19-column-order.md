@@ -6,10 +6,10 @@
 
 **Cause.** 0.3.0 stored only a hash of the columns, and the migration tried only the present order.
 
-**Fix.** Each run of format 4 tries other orders against that hash: all of them for up to 8 columns, and each single move or swap for up to 100. For any other order, one `verify` with it still serves.
+**Fix.** Each run and each restore of format 4 tries other orders against that hash: all of them for up to 8 columns, and each single move or swap for up to 100. For any other order, one `verify` with it still serves.
 
-**Wrong turns.** A snapshot no longer has the former job, so taking the order from replayed entries would let replicas differ. A search in the migration itself would change what entries of format 3 record.
+**Wrong turns.** A snapshot no longer has the former job, so taking the order from replayed entries would let replicas differ. A search in the migration itself would change what entries of format 3 record. At first only runs searched, so `audit --bundle` still refused, as a later tester (a model) found.
 
 **Cost.** If the order that is found changes how rows are hashed, the job's verdicts are voided once.
 
-**Test.** `ReleasesOfOldReadersTest.aReleaseUnderAnotherColumnOrderIsAudited`
+**Test.** `ReleasesOfOldReadersTest.aReleaseUnderAnotherColumnOrderIsAudited` and `andSoIsItsBundle`

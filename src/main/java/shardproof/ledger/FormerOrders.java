@@ -3,13 +3,18 @@ package shardproof.ledger;
 import com.google.common.collect.Collections2;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import shardproof.job.Job;
 import shardproof.row.Column;
 import shardproof.rules.Bindings;
+import shardproof.rules.Release;
 
 /**
  * Finds the order that a job's columns had at a release of 0.3.0, which kept only a hash of it. The ledger's state depends
@@ -30,6 +35,20 @@ final class FormerOrders {
                 .filter(order -> Bindings.ofEncoding(order, job.key()).equals(encoding))
                 .findFirst()
                 .map(order -> job.withColumns(order, job.optional()));
+    }
+
+    /** The same restore, with the terms of the releases whose order is found. */
+    static Command.Restore withTerms(Command.Restore command) {
+        Job job = command.context().job();
+        Map<String, Job> byEncoding = new HashMap<>();
+        Function<Release, Job> then = release -> byEncoding.computeIfAbsent(
+                release.source().encoding(), encoding -> find(job, encoding).orElse(job));
+        Map<Integer, List<Release>> releases = new TreeMap<>(command.releases());
+        releases.replaceAll((shard, all) -> all.stream()
+                .map(release ->
+                        release.terms() != null ? release : Migration.withTerms(release, shard, then.apply(release)))
+                .toList());
+        return new Command.Restore(command.context(), releases, command.temporary(), command.stamp());
     }
 
     private static Stream<List<Column>> orders(List<Column> columns) {

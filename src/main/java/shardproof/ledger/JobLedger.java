@@ -502,7 +502,12 @@ final class JobLedger {
                 return true;
             }
             Release last = state.release();
-            var permit = new Permit(shard, basis, requireNonNull(state.statement()), termsOf(state), last == null ? null : last.source().rows());
+            var permit = new Permit(
+                    shard,
+                    basis,
+                    requireNonNull(state.statement()),
+                    termsOf(state),
+                    last == null ? null : last.source().rows());
             int same = Iterables.indexOf(
                     all,
                     earlier -> earlier.shard() == shard

@@ -521,10 +521,11 @@ public final class Ledger implements Machine {
                         .toList());
     }
 
-    private void restore(Command.Restore command, int version) {
-        String name = command.context().job().name();
+    private void restore(Command.Restore given, int version) {
+        String name = given.context().job().name();
         refuseIf(Restoration.malformed(
-                command, jobs.values().stream().map(JobLedger::id).toList()));
+                given, jobs.values().stream().map(JobLedger::id).toList()));
+        Command.Restore command = version >= Entry.FENCED ? FormerOrders.withTerms(given) : given;
         JobState kept = find(name);
         // A copy is named after its content, and equal audits share it.
         if (version >= Entry.FENCED && command.temporary() && kept != null && kept.temporary()) {

@@ -1,13 +1,13 @@
 package shardproof.rules;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
-import shardproof.reconcile.Verdict;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.reconcile.Digest;
+import shardproof.reconcile.Verdict;
 
 /**
  * What follows once a source that was certified for deletion has changed. It may have gone without a release, and the next
@@ -47,7 +47,8 @@ public record PermitRule(
         }
         Digest found = Objects.requireNonNull(audited.standing()).source().rows();
         return state.release() != null
-                        && found.equals(Objects.requireNonNull(state.release()).source().rows())
+                        && found.equals(
+                                Objects.requireNonNull(state.release()).source().rows())
                         && own().anyMatch(permit -> permit.goesBeyond(found))
                 ? new Refusal(
                         Code.UNACCOUNTED,
@@ -66,8 +67,8 @@ public record PermitRule(
     }
 
     private boolean sourceHasChanged() {
-        List<Digest> certified = own().map(permit -> permit.basis().source().files())
-                .toList();
+        List<Digest> certified =
+                own().map(permit -> permit.basis().source().files()).toList();
         return !certified.isEmpty() && certified.stream().noneMatch(files -> files.equals(listed));
     }
 }

@@ -163,7 +163,8 @@ record SameFiles(TaskContext context, Manifests manifests) {
                 boolean byPath = by == By.SAME_FILE
                         && earlier.indexOf(FileIdentities.path(entry)) >= 0
                         && (index >= 0 || !archived.get(number));
-                if (names.size() < Changes.MAX_NAMES && (byPath || (!archived.get(number) && counts(entry, task, earlier, index)))) {
+                if (names.size() < Changes.MAX_NAMES
+                        && (byPath || (!archived.get(number) && counts(entry, task, earlier, index)))) {
                     names.add(entry.path());
                 }
             });

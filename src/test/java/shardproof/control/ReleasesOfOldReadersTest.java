@@ -10,6 +10,8 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import org.junit.jupiter.api.Test;
 import shardproof.api.JobStatus;
+import shardproof.api.Reply;
+import shardproof.api.Request;
 import shardproof.api.ShardStatus;
 import shardproof.workstore.MemoryStore;
 
@@ -32,6 +34,24 @@ class ReleasesOfOldReadersTest extends OnSite {
         assertSound(audit("column-order"));
     }
 
+    @Test
+    void andSoIsItsBundle() throws IOException {
+        MemoryStore store = unpack("column-order");
+        byte[] export;
+        try (var service = LocalService.open(site.path("state"), store, 2)) {
+            export = service.call(new Request.Export(site.job().name())).bytes();
+        }
+
+        try (var service = LocalService.open(site.path("fresh"), store, 2)) {
+            site.use(service);
+            site.call(new Request.Import(export));
+            Reply.Auditing audit = site.call(new Request.Audit(site.job(), null, null, true));
+            var result = new Request.Status(audit.job().name(), null, null, false);
+            Site.await(() -> site.call(result).finishedRun() >= audit.run());
+            assertSound(site.call(result));
+        }
+    }
+
     private static void assertSound(JobStatus status) {
         checkState(status.shards().stream().allMatch(ShardStatus::released), status);
         assertThat(status.shards())
@@ -40,6 +60,13 @@ class ReleasesOfOldReadersTest extends OnSite {
     }
 
     private JobStatus audit(String state) throws IOException {
+        try (var service = LocalService.open(site.path("state"), unpack(state), 2)) {
+            site.use(service);
+            return site.audit();
+        }
+    }
+
+    private MemoryStore unpack(String state) throws IOException {
         var store = new MemoryStore();
         try (var zip = new ZipFile(KEPT.toFile())) {
             for (ZipEntry entry : zip.stream()
@@ -59,9 +86,6 @@ class ReleasesOfOldReadersTest extends OnSite {
                 }
             }
         }
-        try (var service = LocalService.open(site.path("state"), store, 2)) {
-            site.use(service);
-            return site.audit();
-        }
+        return store;
     }
 }

@@ -52,12 +52,14 @@ class PermitRuleTest {
         ShardState releasedAgain = Samples.released(Samples.release(JOB, more, "second"));
         ShardState lost = Samples.decided(MISMATCH);
 
-        assertThat(after(released, ROWS, more).lostBeyondRelease(released).code()).isEqualTo(Code.UNACCOUNTED);
+        assertThat(after(released, ROWS, more).lostBeyondRelease(released).code())
+                .isEqualTo(Code.UNACCOUNTED);
         assertThat(after(released, ROWS, more).lostBeyondRelease(lost)).isNull();
         assertThat(after(released, ROWS, ROWS).lostBeyondRelease(released)).isNull();
         assertThat(after(released, null, more).lostBeyondRelease(released)).isNull();
         assertThat(after(releasedAgain, ROWS, more).lostBeyondRelease(released)).isNull();
-        assertThat(after(Samples.pending(), ROWS, more).lostBeyondRelease(released)).isNull();
+        assertThat(after(Samples.pending(), ROWS, more).lostBeyondRelease(released))
+                .isNull();
     }
 
     private static PermitRule after(ShardState state, Digest releasedThen, Digest certified) {
