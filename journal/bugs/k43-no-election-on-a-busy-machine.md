@@ -38,7 +38,7 @@ did so at all times, and slowed ordinary fail-overs. The clock starts when a nod
 | With all, that log off, and the machine at a load of 190 instead of about 100 | 6 |
 | With nearly all, on one core | 23 |
 
-The third line showed that round trips were the wrong measure. In the fifth, each failing cluster had a leader in its first or second term when the minute ended, so its nodes were starved and no longer undid each other's work. One shared core is too little for 70 cold nodes: their handshakes alone take most of the minute. Giving a stuck election more time at first also delayed the reload of a node that cannot store its term, which a test caught; that has its own clock now. And at first a node waited the 8 s for a paused peer although the other had refused the connection, so it saw that one return late. A fault run at a load of 190 caught this as a silence of 27 s.
+The third line showed that round trips were the wrong measure. In the fifth, each failing cluster had a leader in its first or second term when the minute ended, so its nodes were starved and no longer undid each other's work. One shared core is too little for 70 cold nodes: their handshakes alone take most of the minute. Giving a stuck election more time at first also delayed the reload of a node that cannot store its term, which a test caught; that has its own clock now. And at first a node waited the 8 s for a paused peer although the other had refused the connection, so it saw that one return late. A fault run at a load of 190 caught this as a silence of 27 s. A last run on two cores had no time-out, but one case found fewer segments of the log than it meant to damage; its set-up now writes until they are there.
 
 **Cost.** A first election comes up to 0.4 s later. A node that hears nobody says so after 8 s instead of 2 s. For up to half a minute after failed elections, a dead leader is noticed up to 8 s later. A connection that swallows its bytes is replaced after up to 12 s instead of 2 s. Two more private members of Ratis are used.
 

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.common.FileTrees;
+import shardproof.log.ListMachine;
 import shardproof.log.raft.Epoch;
 import shardproof.log.raft.Position;
 import shardproof.log.raft.ReplicaConfig;
@@ -122,6 +123,13 @@ class LostDiskTest {
     void aDamagedLogFileIsFetchedAgain(int fromTheEnd) throws IOException {
         try (var cluster = new TestCluster(root, 3).start()) {
             Node node = stopAFollowerWithASnapshot(cluster);
+            // A late snapshot, or one from the leader, leaves fewer segments.
+            while (node.files("log_").size() < fromTheEnd) {
+                cluster.start().agreed();
+                cluster.write(ListMachine.padded("more", TestCluster.SNAPSHOT_GAP_BYTES / 4));
+                cluster.agreed();
+                node.stop();
+            }
             List<String> entries = cluster.agreed();
             List<Path> files = node.files("log_");
             damage(files.get(files.size() - fromTheEnd));
