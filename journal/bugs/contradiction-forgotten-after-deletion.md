@@ -8,6 +8,8 @@
 
 **Fix.** The release keeps that finding, until all its files are read again and give its digest.
 
+**Wrong turns.** The first fix looked at the finding only while some files were left. The same tester deleted them all, and `release --live-rows` licensed the database's `DELETE`.
+
 **Cost.** One entry for each released shard of an earlier version.
 
 **Test.** `RereadingTest.aContradictionStaysWithItsDigest` and `ContradictedReleaseTest.aFindingOutlastsTheNextDeletion`.

@@ -8,6 +8,6 @@
 
 **Fix.** A release records whether today's reader has read all its files together. If none has, optional columns are looked for too.
 
-**Cost.** Such a half-deleted release is refused even if its files hold the column as well as their folders. A release has one more field, in the ledger and in bundles.
+**Cost.** Such a half-deleted release is refused even if its files hold the column as well as their folders, until the files that could be printed are gone. A release has one more field, in the ledger and in bundles.
 
 **Test.** `RereadingTest`, and `FoldersOfReleasedFilesTest` for the sound case.

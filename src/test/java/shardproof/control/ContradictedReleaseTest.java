@@ -126,13 +126,14 @@ class ContradictedReleaseTest extends OnSite {
         assertThat(site.release(1, null).refusal() == null).isEqualTo(sound);
     }
 
-    @Test
-    void aFindingOutlastsTheNextDeletion() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFindingOutlastsTheNextDeletion(boolean ofAllFiles) throws IOException {
         site.rot(source(1), Row.file(Row.altered(1)).bytes());
         revokeTheWorker();
         assertThat(verdicts(site.verify()).get(1)).isIn(MISMATCH, REFUSED);
 
-        site.delete(source(1));
+        site.delete(ofAllFiles ? "source/shard=1" : source(1));
         site.write(Site.archive(0), Row.all(0));
         assertThat(Site.reason(site.verify(), 1)).contains("gave other rows");
         assertThat(site.release(1, null).code()).isEqualTo(Code.NOT_VERIFIED);

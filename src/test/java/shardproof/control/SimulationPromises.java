@@ -444,7 +444,11 @@ final class SimulationPromises {
         events.require(
                 decision.verdict() == right.verdict()
                         && basis.source().rows().count() == right.sourceRows()
-                        && basis.archiveRows() == right.archiveRows(),
+                        && basis.archiveRows() == right.archiveRows()
+                        && (!audited
+                                || Objects.requireNonNullElse(
+                                                basis.source().export().rows(), right.sourceRows())
+                                        == right.sourceRows()),
                 RIGHT,
                 "%s, not %s",
                 decision,

@@ -58,6 +58,15 @@ class PassedOverColumnTest {
     }
 
     @Test
+    void soMayAPaddedOne() {
+        Job released = archive("/archive/{year:04}/", SideSettings.NONE);
+        Job after = archive("/archive/{*}/", SideSettings.NONE);
+
+        assertThat(refusal(released, released, after.withColumns(after.columns(), List.of("year"))))
+                .isNotNull();
+    }
+
+    @Test
     void aReleaseWithoutTermsOrWithoutItsShardIsLeftToTheOtherRules() {
         Release release = Samples.release(JOB);
         var withoutTerms = new Release(release.basis(), release.certificate(), release.receipt(), null, null);

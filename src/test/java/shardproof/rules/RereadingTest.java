@@ -122,6 +122,9 @@ class RereadingTest {
         assertThat(release.after(release).borneOut()).isNull();
         assertThat(release.after(contradicted).borneOut()).isFalse();
         assertThat(other.after(contradicted).borneOut()).isTrue();
+        var otherFiles = new Decision.Source(EXPORT, List.of(), Samples.OTHER_FILES, ROWS, "encoding", 0);
+        var again = new Release(new Decision.Basis("root", "node", 1, 6, otherFiles, null), "c", "r", null, null);
+        assertThat(again.after(contradicted).borneOut()).isTrue();
     }
 
     private static boolean heeds(Decision last) {

@@ -69,10 +69,9 @@ record ReleasedFiles(ScanStage sides, int shard, Decision.Source released) {
                     ? first(outcomes, Outcome::unread)
                     : new Refusal(Code.FILE_UNREADABLE, "the source could not be listed");
             Release release = Objects.requireNonNull(state.release());
-            CompletableFuture<Optional<Refusal>> fault =
-                    known != null || allRead || scans.all().isEmpty()
-                            ? completedFuture(Optional.ofNullable(known))
-                            : faultOfRest(scans, release);
+            CompletableFuture<Optional<Refusal>> fault = known != null || allRead
+                    ? completedFuture(Optional.ofNullable(known))
+                    : faultOfRest(scans, release);
             CompletableFuture<Optional<Digest>> digest = allRead
                     ? digest(archive)
                             .thenCompose(rows -> remember(release, rows).thenApply(done -> Optional.of(rows)))
@@ -102,7 +101,7 @@ record ReleasedFiles(ScanStage sides, int shard, Decision.Source released) {
         Session session = sides.session();
         Refusal earlier = Rereading.earlierFinding(release, released);
         List<String> unread = Rereading.unreadInFolders(release, session.job);
-        if (earlier != null || unread.isEmpty()) {
+        if (earlier != null || unread.isEmpty() || scans.all().isEmpty()) {
             return completedFuture(Optional.ofNullable(earlier));
         }
         var evidence = new EvidenceStore(session.environment.store(), session.environment.workFolder());
@@ -112,7 +111,9 @@ record ReleasedFiles(ScanStage sides, int shard, Decision.Source released) {
                 byte[] entries = evidence.find(page.sha256())
                         .orElseThrow(() -> new TaskFailedException(new Result.Lost(List.of(page.sha256()))));
                 for (FileEntry entry : FileEntry.parsePage(entries)) {
-                    if (layout.classify(entry.file()) instanceof FileRole.Data file
+                    // A file with rows outside the range is never printed.
+                    if (entry.outside() == 0
+                            && layout.classify(entry.file()) instanceof FileRole.Data file
                             && !Collections.disjoint(unread, file.pathValues().keySet())) {
                         return Optional.of(new Refusal(
                                 Code.RELEASED_TERMS_DIFFER,
