@@ -3,6 +3,7 @@ package shardproof.rules;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
 import shardproof.job.Job;
 import shardproof.reconcile.Digest;
 import shardproof.reconcile.Verdict;
@@ -42,6 +43,17 @@ public enum ReleasedCopy {
                         // A later void does not make up for a failure.
                         .flatMap(state -> Stream.ofNullable(state.decision()))
                         .anyMatch(last -> last.verdict() != Verdict.VERIFIED);
+    }
+
+    /**
+     * The same for rows that were certified for deletion. Their source may well be absent, which says nothing of the
+     * archive.
+     */
+    public static boolean certifiedIsDamaged(List<ShardState> shards, List<Permit> permits) {
+        return permits.stream()
+                .filter(permit -> permit.shard() < shards.size())
+                .flatMap(permit -> Stream.ofNullable(shards.get(permit.shard()).decision()))
+                .anyMatch(last -> last.verdict() != Verdict.VERIFIED && last.code() != Code.SOURCE_ABSENT);
     }
 
     /**

@@ -95,6 +95,24 @@ class OnlyCopiesTest extends OnSite {
         assertThat(release(lossy("compact/"))).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void orWhoseCheckedRowsHaveFailedSince(boolean damaged) throws IOException {
+        clear(Way.CHECK);
+        if (damaged) {
+            FileTime written = Files.getLastModifiedTime(site.path(archive(4)));
+            site.write(archive(4), Row.altered(4));
+            Files.setLastModifiedTime(site.path(archive(4)), written);
+        } else {
+            site.delete("source");
+        }
+        site.verify();
+        site.write("compact/all", allRows());
+        site.write("cold/all", allRows());
+
+        assertThat(release(lossy("compact/"))).isEqualTo(damaged ? Code.RELEASED_ROWS_AT_RISK : null);
+    }
+
     @Test
     void orOfWhichOnlyAPartWasMoved() throws IOException {
         site.verifyAndRelease();

@@ -16,6 +16,22 @@ class ReleasedCopyTest {
     private static final Release SIX_ROWS = Samples.release(JOB);
 
     @Test
+    void aCertifiedArchiveIsDamagedByAnyFailureButAnAbsentSource() {
+        var permits = List.of(new Permit(1, Samples.basis(Samples.ROWS), "statement", Samples.terms(Samples.JOB)));
+        ShardState failed = Samples.decided(Verdict.MISMATCH);
+        ShardState sound = Samples.decided(Verdict.VERIFIED);
+        ShardState deleted = sound.withDecision(Decision.refused(1, 1, new Refusal(Code.SOURCE_ABSENT, "a")));
+
+        assertThat(ReleasedCopy.certifiedIsDamaged(List.of(sound, failed), permits))
+                .isTrue();
+        assertThat(ReleasedCopy.certifiedIsDamaged(List.of(failed, sound), permits))
+                .isFalse();
+        assertThat(ReleasedCopy.certifiedIsDamaged(List.of(sound, deleted), permits))
+                .isFalse();
+        assertThat(ReleasedCopy.certifiedIsDamaged(List.of(failed), permits)).isFalse();
+    }
+
+    @Test
     void theOriginalIsDamagedIfAReadHasFailedToShowReleasedRows() {
         ShardState sound = Samples.released(Samples.release(Samples.JOB));
         ShardState lost = Samples.decided(Verdict.MISMATCH).withReleases(sound.releases(), null);

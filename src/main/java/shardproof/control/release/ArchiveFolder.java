@@ -101,7 +101,9 @@ public record ArchiveFolder(
     /** Whether a fresh listing shows each archive file in which these sources' rows were last seen, and no read has failed. */
     public static CompletableFuture<Boolean> isWhole(Session session, Clearance earlier) {
         JobState owner = session.ledger.find(earlier.job().name());
-        if (owner != null && ReleasedCopy.originalIsDamaged(owner.shards(), owner.doubt())) {
+        if (owner != null
+                && (ReleasedCopy.originalIsDamaged(owner.shards(), owner.doubt())
+                        || ReleasedCopy.certifiedIsDamaged(owner.shards(), owner.permits()))) {
             return CompletableFuture.completedFuture(false);
         }
         return session.run(new Task.Remains(
