@@ -137,6 +137,10 @@ class StalledExchangesTest {
 
             assertThat(transport.hasDropped(server, exchange)).isFalse();
             assertThat(transport.hasDropped(server, new Exchange())).isTrue();
+            // A load balancer may deal the question to another node. That waits only briefly for its peers.
+            while (transport.hasDropped(URI.create(controls.url(1)), exchange)) {
+                assertThat(reply).isNotDone();
+            }
 
             slow.complete(FakeControls.DEPLOYMENT);
             assertThat(reply.get().status()).isEqualTo(200);

@@ -1,5 +1,8 @@
 package shardproof.cluster.http;
 
+import java.util.List;
+import com.google.common.base.Suppliers;
+import shardproof.cluster.access.Credential;
 import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
@@ -9,9 +12,7 @@ import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
-import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.AtomicLongMap;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
@@ -60,15 +61,16 @@ final class ApiHandler implements HttpHandler {
     /** Apart, so that a work store that hangs holds up no status. */
     private final ReadLimiter storeReads = new ReadLimiter();
 
-    private final Multiset<String> heldExchanges = ConcurrentHashMultiset.create();
+    private final HeldExchanges heldExchanges;
     private final Bulkhead bulkhead = new Bulkhead();
     private final RequestReader reader = new RequestReader(bulkhead);
     private final Map<String, Class<?>> requestTypes = Maps.uniqueIndex(Routes.requestTypes(), Routes::path);
     private final Map<String, Content> staticFiles = StaticFiles.load();
     private final AtomicLongMap<Integer> repliesByStatus = AtomicLongMap.create();
 
-    ApiHandler(Backend backend, Authenticator authenticator, Instant certificateExpiry) {
-        this.certificateExpiry = certificateExpiry;
+    ApiHandler(Backend backend, Authenticator authenticator, Credential own) {
+        certificateExpiry = own.expiry();
+        heldExchanges = new HeldExchanges(Suppliers.memoize(() -> new ControlTransport(own)));
         this.backend = backend;
         this.authenticator = authenticator;
     }
@@ -98,7 +100,11 @@ final class ApiHandler implements HttpHandler {
             hold(exchange, requestType, authenticate(exchange));
         } else if (path.equals(Routes.EXCHANGE)) {
             requireMethod(exchange, "GET");
-            boolean held = heldExchanges.contains(exchangeId(exchange, authenticate(exchange)));
+            authenticate(exchange);
+            List<String> others = exchange.getRequestHeaders().containsKey(Routes.LEADER_ONLY_HEADER)
+                    ? List.of()
+                    : Objects.requireNonNullElse(backend.health().servers(), List.of());
+            boolean held = heldExchanges.isHeld(exchangeId(exchange), others);
             send(exchange, HTTP_OK, Content.json(new Exchange.State(held)));
         } else if (path.equals(Routes.NODE)) {
             requireMethod(exchange, "GET");
@@ -124,7 +130,7 @@ final class ApiHandler implements HttpHandler {
     }
 
     private void hold(HttpExchange exchange, Class<?> requestType, Token caller) throws IOException {
-        String id = exchangeId(exchange, caller);
+        String id = exchangeId(exchange);
         heldExchanges.add(id);
         try {
             if (caller.role() == Role.READER || Request.Read.class.isAssignableFrom(requestType)) {
@@ -138,8 +144,8 @@ final class ApiHandler implements HttpHandler {
         }
     }
 
-    private static String exchangeId(HttpExchange exchange, Token caller) {
-        return caller.name() + " " + exchange.getRequestHeaders().getFirst(Routes.EXCHANGE_HEADER);
+    private static String exchangeId(HttpExchange exchange) {
+        return Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst(Routes.EXCHANGE_HEADER), "");
     }
 
     private void answer(HttpExchange exchange, Class<?> requestType, Token caller) throws IOException {

@@ -64,7 +64,7 @@ public final class ApiServer implements Closeable {
                 connection.setSSLParameters(parameters);
             }
         };
-        var handler = new ApiHandler(backend, authenticator, control.expiry());
+        var handler = new ApiHandler(backend, authenticator, control);
         HttpsServer server;
         try {
             server = HttpsServer.create(address, BACKLOG, "/", handler);

@@ -78,12 +78,20 @@ public final class ControlTransport {
         return exchange(server, path, null, Map.of(), new Exchange());
     }
 
-    /** Whether the node says that it is not working on the request, or no longer. */
+    /** Whether the node says that none is working on the request, or no longer. */
     public boolean hasDropped(URI server, Exchange asked) throws IOException {
         Response response =
                 exchange(server, Routes.EXCHANGE, null, Map.of(Routes.EXCHANGE_HEADER, asked.id), new Exchange());
         return response.status() == HttpURLConnection.HTTP_OK
                 && !response.parse(Exchange.State.class).held();
+    }
+
+    /** Asks a node about itself alone. */
+    boolean holdsItself(URI server, String id) throws IOException {
+        Map<String, String> headers = Map.of(Routes.EXCHANGE_HEADER, id, Routes.LEADER_ONLY_HEADER, "true");
+        Response response = exchange(server, Routes.EXCHANGE, null, headers, new Exchange());
+        return response.status() == HttpURLConnection.HTTP_OK
+                && response.parse(Exchange.State.class).held();
     }
 
     /**

@@ -23,7 +23,7 @@ public final class Routes {
     /** Holds the name of a {@link Request.Named}. */
     static final String NAME_HEADER = "Idempotency-Key";
 
-    /** Says whether the node still works on the request that came with the same {@link #EXCHANGE_HEADER}. */
+    /** Says whether any node still works on the request that came with the same {@link #EXCHANGE_HEADER}. */
     static final String EXCHANGE = "/v1/exchange";
 
     static final String EXCHANGE_HEADER = "Shardproof-Exchange";
