@@ -35,5 +35,5 @@ each costs every node one listing request for each top folder. Every range is li
 5 s for a worker that has just died or hangs. If a failed mount uncovers other files, no view can be preferred, and the job is refused
 until that worker is mended or stopped.
 
-**What it cannot see.** Files that every node lacks. An older copy that most nodes share, the leader among them. Two workers on one older copy, if they
+**What it cannot see.** Files that every node lacks. A lone worker on an older copy, while the real store has not yet answered this leader once. An older copy that most nodes share, the leader among them. Two workers on one older copy, if they
 draw both listings of every range in which it differs, and none of those is a top folder's first. A copy that lists the very same files, but has other lifecycle rules, or bytes that have rotted only in the original.

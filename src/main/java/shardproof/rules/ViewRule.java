@@ -150,7 +150,7 @@ public final class ViewRule {
                 .filter(worker -> !suspects.contains(worker.getKey())
                         && !worker.getValue().found().isEmpty())
                 .count();
-        return missing == 0 || credible > missing || (credible == 1 && missing == 1);
+        return missing == 0 || credible > missing || (credible == 1 && missing == 1 && isAnswered(leader, sign));
     }
 
     /**
@@ -226,7 +226,8 @@ public final class ViewRule {
     private static boolean sharesAFile(Seen node, List<Seen> others, String path) {
         return node.found().stream()
                 .filter(folder -> folder.endsWith("/") && path.startsWith(folder))
-                .flatMap(folder -> node.found().stream().filter(file -> file.startsWith(folder) && !file.endsWith("/")))
+                .flatMap(folder -> node.found().stream()
+                        .filter(file -> Signs.path(file).startsWith(folder) && !file.endsWith("/")))
                 .anyMatch(
                         file -> others.stream().allMatch(other -> other.found().contains(file)));
     }

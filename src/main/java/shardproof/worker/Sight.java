@@ -141,6 +141,7 @@ public final class Sight {
         }
     }
 
+    /** With its version, since a name that a writer keeps reusing would seem to have been there throughout. */
     private @Nullable String firstFile(String folder) throws IOException {
         return find(folder, PathRange.ALL, _ -> true);
     }
@@ -161,7 +162,7 @@ public final class Sight {
         AtomicReference<String> found = new AtomicReference<>();
         store.listing().visit(folder, range, file -> {
             if (wanted.test(file)) {
-                found.set(file.path());
+                found.set(Signs.ofVersion(file));
             }
             return found.get() == null;
         });

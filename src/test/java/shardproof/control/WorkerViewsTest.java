@@ -411,6 +411,35 @@ class WorkerViewsTest extends OnSite {
         assertThat(status.comparedAt()).isNull();
     }
 
+    @Test
+    void aLoneWorkerIsNotBelievedWhileTheStoreFailsALeaderThatHasSeenIt() {
+        join("odd", odd);
+        site.verify();
+        site.store.always(Moment.BEFORE_LISTING, "/archive/", () -> {
+            throw new IOException("Connection refused");
+        });
+
+        assertThatThrownBy(() -> site.release(0, null)).isInstanceOf(UnavailableException.class);
+
+        site.store.behave();
+        assertThat(site.release(0, null).refusal()).isNull();
+    }
+
+    @Test
+    void aLeaderThatNeverReachesTheInputStallsNoLoneWorker() {
+        CountDownLatch mended = new CountDownLatch(1);
+        site.store.always(Moment.BEFORE_LISTING, "/archive/", () -> Uninterruptibles.awaitUninterruptibly(mended));
+        join("sound", sound);
+        try {
+            assertThat(verdicts(site.verifyAndRelease())).containsOnly(VERIFIED);
+            sound.hides = path -> path.contains("/source/");
+
+            assertThat(verdicts(site.audit())).containsOnly(VERIFIED);
+        } finally {
+            mended.countDown();
+        }
+    }
+
     private List<String> setAside() {
         return api.call(new Request.Overview()).workers().stream()
                 .filter(worker -> worker.setAside() != null)

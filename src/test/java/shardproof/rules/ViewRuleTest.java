@@ -121,11 +121,13 @@ class ViewRuleTest {
     void theWorkersThatAnswerDecideOnlyWithTheLeaderOrAsAMajority() {
         assertThat(isQuorum(FULL, 9, FULL)).isTrue();
         assertThat(isQuorum(EMPTY, 1, FULL)).isTrue();
-        assertThat(isQuorum(null, 0, FULL)).isTrue();
+        assertThat(isQuorum(null, 0, FULL, FULL)).isTrue();
         assertThat(isQuorum(EMPTY, 0, EMPTY)).isTrue();
         assertThat(isQuorum(null, 1, FULL, FULL, FULL)).isTrue();
 
         assertThat(isQuorum(FULL, 1)).isFalse();
+        assertThat(isQuorum(null, 0, FULL)).isFalse();
+        assertThat(isQuorum(DENIED, 0, FULL)).isFalse();
         assertThat(isQuorum(EMPTY, 2, FULL)).isFalse();
         assertThat(isQuorum(null, 1, FULL, FULL)).isFalse();
         assertThat(isQuorum(null, 1, EMPTY, EMPTY, EMPTY)).isFalse();
@@ -136,9 +138,11 @@ class ViewRuleTest {
     void anEmptyFolderIsNotBelievedOnOneWordWhileTheLeaderStillLooks() {
         Seen elsewhere = new Seen(Set.of(ELSEWHERE), Set.of(), Map.of());
 
-        assertThat(isQuorum(null, 0, elsewhere)).isFalse();
+        assertThat(ViewRule.isQuorum(new Views(List.of(TOP), numbered(elsewhere), null), 0, Set.of(), false))
+                .isFalse();
         assertThat(isQuorum(null, 0, elsewhere, elsewhere)).isTrue();
-        assertThat(isQuorum(DENIED, 0, elsewhere)).isTrue();
+        assertThat(ViewRule.isQuorum(new Views(List.of(TOP), numbered(elsewhere), DENIED), 0, Set.of(), false))
+                .isTrue();
     }
 
     @Test

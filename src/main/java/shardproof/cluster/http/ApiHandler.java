@@ -1,8 +1,5 @@
 package shardproof.cluster.http;
 
-import java.util.List;
-import com.google.common.base.Suppliers;
-import shardproof.cluster.access.Credential;
 import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
@@ -12,6 +9,7 @@ import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.AtomicLongMap;
 import com.sun.net.httpserver.Headers;
@@ -20,6 +18,7 @@ import com.sun.net.httpserver.HttpHandler;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -35,6 +34,7 @@ import shardproof.api.Role;
 import shardproof.api.Service;
 import shardproof.api.UnavailableException;
 import shardproof.cluster.access.Authenticator;
+import shardproof.cluster.access.Credential;
 import shardproof.cluster.access.Token;
 import shardproof.common.BadInputException;
 import shardproof.log.NotLeaderException;

@@ -3,6 +3,7 @@ package shardproof.control.schedule;
 import static shardproof.control.session.Environment.TICKS_PER_SECOND;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -51,6 +52,7 @@ public final class Scheduler {
     private final Map<String, KnownWorker> unasked = new HashMap<>();
 
     private final Map<String, Activity> activity = new HashMap<>();
+    private final Set<String> seenByLeader = new HashSet<>();
     private final Stalls stalls = new Stalls();
     private final WorkerFaults faults = new WorkerFaults(() -> (int) present().count());
 
@@ -311,6 +313,11 @@ public final class Scheduler {
     /** Notes why the job's tasks wait for its nodes. With {@code outage} set, a check does not wait with them. */
     public void holdUp(String job, String cause, boolean outage) {
         stalls.holdUp(job, cause, outage, ticks);
+    }
+
+    /** The top folders in which this leader has ever seen a file. It outlasts a job's sessions. */
+    public Set<String> seenByLeader() {
+        return seenByLeader;
     }
 
     /** By id, the names of the workers that have yet to answer the job's last question. */

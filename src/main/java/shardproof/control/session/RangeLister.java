@@ -59,8 +59,13 @@ public final class RangeLister {
 
     private CompletableFuture<Result.Listed> list(Task.ListFiles task, int attempt) {
         if (attempt > MOST_ATTEMPTS) {
-            return CompletableFuture.failedFuture(new TaskFailedException(Result.Refused.of(new Refusal(
-                    Code.STORE_UNAVAILABLE, task.folder() + ": the nodes keep listing this folder differently"))));
+            return CompletableFuture.failedFuture(
+                    new TaskFailedException(
+                            Result.Refused.of(
+                                    new Refusal(
+                                            Code.STORE_UNAVAILABLE,
+                                            task.folder()
+                                                    + ": the nodes keep listing this folder differently, or the leader can list only a part of it"))));
         }
         Placement first = Placement.anywhere();
         return session.tasks
@@ -81,6 +86,13 @@ public final class RangeLister {
                     List<Witness> differing = witnesses.stream()
                             .filter(witness -> !witness.sums().equals(listed.sums()))
                             .toList();
+                    // A store that fails only the leader may be the real one.
+                    if (witnesses.isEmpty() && views.leaderSees(task.folder())) {
+                        return views.compare().thenApply(compared -> {
+                            leaderFailed = false;
+                            return Optional.empty();
+                        });
+                    }
                     if (differing.isEmpty()) {
                         boolean believed = session.scheduler.canPlace(session.job.name(), Placement.on(lister));
                         return CompletableFuture.completedFuture(

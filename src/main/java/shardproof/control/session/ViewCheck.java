@@ -2,6 +2,7 @@ package shardproof.control.session;
 
 import static shardproof.control.session.Environment.TICKS_PER_SECOND;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -34,6 +35,9 @@ public final class ViewCheck {
     /** How long tasks for certain workers may all stay unanswered before those workers must show that they still see. */
     private static final int WATCH_TICKS = 10 * TICKS_PER_SECOND;
 
+    /** How long a leader that has never seen the input may look before it is taken to have no way there. */
+    private static final int WALLED_TICKS = 15 * TICKS_PER_SECOND;
+
     private static final int MOST_DISPUTES_AT_ONCE = 32;
     private static final int MOST_KEPT_SIGNS = 16;
 
@@ -52,7 +56,7 @@ public final class ViewCheck {
     private final Set<String> suspects = new HashSet<>();
 
     private long exclusions;
-    private boolean leaderHasSeen;
+    private long leaderAskedAt;
     private Set<String> leaderFound = Set.of();
     private CompletableFuture<Believed> underWay = CompletableFuture.completedFuture(Believed.NOBODY);
     private CompletableFuture<?> leaderLooking = Futures.done();
@@ -204,15 +208,33 @@ public final class ViewCheck {
         suspects.removeAll(views.workers().keySet());
         suspects.addAll(blind);
         exclusions += session.scheduler.admit(job, views.workers().keySet(), causes);
-        return new Believed(Sets.difference(views.workers().keySet(), blind), views.leader() != null);
+        return new Believed(
+                Sets.difference(views.workers().keySet(), blind),
+                views.leader() != null && views.leader().failed().isEmpty());
     }
 
     /** The leader's mount may hang, so it has one look under way at most. */
     private void askLeader() {
         Look asking = look;
-        if (asking != null && asking.needsLeader() && leaderLooking.isDone()) {
-            leaderLooking = session.offLoop(() -> sight.look(asking.task)).thenAccept(asking::addLeader);
+        if (asking == null || !asking.needsLeader()) {
+            return;
         }
+        if (leaderLooking.isDone()) {
+            leaderAskedAt = session.alarms.ticks();
+            leaderLooking = session.offLoop(() -> sight.look(asking.task)).thenAccept(seen -> {
+                roots.stream().filter(seen.found()::contains).forEach(session.scheduler.seenByLeader()::add);
+                asking.addLeader(seen);
+            });
+        } else if (!leaderHasSeen() && session.alarms.ticks() - leaderAskedAt > WALLED_TICKS) {
+            asking.addLeader(new Result.Seen(
+                    Set.of(),
+                    Set.of(),
+                    Maps.toMap(asking.task.signs(), sign -> sign + ": does not answer the leader")));
+        }
+    }
+
+    private boolean leaderHasSeen() {
+        return roots.stream().anyMatch(session.scheduler.seenByLeader()::contains);
     }
 
     private CompletableFuture<Views> look(List<String> signs, long beganAt) {
@@ -223,7 +245,7 @@ public final class ViewCheck {
                 session,
                 new Task.Look(signs),
                 beganAt,
-                (views, silent) -> ViewRule.isQuorum(views, silent, suspects, leaderHasSeen));
+                (views, silent) -> ViewRule.isQuorum(views, silent, suspects, leaderHasSeen()));
         look = started;
         started.start();
         askLeader();
@@ -233,7 +255,7 @@ public final class ViewCheck {
             }
             Result.Seen leader = views.get().leader();
             leaderFound = leader == null ? Set.of() : leader.found();
-            leaderHasSeen |= !leaderFound.isEmpty();
+
             return CompletableFuture.completedFuture(views.get());
         });
     }
