@@ -90,7 +90,11 @@ public final class ListingRefusals {
         String parent = ListingCheck.parentOf(path);
         parts.forEach((owner, part) -> {
             if (part.unmarkedBatch() != null && (part.markedBatch() || shared.markedBatch())) {
-                Refusal refusal = new Refusal(Code.EXPORT_UNFINISHED, part.unmarkedBatch() + UNMARKED);
+                Refusal refusal = new Refusal(
+                        Code.EXPORT_UNFINISHED,
+                        part.unmarkedBatch()
+                                + UNMARKED
+                                + (owner == SHARED ? ", and it may lack files of any shard" : ""));
                 part.shards().forEach(shard -> refuse(shard, refusal));
             }
             if (knows(parent, owner)) {

@@ -5,14 +5,15 @@ import static shardproof.control.Site.source;
 
 import java.io.IOException;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import shardproof.common.Code;
 import shardproof.ledger.Command;
 
 class ReleasedBatchTest extends OnSite {
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aBatchWithoutItsMarkerCountsOnlyIfTodaysReaderHasNotPassedIt(boolean passed) throws IOException {
+    @CsvSource({"false, true", "true, true", "false, false"})
+    void aBatchWithoutItsMarkerCountsOnlyIfItIsTheShardsAndTodaysReaderHasNotPassedIt(boolean passed, boolean own)
+            throws IOException {
         for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
             site.move(source(workspace), source(workspace).replace("source/", "source/run-" + workspace / 3 + "/"));
         }
@@ -28,7 +29,11 @@ class ReleasedBatchTest extends OnSite {
             site.store.behave();
         }
         site.write("source/run-0/_SUCCESS", "");
+        if (!own) {
+            site.write("source/run-1/_SUCCESS", "");
+            site.write("source/run-2/shard=2/part.parquet", Row.all(8));
+        }
 
-        assertThat(Site.code(site.verify(), 1)).isEqualTo(passed ? null : Code.EXPORT_UNFINISHED);
+        assertThat(Site.code(site.verify(), 1)).isEqualTo(passed || !own ? null : Code.EXPORT_UNFINISHED);
     }
 }

@@ -1,5 +1,6 @@
 package shardproof.scan;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static shardproof.format.TestColumn.longs;
@@ -7,6 +8,7 @@ import static shardproof.format.TestColumn.text;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -135,6 +137,21 @@ class LaterRowsTest {
                 .isInstanceOf(FileFault.class)
                 .hasMessageContaining("'quantity', row 3001");
         assertThatThrownBy(() -> scan(inside, (_, _) -> true)).hasMessageContaining("'quantity', row 3001");
+    }
+
+    @Test
+    void aLaterFieldMayNotShadowAListedOne(@TempDir Path folder) throws Exception {
+        scanner.close();
+        open(folder, "'struct<userid: int>'");
+        byte[] file = write(folder, "SELECT 1 AS id, 2024 AS year, {userIx: NULL::INT, userid: 5} AS quantity")
+                .toArray(ValueLayout.JAVA_BYTE);
+        assertThat(scan(MemorySegment.ofArray(file), null).hashes).hasSize(2);
+
+        // DuckDB writes no such twin itself.
+        byte[] twin = new String(file, ISO_8859_1).replace("userIx", "userId").getBytes(ISO_8859_1);
+        assertThatThrownBy(() -> scan(MemorySegment.ofArray(twin), null))
+                .isInstanceOf(FileFault.class)
+                .hasMessageContaining("userId");
     }
 
     private static MemorySegment write(Path folder, String query) throws Exception {

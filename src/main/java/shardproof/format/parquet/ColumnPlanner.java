@@ -164,11 +164,14 @@ record ColumnPlanner(Schema schema, Writer writer, ReadOptions options, Set<Stri
             List<String> listed = Column.names(column.children());
             String place = "the struct " + FileFault.quote(struct.field().name())
                     + (struct.field().equals(top) ? "" : " in the column " + FileFault.quote(top.name()));
-            List<String> unlisted =
-                    stored.stream().filter(name -> !listed.contains(name)).toList();
+            // Later rows may have more fields, but none that an engine would take for a listed one.
+            List<String> unlisted = stored.stream()
+                    .filter(name -> !listed.contains(name))
+                    .filter(name -> !options.holdsLaterRows() || listed.stream().anyMatch(name::equalsIgnoreCase))
+                    .toList();
             List<String> lacking =
                     listed.stream().filter(name -> !stored.contains(name)).toList();
-            if (!unlisted.isEmpty() && !options.holdsLaterRows()) {
+            if (!unlisted.isEmpty()) {
                 differences.add(place + " has " + ColumnMatch.quote(unlisted) + ", which its type does not list");
             }
             if (!lacking.isEmpty()) {

@@ -20,6 +20,8 @@ import shardproof.store.PathRange;
 final class BlindSpots {
     private static final int REQUESTS = 16;
 
+    private static final String UUID = "\\p{XDigit}{8}(?:-?\\p{XDigit}{4}){3}-?\\p{XDigit}{12}";
+
     /** Markers, and the names that writers make up for files. No writer names a folder so. */
     private static final Pattern NO_FOLDERS_NAME = Pattern.compile(String.join(
             "|",
@@ -30,12 +32,13 @@ final class BlindSpots {
             "[0-9]{6}_[0-9]+(?:_.*)?|bucket_[0-9]{5}.*|[0-9]{8}_[0-9]{6}_[0-9]{5}_.*",
             // Redshift and BigQuery
             ".*[0-9]{4}_part_[0-9]+|(?:.*[^0-9])?0{6}[0-9]{6}",
-            ".*\\p{XDigit}{8}(?:-?\\p{XDigit}{4}){3}-?\\p{XDigit}{12}.*"));
+            ".*" + UUID + ".*\\.parquet"));
 
-    /** A file's extension, or a draft's. Spark and Hadoop give folders such names too, but leave a marker in them. */
+    /** A file's extension, a draft's, or a UUID. Spark and Hadoop give folders such names too, but leave a marker in them. */
     private static final Pattern FILES_NAME =
             Pattern.compile("(?i).*\\.(?:parquet|parq|pqt?|snappy|gz|gzip|zstd?|lz4|json"
-                    + "|csv|txt|md|log|tmp|temp|part|partial|inprogress|_copying_|bak|old|lock)(?:[^a-z/][^/]*)?");
+                    + "|csv|txt|md|log|tmp|temp|part|partial|inprogress|_copying_|bak|old|lock)(?:[^a-z/][^/]*)?|.*"
+                    + UUID + "[^/]*");
 
     /** It takes more than ten times as many to cut a folder short. With fewer, an unlisted key is merely new. */
     private static final int MANY_DELETED = 1000;

@@ -67,6 +67,8 @@ class BlindSpotsTest {
             arc/ws=0/a.parquet.tmp -arc/ws=0/a.parquet.tmp arc/ws=0/b._COPYING_ -arc/ws=0/b._COPYING_ arc/ws=0/c.tmp-12 | []
             arc/ws=0/0000_part_00 arc/ws=0/t-000000000007 arc/ws=0/part-0-1 arc/ws=0/data_0_1_0 arc/ws=0/000001_0_copy_2 | []
             arc/ws=0/t.parquet/2024-01 | [-1]
+            arc/ws=0/3f2c1b9e-1111-4222-8333-444455556666 arc/ws=0/3f2c1b9e-1111-4222-8333-444455556666-0.parquet | []
+            arc/ws=0/3f2c1b9e-1111-4222-8333-444455556666/_SUCCESS arc/ws=0/3f2c1b9e-1111-4222-8333-444455556666 | [-1]
             src/a/shard=2/7/x.parquet src/a/shard=2/7 | []
             arc/ws=0/t.parquet -arc/ws=0/t.parquet arc/README -arc/README | []
             """)
