@@ -119,11 +119,17 @@ public final class ViewRule {
      *
      * @param silent how many workers have not answered
      * @param suspects the workers that an earlier comparison has not believed
-     * @param leaderHasSeen whether the leader has ever seen a file of the job
+     * @param seenByLeader the top folders in which the leader has ever seen a file
      */
-    public static boolean isQuorum(Views now, int silent, Set<String> suspects, boolean leaderHasSeen) {
+    public static boolean isQuorum(Views now, int silent, Set<String> suspects, Set<String> seenByLeader) {
         return !now.workers().isEmpty()
-                && now.asked().stream().allMatch(sign -> isQuorum(now, sign, silent, suspects, leaderHasSeen));
+                && now.asked().stream()
+                        .allMatch(sign -> isQuorum(
+                                now,
+                                sign,
+                                silent,
+                                suspects,
+                                seenByLeader.stream().anyMatch(Signs.path(sign)::startsWith)));
     }
 
     private static boolean isQuorum(Views now, String sign, int silent, Set<String> suspects, boolean leaderHasSeen) {

@@ -138,10 +138,12 @@ class ViewRuleTest {
     void anEmptyFolderIsNotBelievedOnOneWordWhileTheLeaderStillLooks() {
         Seen elsewhere = new Seen(Set.of(ELSEWHERE), Set.of(), Map.of());
 
-        assertThat(ViewRule.isQuorum(new Views(List.of(TOP), numbered(elsewhere), null), 0, Set.of(), false))
+        assertThat(ViewRule.isQuorum(
+                        new Views(List.of(TOP), numbered(elsewhere), null), 0, Set.of(), Set.of("/other/")))
                 .isFalse();
         assertThat(isQuorum(null, 0, elsewhere, elsewhere)).isTrue();
-        assertThat(ViewRule.isQuorum(new Views(List.of(TOP), numbered(elsewhere), DENIED), 0, Set.of(), false))
+        assertThat(ViewRule.isQuorum(
+                        new Views(List.of(TOP), numbered(elsewhere), DENIED), 0, Set.of(), Set.of("/other/")))
                 .isTrue();
     }
 
@@ -154,9 +156,10 @@ class ViewRuleTest {
     void aWorkerThatWasNotBelievedReturnsOnlyBesideThoseThatKnewBetter() {
         Views alone = new Views(List.of(TOP), Map.of("odd", FULL), DENIED);
 
-        assertThat(ViewRule.isQuorum(alone, 0, Set.of("odd"), true)).isFalse();
-        assertThat(ViewRule.isQuorum(alone, 0, Set.of("odd"), false)).isTrue();
-        assertThat(ViewRule.isQuorum(views(FULL, FULL, FULL), 0, Set.of("first", "second"), true))
+        assertThat(ViewRule.isQuorum(alone, 0, Set.of("odd"), Set.of(TOP))).isFalse();
+        assertThat(ViewRule.isQuorum(alone, 0, Set.of("odd"), Set.of("/other/")))
+                .isTrue();
+        assertThat(ViewRule.isQuorum(views(FULL, FULL, FULL), 0, Set.of("first", "second"), Set.of(TOP)))
                 .isTrue();
     }
 
@@ -198,7 +201,7 @@ class ViewRuleTest {
     }
 
     private static boolean isQuorum(@Nullable Seen leader, int silent, Seen... workers) {
-        return ViewRule.isQuorum(new Views(List.of(TOP), numbered(workers), leader), silent, Set.of(), true);
+        return ViewRule.isQuorum(new Views(List.of(TOP), numbered(workers), leader), silent, Set.of(), Set.of(TOP));
     }
 
     private static Map<String, String> vote(@Nullable Seen leader, Seen... workers) {

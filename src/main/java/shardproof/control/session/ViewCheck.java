@@ -245,7 +245,7 @@ public final class ViewCheck {
                 session,
                 new Task.Look(signs),
                 beganAt,
-                (views, silent) -> ViewRule.isQuorum(views, silent, suspects, leaderHasSeen()));
+                (views, silent) -> ViewRule.isQuorum(views, silent, suspects, session.scheduler.seenByLeader()));
         look = started;
         started.start();
         askLeader();
