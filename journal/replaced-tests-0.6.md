@@ -71,3 +71,41 @@ Checked by a third reader (a model), who wrote none of them.
 The simulation passed 10,000 seeds, and 5,000 negative ones. The random operator ran seeds 0 to 1,499 and 2804, each with its complement, and **seed 885 fails**. Its only archive file has a column under another name, and its only row lies outside the range. The verifier now lets such rows follow a later schema, while `RandomOperatorModel.isSound` still demands that the job can read every archive file. So the model was outdated, and no row was lost. It now excuses exactly a Parquet file of which no row lies in the job's range.
 
 Two of the model's excuses have shrunk. A job that declares a column uncompared may still give up its values, as seed 796 shows of a source's own rows, but never values that were released. A released key may be `extra` in a rewritten copy only while the row has another copy that may not be deleted.
+
+## Changes in the second pass
+
+Checked by another reader (a model), who wrote none of the changes and ran nothing. It read every change to an existing test, fault tool or model in the second pass, the replaced script for K9, and the six mends above. The verdicts describe the tests as it found them. As far as reading can tell, no change hides a loss or a wrong answer. One test had its time limit raised, and two had their workloads cut, without need.
+
+| Change | Was the old test wrong? | Verdict |
+|---|---|---|
+| `LeaderWithoutStoreTest` | No. It showed a real bug, which is fixed. | It now demands a successful write, but it is **weaker than need be**: 8 rounds became 3, and 25 s became 60 s. Both should be restored. |
+| `LayoutTest`, a text key in the folder for NULL | Yes. The file must now be read, so that releases of 0.3.0 can be audited. | It is **weaker than need be**, since it no longer shows that the file is refused. `PathRulesTest` shows that only for an integer key. It should demand the path's fault. |
+| The story `manifests_stay_after_restore` | No. Its bug is fixed. | Its successor is **weaker than need be**: `EvidenceRemovalTest` recovers a ledger, but restores no job. A case with a restore should be added. |
+| The story `repair_rescans_unchanged_files` | No. Its old trigger is fixed, and is now its control. | It is **weaker than need be**, since the control has 50 files in place of 500, under the same limit. `MixedFileRepairTest` is exact, but has six files. |
+| `RollbackWitnessTest` | Yes. A shorter log of the same branch now counts, whoever owns it. | It is **weaker than need be**: the assertion about a new deployment was moved, and its opposite is not demanded in the old place. |
+| The script `k09_minio_hides_file` | Its control was, since data files without an extension are now refused on MinIO. | The demand is the same, but the hidden key of the trigger was **renamed without need**. |
+| The fault checker, partial deletions | Yes. The files that are left form a new chunk, whose scan reads nothing. | It is slightly weaker, since an unused allowance never expires. That concerns only repeated work, and `ContradictedReleaseTest` shows that the scan reads nothing. |
+| `OpenSilencesTest`, K22 | Yes, in part. No safe design answers if the leader dies before its followers know that the last entry is settled. | It is fair. `LeaderWithoutStoreTest` demands the part that is fixed. It lets marks of terms through, so it does not show a fail-over while every write fails. |
+| `MajorityTest`, three cases | Yes. A leader that alone cannot write now rightly hands over. | They are as strict, since the same state is reached and no assertion changed. |
+| `CatchUpTest` | Yes. It slowed a link, and hoped to see a short state. | It is stricter, since the entry is held back and the state must last. |
+| `LostDiskTest.aDamagedLogFileIsFetchedAgain` | Yes. Its set-up could leave too few segments. | It is as strict, since only the set-up grew. |
+| `SimulationPromises`, evidence after a recovery | Yes. A recovery can revive a result whose evidence was rightly deleted. | It is fair, since only those names are excused. The new checks on the evidence of verdicts are stricter, and an audited count is still held to the model. |
+| `RandomOperatorModel` | Yes. A file with no row in the range may follow a later schema. | That excuse is no wider than the rule, and two others have shrunk. |
+| `EvidenceRemovalTest`, the 13th deletion | Yes. One deletion of a list now comes first. | It is as strict, since the process still dies three deletions of pages later. |
+| `ExactValuesTest`, `InitAndPlanTest` and `RdsExportTest` | Yes. A draft took a type from a sample, which could pass a loss. | They are stricter: they demand text first, and the old types once the proposals are accepted. |
+| `AuditRuleTest`, `ReleaseOutputTest` and `ReleaseCommandTest` | Yes. They expected bugs: that any map answers another, exit status 3, and a refusal after a wipe. | They are stricter, and the refusal and its cure are still tested. |
+| `ViewRuleTest`, a lone worker | Yes. It believed one worker although a leader that had seen the store gave no answer. | It is stricter, since the refusal is demanded. |
+| `ServedFolderTest`, `MinioStoreTest` and `SeaweedFsStoreTest` | Their known bugs are fixed in part. No client can list the hidden keys, so a refusal must do. | They are as strict. Each fixed part is an ordinary test there or in `BlindSpotsTest`. |
+| `StalledExchangesTest`, `WorkerMemoryTest`, `ManyJobsTest`, `ReleasedByTest`, `ReleasesOfOldReadersTest`, `HardLinksTest` and `LaterRowsTest` | No. Their bugs are fixed. | They are as strict or stricter, and no limit moved. |
+| The other eleven stories that were removed | No. Their bugs are fixed. | Each has a Java test of the same case, though the one for unfinished batches and the one for JSON now run below the command. |
+| `ReleaseArchiveTest` | Yes. It took the launcher's trial JVM for a node. | It is as strict. |
+| `admission.pml` | No. Two variants and three planted bugs were added. | It is as strict, since the one new guard is true outside `WIPE`. |
+| The stored state of format 4, sentences and constructors | No. The format, the wording and the arguments changed. | These changes are mechanical. |
+| Mend 1 | It was weaker than need be. | It is as described: two reads are wrong alike, and both demands are there. |
+| Mend 2 | It was weaker than need be. | It is as described. Any earlier request with `afresh` for the shard counts, as was proposed. |
+| Mend 3 | It was weaker than need be. | It is as described, with all three conditions. |
+| Mend 4 | It was weaker than need be. | It is as described: the invariant is named, and the runs that enforce only `GATE` allow no failure. |
+| Mend 5 | It had changed the workload. | It is as described. A seed from 0 up draws the numbers that it drew before `MIGRATE` was added. |
+| Mend 6 | It was weaker than need be. | It is as described. Both tests are back, and confirmations are counted across both verifications. |
+
+All six were then mended as this reader proposed. It also found three tests of the views that rested on timing, and one of the launcher that rested on the machine's limits.

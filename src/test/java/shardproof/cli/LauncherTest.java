@@ -2,6 +2,7 @@ package shardproof.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -185,6 +186,9 @@ class LauncherTest {
     @Test
     @KnownBug("without flags of the user's, a JVM that cannot start exits with 1, like a MISMATCH")
     void norIsOneWhoseJarIsDamaged() throws Exception {
+        String limits = Result.of(Result.process(root, "bash", "-c", "echo $(ulimit -v) $(ulimit -d)"))
+                .out();
+        assumeTrue(limits.strip().equals("unlimited unlimited"), "under a limit, the launcher makes a trial start");
         Path home = changeAndBuild("1");
         Files.writeString(home.resolve("lib/shardproof.jar"), "damaged");
         ProcessBuilder launcher = launcher("verify");

@@ -83,6 +83,29 @@ class EvidenceRemovalTest extends OnSite {
         assertThat(site.filesBelow(EVIDENCE)).containsExactly(site.path(EVIDENCE + "/" + Sha256.hex(new byte[] {1})));
     }
 
+    @Test
+    void aForgottenJobLeavesNothingAfterAnotherWasRestored() throws IOException {
+        site.verifyAndRelease();
+        byte[] export = site.call(new Request.Export("notes")).bytes();
+        site.close();
+        site.delete("state");
+        site.call(new Request.Import(export));
+        site.verify();
+        Set<String> before = stored();
+
+        site.write("trial/source/shard=0/part.parquet", Row.range(0, 50, 53));
+        site.write("trial/archive/workspace=0/part.parquet", Row.range(0, 50, 53));
+        site.verifyAs(Site.JOB
+                .replace("name: notes", "name: trial")
+                .replace("count: 3", "count: 1")
+                .replace("path: ", "path: trial/"));
+        assertThat(stored()).hasSizeGreaterThan(before.size());
+        site.call(new Request.Forget("trial"));
+        site.verifyAs(Site.JOB);
+
+        assertThat(stored()).isEqualTo(before);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void pagesThatAreReleasedDuringTheirRemovalStayReadable(boolean dies) throws IOException {

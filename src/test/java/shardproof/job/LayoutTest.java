@@ -87,7 +87,7 @@ class LayoutTest {
             {workspace_id:03} | 7 | faulty -1
             {workspace_id:03} | 0007 | faulty -1
             {title} | a+b%20%2F%C3%A9é | data -1 -1 {title=a+b /éé}
-            {title} | _a | data -1 -1 {title=_a}
+            {title} | _a | data -1 -1 {title=_a} PATH_HIDDEN
             {title} | %2541 | data -1 -1 {title=%41}
             {title} | 100% | faulty -1
             {title} | %zz | faulty -1
@@ -110,7 +110,7 @@ class LayoutTest {
             {*}-{title} | a-b-c | faulty -1
             {shard}/x{shard} | 1/x01 | data -1 1 {}
             {shard}/x{shard} | 1/x2 | faulty -1
-            t={title} | t=__HIVE_DEFAULT_PARTITION__ | data -1 -1 {title=__HIVE_DEFAULT_PARTITION__}
+            t={title} | t=__HIVE_DEFAULT_PARTITION__ | data -1 -1 {title=__HIVE_DEFAULT_PARTITION__} NULL_KEY
             {{x}} | {x} | data -1 -1 {}
             """)
     void readsValuesFromAnArchivePath(String pattern, String actual, String role) {
@@ -235,7 +235,10 @@ class LayoutTest {
     private String describe(Job job, String path, long size, boolean regular) {
         return switch (classify(job, path, size, regular)) {
             case FileRole.Data data ->
-                "data " + data.owner() + " " + data.pathShard() + " " + texts(job, data.pathValues());
+                "data " + data.owner() + " " + data.pathShard() + " " + texts(job, data.pathValues())
+                        + (data.pathFault() == null
+                                ? ""
+                                : " " + data.pathFault().code().name());
             case FileRole.PassedOver passed -> "passed " + passed.owner();
             case FileRole.Skipped skipped -> "skipped " + skipped.owner();
             case FileRole.Faulty faulty -> "faulty " + faulty.owner();

@@ -31,6 +31,7 @@ class RollbackWitnessTest {
 
         Files.write(folder.resolve("head"), head);
         assertThat(witness().showsRollback("owner")).isTrue();
+        assertThat(witness().showsRollback("a new deployment")).isTrue();
         renew(true);
         assertThat(witness().showsRollback("owner")).isFalse();
     }

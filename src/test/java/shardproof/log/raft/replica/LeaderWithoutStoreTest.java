@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -22,7 +23,9 @@ import shardproof.log.raft.replica.TestCluster.Node;
 @Execution(CONCURRENT)
 class LeaderWithoutStoreTest {
     /** A busy machine may cause an election, which cures one round. It does not cure them all. */
-    private static final int ROUNDS = 3;
+    private static final int ROUNDS = 8;
+
+    private static final Duration PATIENCE = Duration.ofSeconds(25);
 
     private static final Pattern MARK_INDEX = Pattern.compile("~(-?\\d+)~\\w+\\.json$");
 
@@ -36,6 +39,11 @@ class LeaderWithoutStoreTest {
             for (int round = 0; round < ROUNDS; round++) {
                 Node leader = cluster.write("before");
                 cluster.holdWrites(leader, true);
+                Log held = leader.log;
+                if (held != null) {
+                    assertThat(held.append(ListMachine.entry("after")).handle((_, _) -> "written, or handed over"))
+                            .succeedsWithin(PATIENCE);
+                }
                 cluster.await("a write by the other node", () -> {
                     Log log = cluster.anyLeader().map(node -> node.log).orElse(null);
                     if (log == null) {
