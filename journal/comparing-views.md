@@ -36,4 +36,4 @@ each costs every node one listing request for each top folder. Every range is li
 until that worker is mended or stopped.
 
 **What it cannot see.** Files that every node lacks. A lone worker on an older copy, while the real store has not yet answered this leader once. An older copy that most nodes share, the leader among them. Two workers on one older copy, if they
-draw both listings of every range in which it differs, and none of those is a top folder's first. A copy that lists the very same files, but has other lifecycle rules, or bytes that have rotted only in the original.
+draw both listings of every range in which it differs, and none of those is a top folder's first. A copy that lists the very same files, but whose bytes have rotted only in the original. Its lifecycle rules, unless one of the two workers that are asked sees the original.

@@ -72,6 +72,14 @@ public final class ViewRule {
                     .filter(sign -> all().anyMatch(seen -> !seen.found().contains(sign)));
         }
 
+        private boolean leaderSeesAnything() {
+            return leaderIs(seen -> !seen.found().isEmpty());
+        }
+
+        private boolean leaderIs(Predicate<Seen> test) {
+            return Stream.ofNullable(leader).anyMatch(test);
+        }
+
         private Set<String> found() {
             return all().flatMap(seen -> seen.found().stream()).collect(Collectors.toCollection(TreeSet::new));
         }
@@ -135,10 +143,8 @@ public final class ViewRule {
     private static boolean isQuorum(Views now, String sign, int silent, Set<String> suspects, boolean leaderHasSeen) {
         Seen leader = now.leader();
         Map<String, Seen> answers = Maps.filterValues(now.workers(), seen -> isAnswered(seen, sign));
-        if (answers.isEmpty()
-                || (leader != null
-                        && isAnswered(leader, sign)
-                        && !leader.found().isEmpty())) {
+        boolean leaderAnswered = isAnswered(leader, sign);
+        if (answers.isEmpty() || (leaderAnswered && now.leaderSeesAnything())) {
             return true;
         }
         // That nothing is there may be the very answer that the leader is about to contradict.
@@ -149,14 +155,14 @@ public final class ViewRule {
             return false;
         }
         int missing = silent + now.workers().size() - answers.size();
-        if (!isAnswered(leader, sign) && (leaderHasSeen || missing > 0)) {
+        if (!leaderAnswered && (leaderHasSeen || missing > 0)) {
             missing++;
         }
         long credible = answers.entrySet().stream()
                 .filter(worker -> !suspects.contains(worker.getKey())
                         && !worker.getValue().found().isEmpty())
                 .count();
-        return missing == 0 || credible > missing || (credible == 1 && missing == 1 && isAnswered(leader, sign));
+        return missing == 0 || credible > missing || (credible == 1 && missing == 1 && leaderAnswered);
     }
 
     /**
@@ -202,40 +208,38 @@ public final class ViewRule {
                 .flatMap(seen -> seen.mounts().stream())
                 .filter(path::startsWith)
                 .collect(Collectors.toSet());
-        Predicate<@Nullable Seen> misses = seen -> seen != null
-                && isAnswered(seen, sign)
-                && !seen.found().contains(sign)
-                && seen.mounts().containsAll(mounts);
-        Predicate<@Nullable Seen> denies = misses.and(seen -> seen != null
-                && seen.found().stream().anyMatch(folder -> folder.endsWith("/") && path.startsWith(folder)));
-        Seen leader = now.leader();
-        boolean leaderSees = leader != null && leader.found().contains(sign);
+        Predicate<Seen> misses = seen -> isAnswered(seen, sign) && !seen.found().contains(sign) && seen.mounts().containsAll(mounts);
+        Predicate<Seen> denies = misses.and(seen -> foldersAround(seen, path).findAny().isPresent());
+        boolean leaderSees = now.leaderIs(seen -> seen.found().contains(sign));
         long against = now.workers().values().stream()
-                .filter(denies.and(seen -> seen != null && sharesAFile(seen, seeing, path)))
+                .filter(misses.and(seen -> sharesAFile(seen, seeing, path)))
                 .count();
         if (!leaderSees && against > Math.max(1, seeing.size())) {
             return Vote.GONE;
         }
         // An empty top folder looks just like a failed mount, so it can raise a doubt, but settle nothing.
         long empty = now.workers().values().stream().filter(misses).count();
-        boolean leaderSeesOthers = leader != null && !leader.found().isEmpty();
+        boolean leaderSeesOthers = now.leaderSeesAnything();
         boolean remote = Stores.isRemote(path);
         // A leader need not mount the input, but a store that answers it has shown it all that is there.
-        boolean doubted = (misses.test(leader) && (remote || leaderSeesOthers))
+        boolean doubted = (now.leaderIs(misses) && (remote || leaderSeesOthers))
                 ? empty >= seeing.size() || (remote && leaderSeesOthers)
                 : !leaderSees && empty > seeing.size();
         long denials = now.all().filter(denies).count();
-        return denies.test(leader) || doubted || denials >= Math.max(1, seeing.size()) ? Vote.UNDECIDED : Vote.PRESENT;
+        return now.leaderIs(denies) || doubted || denials >= Math.max(1, seeing.size()) ? Vote.UNDECIDED : Vote.PRESENT;
     }
 
     /** Whether a node sees another copy of the same tree around a path, and not what a failed mount has uncovered. */
     private static boolean sharesAFile(Seen node, List<Seen> others, String path) {
-        return node.found().stream()
-                .filter(folder -> folder.endsWith("/") && path.startsWith(folder))
+        return foldersAround(node, path)
                 .flatMap(folder -> node.found().stream()
                         .filter(file -> Signs.path(file).startsWith(folder) && !file.endsWith("/")))
                 .anyMatch(
                         file -> others.stream().allMatch(other -> other.found().contains(file)));
+    }
+
+    private static Stream<String> foldersAround(Seen node, String path) {
+        return node.found().stream().filter(folder -> folder.endsWith("/") && path.startsWith(folder));
     }
 
     private static boolean isAnswered(@Nullable Seen seen, String sign) {

@@ -375,14 +375,30 @@ class WorkerViewsTest extends OnSite {
         join("sound", sound);
         site.verify();
         AtomicBoolean struck = new AtomicBoolean();
-        for (WatchedStore store : List.of(odd, sound)) {
-            store.expiries.put(site.path(Site.archive(0)).toString(), Instant.parse("2020-01-01T00:00:00Z"));
-        }
+        beforeTask = (_, task) -> {
+            if (task instanceof Task.Expiry) {
+                struck.set(true);
+                odd.hides = path -> path.contains("/archive/");
+            }
+            // So only a question that follows the listing learns of the expiry.
+            if (task instanceof Task.ListFiles && struck.get()) {
+                sound.expiries.put(site.path(Site.archive(0)).toString(), Instant.EPOCH);
+            }
+        };
+
+        assertThat(site.release(0, null).code()).isEqualTo(Code.ARCHIVE_EXPIRES);
+    }
+
+    @Test
+    void aReplicaWithoutTheExpiryRuleDoesNotAnswerAlone() {
+        join("odd", odd);
+        join("sound", sound);
+        site.verify();
+        AtomicBoolean asked = new AtomicBoolean();
         beforeTask = (worker, task) -> {
-            if (task instanceof Task.Expiry && !struck.getAndSet(true)) {
-                WatchedStore emptied = worker.equals("odd") ? odd : sound;
-                emptied.expiries.clear();
-                emptied.hides = path -> path.contains("/archive/");
+            if (task instanceof Task.Expiry && !asked.getAndSet(true)) {
+                (worker.equals("odd") ? sound : odd)
+                        .expiries.put(site.path(Site.archive(0)).toString(), Instant.EPOCH);
             }
         };
 

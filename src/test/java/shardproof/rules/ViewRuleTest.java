@@ -174,6 +174,56 @@ class ViewRuleTest {
     }
 
     @Test
+    void aLeaderThatSeesOnlyOtherFoldersMakesNoQuorumForThisOne() {
+        Seen partly = new Seen(Set.of(ELSEWHERE), Set.of(), Map.of(TOP, "denied"));
+
+        assertThat(isQuorum(partly, 0, FULL)).isFalse();
+    }
+
+    @Test
+    void aLeaderThatHasNeverSeenAFolderCountsAsMissingOnlyBesideASilentWorker() {
+        Views lone = new Views(List.of(TOP), numbered(FULL), null);
+        Views pair = new Views(List.of(TOP), numbered(FULL, FULL), null);
+
+        assertThat(ViewRule.isQuorum(lone, 0, Set.of(), Set.of())).isTrue();
+        assertThat(ViewRule.isQuorum(pair, 1, Set.of(), Set.of())).isFalse();
+    }
+
+    @Test
+    void aWorkerThatWasNotBelievedMakesNoMajority() {
+        Views pair = new Views(List.of(TOP), numbered(FULL, FULL), DENIED);
+
+        assertThat(ViewRule.isQuorum(pair, 0, Set.of("0"), Set.of(TOP))).isFalse();
+        assertThat(isQuorum(EMPTY, 1, EMPTY)).isFalse();
+        assertThat(isQuorum(EMPTY, 2, FULL, FULL)).isFalse();
+    }
+
+    @Test
+    void onlyAFolderAroundAFileCanDenyIt() {
+        String longer = FILE + "-2";
+        Seen both = new Seen(Set.of(FILE, longer, "/other/"), Set.of(), Map.of());
+        Seen one = new Seen(Set.of(FILE, "/other/"), Set.of(), Map.of());
+        Views steady = new Views(List.of(longer), numbered(both, one), null);
+
+        assertThat(ViewRule.blind(steady, steady, steady)).containsOnlyKeys("1");
+    }
+
+    @Test
+    void aNodeThatSeesAFileOrCannotLookDoesNotMissIt() {
+        Seen denied = new Seen(NEW.found(), Set.of(), Map.of(FILE, "denied"));
+
+        assertThat(vote(OLD, OLD, denied, denied, denied)).containsOnlyKeys("1", "2", "3");
+    }
+
+    @Test
+    void aLeaderThatSeesTheRestOfALocalJobBreaksATieAgainstAFolder() {
+        Seen emptied = new Seen(Set.of(ELSEWHERE), Set.of(), Map.of());
+
+        assertThat(vote(emptied, OLD, OLD, emptied)).containsOnlyKeys("2");
+        assertThat(vote(null, OLD, EMPTY)).containsOnlyKeys("1");
+    }
+
+    @Test
     void onlySignsThatSomeNodeMissesAreDisputed() {
         assertThat(views(OLD, NEW, OLD).disputed()).containsExactly(FILE);
     }
