@@ -208,8 +208,11 @@ public final class ViewRule {
                 .flatMap(seen -> seen.mounts().stream())
                 .filter(path::startsWith)
                 .collect(Collectors.toSet());
-        Predicate<Seen> misses = seen -> isAnswered(seen, sign) && !seen.found().contains(sign) && seen.mounts().containsAll(mounts);
-        Predicate<Seen> denies = misses.and(seen -> foldersAround(seen, path).findAny().isPresent());
+        Predicate<Seen> misses = seen -> isAnswered(seen, sign)
+                && !seen.found().contains(sign)
+                && seen.mounts().containsAll(mounts);
+        Predicate<Seen> denies =
+                misses.and(seen -> foldersAround(seen, path).findAny().isPresent());
         boolean leaderSees = now.leaderIs(seen -> seen.found().contains(sign));
         long against = now.workers().values().stream()
                 .filter(misses.and(seen -> sharesAFile(seen, seeing, path)))

@@ -48,7 +48,6 @@ class WorkerViewsTest extends OnSite {
     private final WatchedStore sound = new WatchedStore();
     private final WatchedStore odd = new WatchedStore();
     private final List<Worker> workers = new ArrayList<>();
-    private final Set<String> polled = ConcurrentHashMap.newKeySet();
 
     /** The workers that have run any other task than a look. */
     private final Set<String> worked = ConcurrentHashMap.newKeySet();
@@ -64,12 +63,7 @@ class WorkerViewsTest extends OnSite {
 
     private void lead(LoneLeader started) {
         leader = started;
-        api = new DirectApi(leader.control, request -> {
-            if (request instanceof Request.Poll poll) {
-                polled.add(poll.name());
-            }
-            return request;
-        });
+        api = new DirectApi(leader.control, request -> request);
         site.use(api);
     }
 
@@ -472,6 +466,7 @@ class WorkerViewsTest extends OnSite {
             return TaskRunner.run(given, context, beforeFile);
         };
         workers.add(Worker.start(name, api, store, site.path(name), 2, Executors.newCachedThreadPool(), runner));
-        Site.await(() -> polled.contains(name));
+        Site.await(() -> api.call(new Request.Overview()).workers().stream()
+                .anyMatch(worker -> worker.name().equals(name)));
     }
 }

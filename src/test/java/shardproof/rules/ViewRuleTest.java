@@ -101,6 +101,7 @@ class ViewRuleTest {
     void aTopFolderThatMostWorkersSeeEmptyNeedsTheLeadersWord() {
         assertThat(vote(EMPTY, OLD, EMPTY, EMPTY)).hasSize(3);
         assertThat(vote(OLD, OLD, EMPTY, EMPTY)).containsOnlyKeys("1", "2");
+        assertThat(vote(OLD, OLD, EMPTY, EMPTY, EMPTY)).containsOnlyKeys("1", "2", "3");
     }
 
     @Test
@@ -187,6 +188,8 @@ class ViewRuleTest {
 
         assertThat(ViewRule.isQuorum(lone, 0, Set.of(), Set.of())).isTrue();
         assertThat(ViewRule.isQuorum(pair, 1, Set.of(), Set.of())).isFalse();
+        assertThat(ViewRule.isQuorum(views(EMPTY, EMPTY, null), 0, Set.of(), Set.of()))
+                .isFalse();
     }
 
     @Test

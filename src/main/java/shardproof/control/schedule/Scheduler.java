@@ -310,9 +310,18 @@ public final class Scheduler {
         return stalls.cause(ticks);
     }
 
-    /** Notes why the job's tasks wait for its nodes. With {@code outage} set, a check does not wait with them. */
-    public void holdUp(String job, String cause, boolean outage) {
-        stalls.holdUp(job, cause, outage, ticks);
+    /** Notes why the job's tasks wait for its nodes. If they are {@code stuck}, a check waits with them only for a while. */
+    public void noteWait(String job, String cause, boolean stuck) {
+        stalls.show(cause, ticks);
+        if (stuck) {
+            stalls.noteStuck(job, cause, ticks);
+        }
+    }
+
+    /** Notes that a store was down some ticks ago, which ends the checks that had begun by then. */
+    public void noteOutage(String job, String cause, long ticksAgo) {
+        stalls.show(cause, ticks);
+        stalls.noteOutage(job, cause, ticks - ticksAgo);
     }
 
     /** The top folders in which this leader has ever seen a file. It outlasts a job's sessions. */

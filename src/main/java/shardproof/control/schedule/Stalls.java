@@ -25,19 +25,25 @@ final class Stalls {
     private record Series(long firstAt, Stall latest) {}
 
     void note(OpenTask task, Result.Stalled stalled, long now) {
-        holdUp(task.job(), stalled.cause(), stalled.storeDown(), now);
-        stuck.merge(
-                task.job(),
-                new Series(now, new Stall(stalled.cause(), now)),
-                (old, next) -> new Series(old.firstAt(), next.latest()));
+        show(stalled.cause(), now);
+        noteStuck(task.job(), stalled.cause(), now);
+        if (stalled.storeDown()) {
+            noteOutage(task.job(), stalled.cause(), now);
+        }
     }
 
-    void holdUp(String job, String cause, boolean outage, long now) {
+    void show(String cause, long now) {
         last = new Stall(cause, now);
         movedSinceLast = false;
-        if (outage) {
-            outages.put(job, last);
-        }
+    }
+
+    void noteStuck(String job, String cause, long now) {
+        stuck.merge(
+                job, new Series(now, new Stall(cause, now)), (old, next) -> new Series(old.firstAt(), next.latest()));
+    }
+
+    void noteOutage(String job, String cause, long at) {
+        outages.merge(job, new Stall(cause, at), (old, next) -> old.at() > at ? old : next);
     }
 
     void moved(OpenTask task) {

@@ -25,8 +25,8 @@ final class Look {
 
     private static final int SHOWN_AFTER_TICKS = 10 * TICKS_PER_SECOND;
 
-    /** Longer than a worker tries to reach a store that is down. */
-    private static final int OUTAGE_AFTER_TICKS = 60 * TICKS_PER_SECOND;
+    /** About as long as a worker tries to reach a store that is down. */
+    private static final int STUCK_AFTER_TICKS = 40 * TICKS_PER_SECOND;
 
     private static final int FOLDERS_NAMED = 3;
 
@@ -41,6 +41,7 @@ final class Look {
     private final Map<String, Result.Seen> workers = new TreeMap<>();
     private final CompletableFuture<Optional<Views>> ended = new CompletableFuture<>();
     private Result.@Nullable Seen leader;
+    private int ticks;
     private int ticksWaited;
 
     interface Quorum {
@@ -109,6 +110,7 @@ final class Look {
         if (ended.isDone()) {
             return;
         }
+        ticks++;
         if (hasQuorum()) {
             if (++ticksWaited > PATIENCE_TICKS) {
                 end();
@@ -119,26 +121,27 @@ final class Look {
                 .flatMap(seen -> seen.failed().values().stream())
                 .findFirst();
         if (open.isEmpty() && !workers.isEmpty() && ++ticksWaited > PATIENCE_TICKS) {
-            holdUp(failure);
+            // The store may have been mended since it failed, so a check that came later waits for the next look.
+            failure.ifPresentOrElse(cause -> session.scheduler.noteOutage(job, cause, ticks), this::noteSilence);
             ended.complete(Optional.empty());
             return;
         }
         if (session.alarms.ticks() - beganAt > SHOWN_AFTER_TICKS) {
-            holdUp(Optional.empty());
+            noteSilence();
         }
         askNewcomers();
     }
 
-    private void holdUp(Optional<String> failure) {
+    private void noteSilence() {
         String silent = session.scheduler.silent(job).values().stream()
                 .findFirst()
                 .map(name -> "the worker " + name)
                 .orElse("the leader");
-        session.scheduler.holdUp(
+        session.scheduler.noteWait(
                 job,
-                failure.orElse("the job's input (" + folders() + ") does not answer " + silent
-                        + "; check the store, and that node's mounts and endpoint"),
-                failure.isPresent() || session.alarms.ticks() - beganAt > OUTAGE_AFTER_TICKS);
+                "the job's input (" + folders() + ") does not answer " + silent
+                        + "; check the store, and that node's mounts and endpoint",
+                session.alarms.ticks() - beganAt > STUCK_AFTER_TICKS);
     }
 
     private String folders() {
@@ -148,14 +151,14 @@ final class Look {
 
     /** A store that has failed every worker after all their attempts is down, and the listing need not find that out again. */
     private void end() {
-        if (!ended.isDone() && session.alarms.ticks() - beganAt > SHOWN_AFTER_TICKS) {
+        if (!ended.isDone() && ticks > SHOWN_AFTER_TICKS) {
             task.signs().stream()
                     .filter(sign -> workers.values().stream()
                             .allMatch(seen -> seen.failed().containsKey(sign)))
                     .flatMap(sign ->
                             workers.values().stream().map(seen -> seen.failed().get(sign)))
                     .findFirst()
-                    .ifPresent(cause -> holdUp(Optional.of(cause)));
+                    .ifPresent(cause -> session.scheduler.noteOutage(job, cause, 0));
         }
         ended.complete(Optional.of(views()));
     }

@@ -1,11 +1,11 @@
 package shardproof.control.session;
 
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.Comparator;
-import java.util.function.BinaryOperator;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
