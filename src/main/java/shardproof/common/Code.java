@@ -72,4 +72,12 @@ public enum Code {
     public String toString() {
         return text;
     }
+
+    /** Whether it says something of a file's bytes, whichever job has read them. */
+    public boolean isOfAFilesBytes() {
+        return switch (this) {
+            case FILE_DAMAGED, FILE_UNSUPPORTED, FILE_OVER_LIMIT, FILE_UNREADABLE, FILE_UNSTABLE -> true;
+            default -> false;
+        };
+    }
 }

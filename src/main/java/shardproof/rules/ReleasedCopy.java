@@ -47,13 +47,19 @@ public enum ReleasedCopy {
 
     /**
      * The same for rows that were certified for deletion. Their source may well be absent, which says nothing of the
-     * archive.
+     * archive. Then only another shard's refusal can show a bad file, which may hold any shard's rows.
      */
     public static boolean certifiedIsDamaged(List<ShardState> shards, List<Permit> permits) {
-        return permits.stream()
-                .filter(permit -> permit.shard() < shards.size())
-                .flatMap(permit -> Stream.ofNullable(shards.get(permit.shard()).decision()))
-                .anyMatch(last -> last.verdict() != Verdict.VERIFIED && last.code() != Code.SOURCE_ABSENT);
+        boolean badFile = shards.stream()
+                .flatMap(state -> Stream.ofNullable(state.decision()))
+                .flatMap(last -> Stream.ofNullable(last.code()))
+                .anyMatch(Code::isOfAFilesBytes);
+        return (badFile && !permits.isEmpty())
+                || permits.stream()
+                        .filter(permit -> permit.shard() < shards.size())
+                        .flatMap(permit ->
+                                Stream.ofNullable(shards.get(permit.shard()).decision()))
+                        .anyMatch(last -> last.verdict() != Verdict.VERIFIED && last.code() != Code.SOURCE_ABSENT);
     }
 
     /**

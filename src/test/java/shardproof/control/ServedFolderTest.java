@@ -11,11 +11,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.api.Request;
 import shardproof.common.Code;
 import shardproof.common.KnownBug;
 import shardproof.store.Listing;
@@ -27,6 +31,8 @@ import shardproof.store.local.LocalVersion;
 /** The archive is the source's own folder, behind a server that no mount table or address gives away. */
 class ServedFolderTest extends OnSite {
     private static final String BUCKET = "s3://gateway/";
+
+    private List<Integer> asked = List.of(0);
 
     @Test
     void aNetworkMountShowsTheSameVersions() throws IOException {
@@ -56,6 +62,17 @@ class ServedFolderTest extends OnSite {
         setTimes(Instant.parse("2026-01-01T00:00:00.123Z"));
 
         assertThat(release(BUCKET, timed(time -> time))).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void eachShardOfABatchIsJudgedByItself(int first) throws IOException {
+        asked = List.of(first, 1 - first);
+        Versions onlyOneIsServed =
+                file -> timed(time -> file.path().contains("/shard=1/") ? time.truncatedTo(MILLIS) : time.plusMillis(5))
+                        .of(file);
+
+        assertThat(release(BUCKET, onlyOneIsServed)).isEqualTo(first == 1 ? Code.SIDES_OVERLAP : null);
     }
 
     @Test
@@ -104,7 +121,13 @@ class ServedFolderTest extends OnSite {
                 site.path("state"), new Served(site.store, top, site.path("source"), bytes, versions), 2)) {
             site.use(service);
             assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
-            return site.release(0, null).code();
+            List<Request.Claim> claims = asked.stream()
+                    .map(shard -> new Request.Claim(shard, null, null))
+                    .toList();
+            return site.call(new Request.Check(null, claims, true))
+                    .outcomes()
+                    .getFirst()
+                    .code();
         }
     }
 

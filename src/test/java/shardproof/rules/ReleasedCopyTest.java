@@ -29,6 +29,12 @@ class ReleasedCopyTest {
         assertThat(ReleasedCopy.certifiedIsDamaged(List.of(sound, deleted), permits))
                 .isFalse();
         assertThat(ReleasedCopy.certifiedIsDamaged(List.of(failed), permits)).isFalse();
+
+        ShardState rotten = sound.withDecision(Decision.refused(0, 1, new Refusal(Code.FILE_DAMAGED, "a")));
+        assertThat(ReleasedCopy.certifiedIsDamaged(List.of(rotten, deleted), permits))
+                .isTrue();
+        assertThat(ReleasedCopy.certifiedIsDamaged(List.of(rotten, deleted), List.of()))
+                .isFalse();
     }
 
     @Test

@@ -12,7 +12,7 @@ import shardproof.job.ShardSet;
  * @param archive the path that was read
  * @param covered how many of the job's {@code shardCount} shards were compared
  * @param recorded whether the kept job has recorded the findings
- * @param unaccounted the shards without a release whose source may have been deleted
+ * @param unaccounted the shards whose source may have been deleted, wholly or in part, without a release
  */
 public record AuditCoverage(String archive, int covered, int shardCount, boolean recorded, List<Integer> unaccounted) {
     /** What {@code audit --json} prints. */
@@ -24,7 +24,7 @@ public record AuditCoverage(String archive, int covered, int shardCount, boolean
                 + (recorded ? "" : " Its findings are not recorded."));
         if (!unaccounted.isEmpty()) {
             lines.add("NOT AUDITED: the shards " + ShardSet.format(unaccounted)
-                    + " have no release here, and may have had one that this state has forgotten.");
+                    + " may have had rows deleted that no release here covers.");
         }
         return lines;
     }

@@ -12,12 +12,10 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
@@ -64,29 +62,40 @@ record OnlyCopies(Session session, Map<Integer, Decision.Basis> bases) {
         });
     }
 
-    /** Why the archive is taken for the source itself, behind a network mount or an S3 gateway. */
-    CompletableFuture<Optional<Refusal>> secondName() {
+    /** By shard, why the archive is taken for the source itself, behind a network mount or an S3 gateway. */
+    CompletableFuture<Map<Integer, Refusal>> secondNames() {
         boolean remoteArchive = Stores.isRemote(session.job.archivePath());
-        Map<Boolean, List<Page>> byRemote = bases.keySet().stream()
-                .flatMap(shard -> source(shard).pages().stream())
-                .collect(Collectors.partitioningBy(
-                        page -> Stores.isRemote(page.span().first())));
-        CompletableFuture<List<String>> mounted = inArchive(
-                        remoteArchive ? List.of() : requireNonNull(byRemote.get(false)), By.LOCAL_VERSION)
-                .thenApply(Result.Recognized::paths);
-        // One file may be uploaded in the instant in which it was written.
-        CompletableFuture<List<String>> served = inArchive(requireNonNull(byRemote.get(!remoteArchive)), By.SERVED_FILE)
-                .thenApply(found -> found.all() ? found.paths() : List.of());
-        return mounted.thenCombine(
-                served,
-                (first, second) -> Stream.concat(first.stream(), second.stream())
-                        .findFirst()
-                        .map(
-                                path -> new Refusal(
-                                        Code.SIDES_OVERLAP,
-                                        path
-                                                + ": has the content of a source file, and has its times or is read from it, so it seems to be that file under"
-                                                + " another name. If it is a copy, as in a snapshot, write the archive's files anew")));
+        List<Page> local = bases.keySet().stream()
+                .flatMap(shard -> pagesOf(shard, false).stream())
+                .toList();
+        List<CompletableFuture<Map<Integer, Refusal>>> steps = new ArrayList<>();
+        steps.add(inArchive(remoteArchive ? List.of() : local, By.LOCAL_VERSION)
+                .thenApply(found -> refuse(bases.keySet(), secondName(found.paths()))));
+        // One file may be uploaded in the instant in which it was written, so all of a shard's must show it.
+        bases.keySet()
+                .forEach(shard -> steps.add(inArchive(pagesOf(shard, !remoteArchive), By.SERVED_FILE)
+                        .thenApply(found -> refuse(List.of(shard), found.all() ? secondName(found.paths()) : null))));
+        return Futures.each(steps, step -> step).thenApply(refusals -> {
+            Map<Integer, Refusal> found = new LinkedHashMap<>();
+            refusals.forEach(found::putAll);
+            return found;
+        });
+    }
+
+    private static @Nullable Refusal secondName(List<String> paths) {
+        return paths.isEmpty()
+                ? null
+                : new Refusal(
+                        Code.SIDES_OVERLAP,
+                        paths.getFirst()
+                                + ": has the content of a source file, and has its times or is read from it, so it seems to be that file under"
+                                + " another name. If it is a copy, as in a snapshot, write the archive's files anew");
+    }
+
+    private List<Page> pagesOf(int shard, boolean remote) {
+        return source(shard).pages().stream()
+                .filter(page -> Stores.isRemote(page.span().first()) == remote)
+                .toList();
     }
 
     private CompletableFuture<Map<Integer, Refusal>> clearedFiles(ClearedFileRule rule, JobState owner) {

@@ -283,11 +283,7 @@ public final class ReleaseCheck {
     }
 
     private CompletableFuture<?> inspectSides() {
-        return objectIfRefused(
-                verified,
-                copies().secondName()
-                        .thenAccept(refusal ->
-                                verified.forEach(shard -> refusal.ifPresent(each -> objections.put(shard, each)))));
+        return objectIfRefused(verified, copies().secondNames().thenAccept(found -> found.forEach(objections::put)));
     }
 
     private CompletableFuture<?> inspectFolder(ListingSnapshot listing) {

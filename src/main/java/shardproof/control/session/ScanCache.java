@@ -138,10 +138,7 @@ public final class ScanCache {
 
     /** Whether a fault says something of a file's bytes. Any other may be a mistake in the job file. */
     public static boolean concernsEveryJob(Refusal fault) {
-        return switch (fault.code()) {
-            case FILE_DAMAGED, FILE_UNSUPPORTED, FILE_OVER_LIMIT, FILE_UNREADABLE, FILE_UNSTABLE -> true;
-            default -> false;
-        };
+        return fault.code().isOfAFilesBytes();
     }
 
     /** The reads since the last call, without the scans that were {@link #checked} before. */

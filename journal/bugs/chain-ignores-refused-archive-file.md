@@ -1,0 +1,13 @@
+# A rotten archive counted as whole for a source that was deleted on a check
+
+**Found by** the fourth tester of the deletion gate (a model).
+
+**How it showed.** `verify` had refused an archive file by name. A second job still released the only readable copy without a column.
+
+**Cause.** Only the checked shard's own last decision was heeded, and that says only that its source is absent.
+
+**Fix.** A bad file that refuses any shard of the job counts too. If no shard has a source left, no run reads the archive, and rot stays unknown.
+
+**Cost.** A bad source file of the earlier job also stops a second job that leaves a column out, until it is mended.
+
+**Test.** `ReleasedCopyTest`.
