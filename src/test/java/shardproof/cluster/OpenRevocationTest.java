@@ -1,0 +1,97 @@
+package shardproof.cluster;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.Closer;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import shardproof.api.Role;
+import shardproof.cluster.access.Authority;
+import shardproof.cluster.access.Credential;
+import shardproof.cluster.access.RecordedRevocations;
+import shardproof.cluster.http.Routes;
+import shardproof.common.KnownBug;
+import shardproof.common.Ports;
+
+/** Three control nodes in this process. The time limit only turns a hang into a failure. */
+@Tag("slow")
+@Timeout(300)
+class OpenRevocationTest {
+    @TempDir
+    Path root;
+
+    @Test
+    @KnownBug("a control node that has lost its folder and has an outdated list accepts a revoked node")
+    void aNodeThatHasNotCaughtUpAcceptsNoRevokedOne() throws IOException, InterruptedException {
+        List<Member> members = onFreePorts();
+        credentials().complete(members);
+        Path list = credentials().of(members.getFirst()).folder().resolve("revoked");
+        byte[] outdated = Files.readAllBytes(list);
+        try (Closer nodes = Closer.create()) {
+            for (Member member : members) {
+                nodes.register(start(member, members, root.resolve(member.name())));
+            }
+            // The other two go on without the revoked node only once they have joined.
+            for (Member member : members) {
+                while (ask(member, Routes.HEALTH, credentials().of(Role.READER)) != HTTP_OK) {
+                    Thread.sleep(100);
+                }
+            }
+            Authority.open(credentials().folder()).revoke("c");
+            while (new RecordedRevocations(root.resolve("a")).names().isEmpty()) {
+                Thread.sleep(50);
+            }
+        }
+        Files.write(list, outdated);
+
+        // It runs alone, so it cannot catch up.
+        List<Member> again = onFreePorts();
+        try (var _ = start(again.getFirst(), again, root.resolve("new-disk"))) {
+            int status = ask(again.getFirst(), Routes.NODE, credentials().of(again.getLast()));
+
+            checkState(List.of(HTTP_OK, HTTP_UNAUTHORIZED, HTTP_UNAVAILABLE).contains(status), status);
+            assertThat(status).isNotEqualTo(HTTP_OK);
+        }
+    }
+
+    private static int ask(Member node, String path, Credential caller) throws IOException, InterruptedException {
+        HttpRequest request = HttpRequest.newBuilder(URI.create(node.url() + path))
+                .header("Authorization", "Bearer " + caller.token().secret())
+                .build();
+        try (HttpClient http = HttpClient.newBuilder()
+                .sslContext(caller.clientTls())
+                .proxy(HttpClient.Builder.NO_PROXY)
+                .build()) {
+            return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
+        }
+    }
+
+    private static List<Member> onFreePorts() throws IOException {
+        return Member.parseAll(
+                "a=127.0.0.1:%d,b=127.0.0.1:%d,c=127.0.0.1:%d".formatted(Ports.take(2), Ports.take(2), Ports.take(2)));
+    }
+
+    private ControlNode start(Member member, List<Member> members, Path folder) throws IOException {
+        return ControlNode.start(new ControlNode.Config(
+                folder, credentials().of(member), members, null, root.resolve("work") + "/", Duration.ZERO, null));
+    }
+
+    private CredentialSet credentials() {
+        return new CredentialSet(root.resolve("credentials"));
+    }
+}

@@ -1,0 +1,137 @@
+package shardproof.control;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static shardproof.control.Site.verdicts;
+import static shardproof.reconcile.Verdict.VERIFIED;
+
+import com.google.common.io.Closer;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import shardproof.api.Api;
+import shardproof.api.Event;
+import shardproof.api.Request;
+import shardproof.api.Role;
+import shardproof.api.Service;
+import shardproof.cluster.CredentialSet;
+import shardproof.cluster.Member;
+import shardproof.cluster.access.Authenticator;
+import shardproof.cluster.access.Credential;
+import shardproof.cluster.access.Token;
+import shardproof.cluster.http.ApiServer;
+import shardproof.cluster.http.Backend;
+import shardproof.cluster.http.ControlTransport;
+import shardproof.cluster.http.NodeHealth;
+import shardproof.cluster.http.Routes;
+import shardproof.common.KnownBug;
+import shardproof.control.WatchedStore.Moment;
+import shardproof.worker.Worker;
+
+/** A leader behind its HTTPS port, and a caller whose connection ends while the gate lists the source. */
+@Tag("slow")
+class OpenKilledCallerTest extends OnSite {
+    private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+
+    private final Closer parts = Closer.create();
+    private final CompletableFuture<Void> ended = new CompletableFuture<>();
+    private Credential operator;
+    private int port;
+
+    @BeforeEach
+    void leadAndVerify() throws IOException {
+        LoneLeader leader = new LoneLeader(site);
+        parts.register(leader::close);
+        Api api = new DirectApi(leader.control, request -> request);
+        site.use(api);
+        parts.register(Worker.start("worker", api, site.store, site.path("spool"), 2)::close);
+        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+
+        var credentials = new CredentialSet(site.path("credentials"));
+        List<Member> members = Member.parseAll("control=127.0.0.1");
+        credentials.complete(members);
+        operator = credentials.of(Role.OPERATOR);
+        Credential own = credentials.of(members.getFirst());
+        port = parts.register(ApiServer.start(
+                        new InetSocketAddress(LOOPBACK, 0), own, new Authenticator(own), new Leading(leader.control)))
+                .port();
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        parts.close();
+    }
+
+    @Test
+    @KnownBug("a release whose caller is killed still ends on the cluster, and is recorded")
+    void aReleaseEndsWithItsCaller() throws IOException, InterruptedException {
+        var listing = new CountDownLatch(1);
+        var killed = new CountDownLatch(1);
+        site.store.always(Moment.BEFORE_LISTING, "/source/", () -> {
+            listing.countDown();
+            Uninterruptibles.awaitUninterruptibly(killed);
+        });
+        try (var connection = new Socket(LOOPBACK, port)) {
+            send(connection, new Request.Check(site.job(), List.of(new Request.Claim(0, null, null)), true));
+            listing.await();
+        } finally {
+            killed.countDown();
+        }
+
+        ended.join();
+
+        assertThat(site.history(0)).map(Event::what).containsExactly("VERIFIED");
+    }
+
+    private void send(Socket connection, Request<?> request) throws IOException {
+        byte[] body = new ControlTransport(operator).body(request);
+        OutputStream out = operator.clientTls()
+                .getSocketFactory()
+                .createSocket(connection, LOOPBACK.getHostAddress(), port, false)
+                .getOutputStream();
+        out.write("POST %s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+                .formatted(Routes.path(request.getClass()), operator.token().secret(), body.length)
+                .getBytes(UTF_8));
+        out.write(body);
+    }
+
+    private final class Leading implements Backend, Service {
+        private final Service control;
+
+        Leading(Service control) {
+            this.control = control;
+        }
+
+        @Override
+        public <R> CompletableFuture<R> handle(String caller, Request<R> request) {
+            CompletableFuture<R> reply = control.handle(caller, request);
+            var _ = reply.whenComplete((_, _) -> ended.complete(null));
+            return reply;
+        }
+
+        @Override
+        public NodeHealth health() {
+            return new NodeHealth("control", NodeHealth.State.LEADER, null, null, null);
+        }
+
+        @Override
+        public Service service() {
+            return this;
+        }
+
+        @Override
+        public Api leader(Token caller) {
+            throw new IllegalStateException("a leader forwards nothing");
+        }
+    }
+}
