@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** None yet.
+**Test.** `OpenUnreleasedLossesTest.norDoesAnAuditAfterARestore` is expected to fail.

@@ -47,6 +47,22 @@ class OpenUnreleasedLossesTest extends OnSite {
     }
 
     @Test
+    @KnownBug("a bundle carries no passed checks, so an audit after a restore passes the loss of a checked later wave")
+    void norDoesAnAuditAfterARestore() throws IOException {
+        requireVerified(site.verifyAndRelease());
+        loseACheckedLaterWave();
+        checkState(audit(null).shards().getLast().code() == Code.UNACCOUNTED);
+        byte[] export = site.call(new Request.Export("notes")).bytes();
+
+        try (var restored = LocalService.open(site.path("restored"), site.store, 2)) {
+            site.use(restored);
+            site.call(new Request.Import(export));
+
+            assertThat(verdicts(audit(null))).anyMatch(verdict -> verdict != VERIFIED);
+        }
+    }
+
+    @Test
     @KnownBug("an audit judges a source that was only VERIFIED by its count of files")
     void aVerifiedSourceThatGaveWayToAsManyFilesIsUnaccounted() throws IOException {
         requireVerified(site.verify());
