@@ -127,7 +127,7 @@ public final class ViewRule {
      *
      * @param silent how many workers have not answered
      * @param suspects the workers that an earlier comparison has not believed
-     * @param seenByLeader the top folders in which the leader has ever seen a file
+     * @param seenByLeader the top folders of which the leader has ever {@linkplain #hasView had a view}
      */
     public static boolean isQuorum(Views now, int silent, Set<String> suspects, Set<String> seenByLeader) {
         return !now.workers().isEmpty()
@@ -138,6 +138,11 @@ public final class ViewRule {
                                 silent,
                                 suspects,
                                 seenByLeader.stream().anyMatch(Signs.path(sign)::startsWith)));
+    }
+
+    /** An empty local folder may be a mount that the node lacks, but a store that answers shows what it holds. */
+    public static boolean hasView(Seen seen, String root) {
+        return seen.found().contains(root) || (Stores.isRemote(root) && isAnswered(seen, root));
     }
 
     private static boolean isQuorum(Views now, String sign, int silent, Set<String> suspects, boolean leaderHasSeen) {

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import shardproof.common.KnownBug;
 import shardproof.rules.ViewRule.Views;
 import shardproof.task.Result.Seen;
 
@@ -20,6 +21,30 @@ class ViewRuleTest {
     private static final Seen NEW = new Seen(Set.of(TOP, "/data/b", ELSEWHERE), Set.of(), Map.of());
     private static final Seen EMPTY = new Seen(Set.of(), Set.of(), Map.of());
     private static final Seen DENIED = new Seen(Set.of(), Set.of(), Map.of(TOP, "denied"));
+
+    @Test
+    @KnownBug("one worker with wrong keys stalls two sound ones, if the leader may not read the input either")
+    void twoSoundWorkersGoOnBesideOneThatIsDeniedLikeTheLeader() {
+        String bucket = "s3://history/archive/";
+        Seen sound = new Seen(Set.of(bucket), Set.of(), Map.of());
+        Seen denied = new Seen(Set.of(), Set.of(), Map.of(bucket, "denied"));
+        var views = new ViewRule.Views(List.of(bucket), Map.of("a", sound, "b", sound, "c", denied), denied);
+
+        assertThat(ViewRule.isQuorum(views, 0, Set.of(), Set.of())).isTrue();
+    }
+
+    @Test
+    void aStoreThatAnswersIsSeenEvenIfItIsEmpty() {
+        String bucket = "s3://history/archive/";
+        Seen nothing = new Seen(Set.of(), Set.of(), Map.of());
+
+        assertThat(ViewRule.hasView(nothing, bucket)).isTrue();
+        assertThat(ViewRule.hasView(new Seen(Set.of(), Set.of(), Map.of(bucket, "denied")), bucket))
+                .isFalse();
+        assertThat(ViewRule.hasView(nothing, "/archive/")).isFalse();
+        assertThat(ViewRule.hasView(new Seen(Set.of("/archive/"), Set.of(), Map.of()), "/archive/"))
+                .isTrue();
+    }
 
     @Test
     void viewsAgreeIfTheyAreEqualAndCoverEveryMount() {

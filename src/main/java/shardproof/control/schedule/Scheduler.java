@@ -324,7 +324,7 @@ public final class Scheduler {
         stalls.noteOutage(job, cause, ticks - ticksAgo);
     }
 
-    /** The top folders in which this leader has ever seen a file. It outlasts a job's sessions. */
+    /** The top folders of which this leader has ever had a view. It outlasts a job's sessions. */
     public Set<String> seenByLeader() {
         return seenByLeader;
     }

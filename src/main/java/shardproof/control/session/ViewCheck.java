@@ -222,7 +222,9 @@ public final class ViewCheck {
         if (leaderLooking.isDone()) {
             leaderAskedAt = session.alarms.ticks();
             leaderLooking = session.offLoop(() -> sight.look(asking.task)).thenAccept(seen -> {
-                roots.stream().filter(seen.found()::contains).forEach(session.scheduler.seenByLeader()::add);
+                roots.stream()
+                        .filter(root -> ViewRule.hasView(seen, root))
+                        .forEach(session.scheduler.seenByLeader()::add);
                 asking.addLeader(seen);
             });
         } else if (!leaderHasSeen() && session.alarms.ticks() - leaderAskedAt > WALLED_TICKS) {
