@@ -4,12 +4,13 @@ import static shardproof.control.session.Environment.TICKS_PER_SECOND;
 
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import shardproof.api.Caller;
 import shardproof.api.UnavailableException;
 import shardproof.control.session.Session;
 
 /**
  * Ends a check that cannot go on. A run waits for a store or a worker to come back, but a release must follow its
- * request closely. A check that has been given up records nothing.
+ * request closely. A check that has been given up, here or by its caller, records no permission.
  */
 final class Patience {
     /** Long enough for a worker to restart, and shorter than a command waits. */
@@ -18,22 +19,29 @@ final class Patience {
     private static final int STUCK_TICKS = 20 * TICKS_PER_SECOND;
 
     private final Session session;
+    private final Caller caller;
     private int secondsWithoutWorkers;
     private @Nullable UnavailableException givenUp;
 
     Patience(Session session) {
+        this(session, Caller.staying(""));
+    }
+
+    Patience(Session session, Caller caller) {
         this.session = session;
+        this.caller = caller;
     }
 
     <T> CompletableFuture<T> watch(CompletableFuture<T> work) {
         return watch(work, 1);
     }
 
-    /** Throws if the caller has been told that there is no answer. */
+    /** Throws if the caller has been told that there is no answer, or has left. */
     void require() {
         if (givenUp != null) {
             throw givenUp;
         }
+        caller.requireWaiting();
     }
 
     private <T> CompletableFuture<T> watch(CompletableFuture<T> work, long second) {
@@ -42,6 +50,7 @@ final class Patience {
                     if (work.isDone()) {
                         return work;
                     }
+                    require();
                     String outage = session.scheduler.listingOutage(session.job.name(), second * TICKS_PER_SECOND);
                     if (outage != null) {
                         giveUp("a store cannot be reached: " + outage);
