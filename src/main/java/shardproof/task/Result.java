@@ -251,6 +251,10 @@ public sealed interface Result {
     @JsonTypeName("recognized")
     record Recognized(List<String> paths, boolean all) implements Result {}
 
+    /** By shard, an archive file that is one of its source files under another name. */
+    @JsonTypeName("served")
+    record Served(Map<Integer, String> paths) implements Result {}
+
     /** Names of work objects, or paths. */
     @JsonTypeName("named")
     record Named(List<String> names) implements Result {}

@@ -262,11 +262,13 @@ public sealed interface Task<R extends Result> {
             CONTENT,
             LOCAL_VERSION,
             /** The same path, or the same local file, whatever has been done to its name, mode or times. */
-            SAME_FILE,
-            /** The same name, content and time of writing, which a folder shares with an S3 gateway that serves it. */
-            SERVED_FILE
+            SAME_FILE
         }
     }
+
+    /** Finds archive files that are source files behind an S3 gateway. Of the pages and the archive, exactly one is local. */
+    @JsonTypeName("find-served")
+    record FindServed(SortedMap<Integer, List<Page>> pagesByShard, List<String> archiveNodes) implements Task<Result.Served> {}
 
     /**
      * Lists some folders afresh, for the archive files in which a job has last seen the rows of some shards.

@@ -24,8 +24,6 @@ import shardproof.task.Task;
 
 /** The marks by which a file is known again, each as a 64-bit hash, and what a local file says of itself today. */
 final class FileIdentities {
-    private static final long NANOS_PER_MILLI = 1_000_000;
-
     private FileIdentities() {}
 
     /** A file with this mark may be the same as another with it, in the sense of {@code by}. */
@@ -38,9 +36,6 @@ final class FileIdentities {
                         LocalVersion.of(entry.file())
                                 .map(version -> version.inode() + " " + entry.sha256())
                                 .orElse(entry.file().toString());
-                    case SERVED_FILE ->
-                        nameAndContent(entry) + " "
-                                + writtenMillis(entry).map(String::valueOf).orElse(entry.path());
                 });
     }
 
@@ -54,10 +49,6 @@ final class FileIdentities {
                 .filter(Layout::isHidden)
                 .count();
         return hash(file.size() + " " + identity + " " + hidden);
-    }
-
-    static String nameAndContent(FileEntry entry) {
-        return entry.path().substring(Layout.folderOf(entry.path()).length()) + " " + entry.sha256();
     }
 
     static long path(FileEntry entry) {
@@ -98,17 +89,6 @@ final class FileIdentities {
         } catch (NoSuchFileException e) {
             return false;
         }
-    }
-
-    /** A download is often given its object's time afterwards. That leaves a later time of change, and whole milliseconds. */
-    private static Optional<Long> writtenMillis(FileEntry entry) {
-        Optional<Instant> written = Stores.isRemote(entry.path())
-                ? ObjectTime.of(entry.file())
-                : LocalVersion.of(entry.file())
-                        .filter(version -> version.changedNanos() == version.modifiedNanos()
-                                || version.modifiedNanos() % NANOS_PER_MILLI != 0)
-                        .map(LocalVersion::modified);
-        return written.map(Instant::toEpochMilli);
     }
 
     private static long hash(String text) {

@@ -60,9 +60,6 @@ record SameFiles(TaskContext context, Manifests manifests) {
                         manifests.parts(pages(List.of(), task.nowNodes(), false)).stream())
                 .toList();
         Result.Recognized found = search(task, now, new BitSet());
-        if (task.by() == By.SERVED_FILE && !found.all()) {
-            return watch(task.pages(), now);
-        }
         try {
             return found.paths().isEmpty() || task.ownArchives().isEmpty()
                     ? found
@@ -71,39 +68,6 @@ record SameFiles(TaskContext context, Manifests manifests) {
             // Nothing excuses the files that were found.
             return found;
         }
-    }
-
-    /** Where the times show no gateway, a request for the namesake of one source file may. */
-    private Result.Recognized watch(List<Page> pages, List<Changes.Part> now) throws IOException {
-        Optional<FileEntry> first = firstWithRows(pages);
-        List<String> namesakes = new ArrayList<>();
-        if (first.isPresent()) {
-            String wanted = FileIdentities.nameAndContent(first.get());
-            forEach(now, (entry, _) -> {
-                if (namesakes.size() < Changes.MAX_NAMES
-                        && FileIdentities.nameAndContent(entry).equals(wanted)) {
-                    namesakes.add(entry.path());
-                }
-            });
-        }
-        List<String> served = namesakes.stream()
-                .filter(path -> Stores.isRemote(path)
-                        ? ServedFile.isBehind(first.orElseThrow().path(), path, context.store)
-                        : ServedFile.isBehind(path, first.orElseThrow().path(), context.store))
-                .toList();
-        return new Result.Recognized(served, !served.isEmpty());
-    }
-
-    private Optional<FileEntry> firstWithRows(List<Page> pages) throws IOException {
-        for (Page page : pages) {
-            Optional<FileEntry> first = manifests.page(page.sha256()).stream()
-                    .filter(entry -> entry.rows() > 0)
-                    .findFirst();
-            if (first.isPresent()) {
-                return first;
-            }
-        }
-        return Optional.empty();
     }
 
     /** A folder that cannot be listed shows no file. */
@@ -209,7 +173,7 @@ record SameFiles(TaskContext context, Manifests manifests) {
         }
         return index >= 0
                 && switch (task.by()) {
-                    case CONTENT, SERVED_FILE -> true;
+                    case CONTENT -> true;
                     case LOCAL_VERSION -> FileIdentities.hasOneName(entry) && !FileIdentities.changedSince(entry);
                     case SAME_FILE -> isAsOld(entry, earlier, index) && FileIdentities.hasOneName(entry);
                 };
@@ -284,7 +248,7 @@ record SameFiles(TaskContext context, Manifests manifests) {
         long mark = FileIdentities.mark(entry, by);
         return switch (by) {
             case SAME_FILE -> LongStream.of(mark, FileIdentities.path(entry));
-            case CONTENT, LOCAL_VERSION, SERVED_FILE -> LongStream.of(mark);
+            case CONTENT, LOCAL_VERSION -> LongStream.of(mark);
         };
     }
 }

@@ -1,6 +1,7 @@
 package shardproof.control;
 
 import static java.time.temporal.ChronoUnit.MILLIS;
+import static java.time.temporal.ChronoUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.verdicts;
 import static shardproof.reconcile.Verdict.VERIFIED;
@@ -11,7 +12,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -31,6 +34,8 @@ import shardproof.store.local.LocalVersion;
 /** The archive is the source's own folder, behind a server that no mount table or address gives away. */
 class ServedFolderTest extends OnSite {
     private static final String BUCKET = "s3://gateway/";
+    private static final String NFS = "nfs4 nas:/exports /";
+    private static final Instant WRITTEN = Instant.parse("2026-01-01T00:00:00.123456Z");
 
     private List<Integer> asked = List.of(0);
 
@@ -52,7 +57,7 @@ class ServedFolderTest extends OnSite {
     /** Most exporters rename their files, which leaves a time of change that is later than that of the last write. */
     @Test
     void evenOfFilesThatWereTouchedAfterTheyWereWritten() throws IOException {
-        setTimes(Instant.parse("2026-01-01T00:00:00.123456Z"));
+        setTimes(WRITTEN);
 
         assertThat(release(BUCKET, timed(time -> time.truncatedTo(MILLIS)))).isEqualTo(Code.SIDES_OVERLAP);
     }
@@ -88,9 +93,72 @@ class ServedFolderTest extends OnSite {
     }
 
     @Test
-    @KnownBug("a gateway on another machine that does not give its files' own times cannot be told from an upload")
     void aDistantGatewayWithOtherTimesIsRefusedToo() throws IOException {
+        site.store.volumes.put(site.path("source") + "/", NFS);
+
         assertThat(release(BUCKET, timed(_ -> Instant.EPOCH))).isEqualTo(Code.SIDES_OVERLAP);
+    }
+
+    /** An upload can fall into its file's second, but a gateway to this machine's own disk would be seen. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void wholeSecondsCountWhereAnotherMachineCanReachTheFiles(boolean shared) throws IOException {
+        setTimes(WRITTEN);
+        site.store.volumes.put(site.path("source") + "/", shared ? NFS : "ext4 /dev/sda1 /");
+
+        assertThat(release(BUCKET, timed(time -> time.truncatedTo(SECONDS))))
+                .isEqualTo(shared ? Code.SIDES_OVERLAP : null);
+    }
+
+    @Test
+    void aLaterUploadFromANetworkMountIsACopy() throws IOException {
+        setTimes(WRITTEN);
+        site.store.volumes.put(site.path("source") + "/", NFS);
+
+        assertThat(release(BUCKET, timed(time -> time.truncatedTo(SECONDS).plusSeconds(2))))
+                .isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void oneServedFileStopsItsShard(int workspace) throws IOException {
+        setTimes(WRITTEN);
+
+        assertThat(release(BUCKET, sameOnlyFor(workspace, Duration.ofSeconds(5))))
+                .isEqualTo(Code.SIDES_OVERLAP);
+    }
+
+    @Test
+    void butOneOfManyThatAreWrittenToBothSidesAtOnceMayMeetInAMillisecond() throws IOException {
+        setTimes(WRITTEN);
+
+        assertThat(release(BUCKET, sameOnlyFor(0, Duration.ofMillis(2)))).isNull();
+    }
+
+    @Test
+    @EnabledOnOs(value = OS.LINUX, architectures = "amd64")
+    void aGatewayOnThisMachineIsSeenToServeOneFolderOfAShard() throws IOException {
+        site.move(Site.source(3), "source/shard=0/z/part");
+        copySource();
+        site.delete("server/shard=0/z");
+        Files.createSymbolicLink(site.path("server/shard=0/z"), site.path("source/shard=0/z"));
+
+        assertThat(release(BUCKET, timed(time -> time.plusSeconds(5)), site.path("server")))
+                .isEqualTo(Code.SIDES_OVERLAP);
+    }
+
+    @Test
+    @KnownBug("a gateway on another machine that gives later times than its files' own cannot be told from an upload")
+    void aDistantGatewayWithLaterTimesIsRefusedToo() throws IOException {
+        site.store.volumes.put(site.path("source") + "/", NFS);
+
+        assertThat(release(BUCKET, timed(time -> time.plusSeconds(3600)))).isEqualTo(Code.SIDES_OVERLAP);
+    }
+
+    private Versions sameOnlyFor(int workspace, Duration others) {
+        String same = site.path(Site.source(workspace)).toString();
+        return file -> timed(time -> file.path().equals(same) ? time.truncatedTo(MILLIS) : time.plus(others))
+                .of(file);
     }
 
     private void setTimes(Instant time) throws IOException {
@@ -109,10 +177,14 @@ class ServedFolderTest extends OnSite {
 
     /** The server is on another machine, so no file of the source is opened here on its behalf. */
     private @Nullable Code release(String top, Versions versions) throws IOException {
+        copySource();
+        return release(top, versions, site.path("server"));
+    }
+
+    private void copySource() throws IOException {
         for (Path file : site.filesBelow("source")) {
             site.write("server/" + site.path("source").relativize(file), Files.readAllBytes(file));
         }
-        return release(top, versions, site.path("server"));
     }
 
     private @Nullable Code release(String top, Versions versions, Path bytes) throws IOException {
@@ -146,6 +218,11 @@ class ServedFolderTest extends OnSite {
                             || visitor.test(new StoredFile(path, file.size(), versions.of(file), true));
                 });
             };
+        }
+
+        @Override
+        public Map<String, String> mounts(String below) throws IOException {
+            return local.mounts(below.startsWith(folder + "/") ? folder + "/" : below);
         }
 
         @Override

@@ -13,6 +13,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -44,6 +46,8 @@ import shardproof.task.Task.Recognize.By;
  * @param bases of the shards whose sources are to go
  */
 record OnlyCopies(Session session, Map<Integer, Decision.Basis> bases) {
+    private static final long GROUP_FILES = 250_000;
+
     /** By shard, why its source may be the last copy of some rows or of a column. */
     CompletableFuture<ListMultimap<Integer, Refusal>> objections(List<JobState> jobs) {
         List<CompletableFuture<Map<Integer, Refusal>>> steps = new ArrayList<>();
@@ -70,11 +74,11 @@ record OnlyCopies(Session session, Map<Integer, Decision.Basis> bases) {
                 .toList();
         List<CompletableFuture<Map<Integer, Refusal>>> steps = new ArrayList<>();
         steps.add(inArchive(remoteArchive ? List.of() : local, By.LOCAL_VERSION)
-                .thenApply(found -> refuse(bases.keySet(), secondName(found.paths()))));
-        // One file may be uploaded in the instant in which it was written, so all of a shard's must show it.
-        bases.keySet()
-                .forEach(shard -> steps.add(inArchive(pagesOf(shard, !remoteArchive), By.SERVED_FILE)
-                        .thenApply(found -> refuse(List.of(shard), found.all() ? secondName(found.paths()) : null))));
+                .thenApply(found -> refuse(bases.keySet(), found.paths().isEmpty() ? null : secondName(found.paths().getFirst()))));
+        for (SortedMap<Integer, List<Page>> group : groups(!remoteArchive)) {
+            steps.add(session.run(new Task.FindServed(group, archiveNodes()))
+                    .thenApply(found -> Maps.transformValues(found.paths(), OnlyCopies::secondName)));
+        }
         return Futures.each(steps, step -> step).thenApply(refusals -> {
             Map<Integer, Refusal> found = new LinkedHashMap<>();
             refusals.forEach(found::putAll);
@@ -82,14 +86,26 @@ record OnlyCopies(Session session, Map<Integer, Decision.Basis> bases) {
         });
     }
 
-    private static @Nullable Refusal secondName(List<String> paths) {
-        return paths.isEmpty()
-                ? null
-                : new Refusal(
-                        Code.SIDES_OVERLAP,
-                        paths.getFirst()
-                                + ": has the content of a source file, and has its times or is read from it, so it seems to be that file under"
-                                + " another name. If it is a copy, as in a snapshot, write the archive's files anew");
+    private static Refusal secondName(String path) {
+        return new Refusal(
+                Code.SIDES_OVERLAP,
+                path + ": has the content of a source file, and has its time or is read from it, so it may be that file under"
+                        + " another name. If it is a copy, as in a snapshot or one made in the same second, write the archive's"
+                        + " files anew");
+    }
+
+    /** The shards' remote or local pages, in groups that each cost one pass over the archive's manifest. */
+    private List<SortedMap<Integer, List<Page>>> groups(boolean remote) {
+        SortedMap<Long, SortedMap<Integer, List<Page>>> groups = new TreeMap<>();
+        long files = 0;
+        for (int shard : bases.keySet()) {
+            List<Page> pages = pagesOf(shard, remote);
+            if (!pages.isEmpty()) {
+                groups.computeIfAbsent(files / GROUP_FILES, _ -> new TreeMap<>()).put(shard, pages);
+                files += pages.stream().mapToLong(page -> page.span().files()).sum();
+            }
+        }
+        return List.copyOf(groups.values());
     }
 
     private List<Page> pagesOf(int shard, boolean remote) {
