@@ -303,9 +303,14 @@ public sealed interface Result {
      * @param found the signs that it was asked about and sees, and the first file of each such folder
      * @param mounts its mount points below those folders
      * @param failed why it could not look for a sign
+     * @param denied the failed signs for which it lacks keys or rights, which is no outage
      */
     @JsonTypeName("seen")
-    record Seen(Set<String> found, Set<String> mounts, Map<String, String> failed) implements Result {}
+    record Seen(Set<String> found, Set<String> mounts, Map<String, String> failed, Set<String> denied) implements Result {
+        public Seen(Set<String> found, Set<String> mounts, Map<String, String> failed) {
+            this(found, mounts, failed, Set.of());
+        }
+    }
 
     /**
      * What a {@link Task.Survey} has seen.
