@@ -59,7 +59,7 @@ public final class TwinRule {
         if (written.truncatedTo(ChronoUnit.MILLIS).equals(object.truncatedTo(ChronoUnit.MILLIS))) {
             return Times.SAME_MILLISECOND;
         }
-        if ((object.getNano() == 0 || written.getNano() == 0) && gap.compareTo(SECOND) < 0) {
+        if ((isWholeSecond(object) || isWholeSecond(written)) && gap.compareTo(SECOND) < 0) {
             return Times.TOO_COARSE;
         }
         return gap.compareTo(MOMENT) < 0 ? Times.CLOSE : Times.APART;
@@ -81,5 +81,9 @@ public final class TwinRule {
         // Of many files that are written to both sides at once, some meet in one millisecond.
         boolean byChance = seen.contains(Times.CLOSE) || seen.contains(Times.TOO_COARSE);
         return Optional.of(Times.SAME_MILLISECOND).filter(same -> seen.contains(same) && !byChance);
+    }
+
+    private static boolean isWholeSecond(Instant time) {
+        return time.truncatedTo(ChronoUnit.SECONDS).equals(time);
     }
 }

@@ -306,7 +306,8 @@ public sealed interface Result {
      * @param denied the failed signs for which it lacks keys or rights, which is no outage
      */
     @JsonTypeName("seen")
-    record Seen(Set<String> found, Set<String> mounts, Map<String, String> failed, Set<String> denied) implements Result {
+    record Seen(Set<String> found, Set<String> mounts, Map<String, String> failed, Set<String> denied)
+            implements Result {
         public Seen(Set<String> found, Set<String> mounts, Map<String, String> failed) {
             this(found, mounts, failed, Set.of());
         }

@@ -268,7 +268,8 @@ public sealed interface Task<R extends Result> {
 
     /** Finds archive files that are source files behind an S3 gateway. Of the pages and the archive, exactly one is local. */
     @JsonTypeName("find-served")
-    record FindServed(SortedMap<Integer, List<Page>> pagesByShard, List<String> archiveNodes) implements Task<Result.Served> {}
+    record FindServed(SortedMap<Integer, List<Page>> pagesByShard, List<String> archiveNodes)
+            implements Task<Result.Served> {}
 
     /**
      * Lists some folders afresh, for the archive files in which a job has last seen the rows of some shards.

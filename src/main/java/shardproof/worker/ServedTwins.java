@@ -122,14 +122,17 @@ final class ServedTwins {
     /** An archive file that is one of the shard's source files. */
     private Optional<String> served(int shard) throws IOException {
         Map<TwinRule.Times, Map<String, Twins>> byTimes = requireNonNull(found.get(shard));
-        List<Twins> samples =
-                byTimes.values().stream().flatMap(each -> each.values().stream()).toList();
+        List<Twins> samples = byTimes.values().stream()
+                .flatMap(each -> each.values().stream())
+                .toList();
         List<String> mounts = new ArrayList<>(context.store.mounts(NFS_SERVER).values());
         for (Twins twins : samples) {
-            mounts.addAll(context.store.mounts(Layout.folderOf(twins.local().path())).values());
+            mounts.addAll(
+                    context.store.mounts(Layout.folderOf(twins.local().path())).values());
         }
         return TwinRule.served(byTimes.keySet(), mounts)
-                .map(times -> requireNonNull(byTimes.get(times)).values().iterator().next())
+                .map(times ->
+                        requireNonNull(byTimes.get(times)).values().iterator().next())
                 .or(() -> samples.stream()
                         .filter(twins -> ServedFile.isBehind(
                                 twins.local().path(), twins.object().path(), context.store))

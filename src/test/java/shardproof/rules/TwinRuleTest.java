@@ -68,7 +68,8 @@ class TwinRuleTest {
 
         assertThat(TwinRule.served(Set.of(APART, SAME_MILLISECOND), mounts)).contains(SAME_MILLISECOND);
         assertThat(TwinRule.served(Set.of(CLOSE, SAME_MILLISECOND), mounts)).isEmpty();
-        assertThat(TwinRule.served(Set.of(TOO_COARSE, SAME_MILLISECOND), mounts)).isEmpty();
+        assertThat(TwinRule.served(Set.of(TOO_COARSE, SAME_MILLISECOND), mounts))
+                .isEmpty();
         assertThat(TwinRule.served(Set.of(APART), mounts)).isEmpty();
     }
 

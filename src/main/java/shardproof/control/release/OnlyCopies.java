@@ -74,7 +74,11 @@ record OnlyCopies(Session session, Map<Integer, Decision.Basis> bases) {
                 .toList();
         List<CompletableFuture<Map<Integer, Refusal>>> steps = new ArrayList<>();
         steps.add(inArchive(remoteArchive ? List.of() : local, By.LOCAL_VERSION)
-                .thenApply(found -> refuse(bases.keySet(), found.paths().isEmpty() ? null : secondName(found.paths().getFirst()))));
+                .thenApply(found -> refuse(
+                        bases.keySet(),
+                        found.paths().isEmpty()
+                                ? null
+                                : secondName(found.paths().getFirst()))));
         for (SortedMap<Integer, List<Page>> group : groups(!remoteArchive)) {
             steps.add(session.run(new Task.FindServed(group, archiveNodes()))
                     .thenApply(found -> Maps.transformValues(found.paths(), OnlyCopies::secondName)));
@@ -89,7 +93,8 @@ record OnlyCopies(Session session, Map<Integer, Decision.Basis> bases) {
     private static Refusal secondName(String path) {
         return new Refusal(
                 Code.SIDES_OVERLAP,
-                path + ": has the content of a source file, and has its time or is read from it, so it may be that file under"
+                path
+                        + ": has the content of a source file, and has its time or is read from it, so it may be that file under"
                         + " another name. If it is a copy, as in a snapshot or one made in the same second, write the archive's"
                         + " files anew");
     }
@@ -101,7 +106,8 @@ record OnlyCopies(Session session, Map<Integer, Decision.Basis> bases) {
         for (int shard : bases.keySet()) {
             List<Page> pages = pagesOf(shard, remote);
             if (!pages.isEmpty()) {
-                groups.computeIfAbsent(files / GROUP_FILES, _ -> new TreeMap<>()).put(shard, pages);
+                groups.computeIfAbsent(files / GROUP_FILES, _ -> new TreeMap<>())
+                        .put(shard, pages);
                 files += pages.stream().mapToLong(page -> page.span().files()).sum();
             }
         }
