@@ -98,7 +98,7 @@ final class ServedTwins {
         Stream.of(batch.floorEntry(key), batch.ceilingEntry(key))
                 .filter(Objects::nonNull)
                 .filter(nearest -> nearest.getKey().startsWith(nameAndContent))
-                .max(Comparator.comparing(
+                .max(Comparator.comparingInt(
                         nearest -> Strings.commonPrefix(nearest.getKey(), key).length()))
                 .ifPresent(nearest -> note(nearest.getValue(), archived.file()));
     }
