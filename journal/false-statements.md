@@ -35,7 +35,7 @@ the system did, the system was mended. The text was changed where it misdescribe
 | Any copy of a state counts as restored; a rollback was missed | System, in part | A witness shows a rollback, unless it is rolled back too, which is a known issue. `known-k2-rollback` |
 | With a node down and the work store unwritable, nothing is recorded and reads go on | Both, in part | Reads now outlast a change of leader, unless a write was under way, which is a known issue. The README says that a write which gave up may still land. `known-k22-no-answers` |
 | A majority answers within 20 s, or a second or two; silences may be longer | Both, in part | Elections bear more load, and a leader without the store hands over. The pages give both figures, and the README lists the silences that remain. |
-| Exit 1 for a MISMATCH and for refused JVM flags; exit 2 for a wrong call and for a recorded release | Both, in part | Refused flags give 70; `refused-jvm-flags-exit-1` has what is left. A name that needs `-0` is found only after the release, and the page says that such a release stands. |
+| Exit 1 for a MISMATCH and for refused JVM flags; exit 2 for a wrong call and for a recorded release | Both | A JVM that cannot start gives 70. `refused-jvm-flags-exit-1` A name that needs `-0` is found only after the release, and the page says that such a release stands. |
 | Operators may `forget` and `import`; the table of roles omitted both | Text | The table has them. |
 | 16 minutes on 1,000 workers; 24 for one prefix's requests | Text | The sizing gives the time under both assumptions. Neither was measured on Amazon S3. |
 | The design hashed only the columns outside the key; the encoding hashes the key too | Neither | The manual describes what the system does. Hashing the key with the rest is what binds a row's content to its key. |

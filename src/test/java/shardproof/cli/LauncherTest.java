@@ -2,7 +2,6 @@ package shardproof.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import shardproof.common.KnownBug;
 
 /** The real launcher and build script, around a one-class program and a stand-in for Maven that counts its calls. */
 @Tag("slow")
@@ -45,6 +43,10 @@ class LauncherTest {
                                 + " " + String.join("|", arguments));
                         if (System.getProperty("touch") != null) {
                             new java.io.File(System.getProperty("touch")).mkdir();
+                        }
+                        var held = new java.util.ArrayList<byte[]>();
+                        while (System.getProperty("grow") != null) {
+                            held.add(new byte[1 << 20]);
                         }
                         System.in.read();
                     }
@@ -184,11 +186,19 @@ class LauncherTest {
     }
 
     @Test
-    @KnownBug("without flags of the user's, a JVM that cannot start exits with 1, like a MISMATCH")
+    void norIsOneThatLosesItsRoomLater() throws Exception {
+        Result.of(launcher("--home")).expect(0);
+        ProcessBuilder launcher = launcher("verify");
+        launcher.environment().put("SHARDPROOF_JAVA_OPTS", "-Dgrow -XX:+UseSerialGC -Xms16m -Xmx4g");
+        launcher.command().addAll(0, List.of("bash", "-c", "ulimit -c 0 -d 500000 && exec \"$@\"", "bash"));
+
+        Result result = Result.of(launcher).expect(134);
+
+        assertThat(result.out().lines()).as("what the program itself printed").hasSize(2);
+    }
+
+    @Test
     void norIsOneWhoseJarIsDamaged() throws Exception {
-        String limits = Result.of(Result.process(root, "bash", "-c", "echo $(ulimit -v) $(ulimit -d)"))
-                .out();
-        assumeTrue(limits.strip().equals("unlimited unlimited"), "under a limit, the launcher makes a trial start");
         Path home = changeAndBuild("1");
         Files.writeString(home.resolve("lib/shardproof.jar"), "damaged");
         ProcessBuilder launcher = launcher("verify");
