@@ -169,6 +169,16 @@ final class Router implements Store {
     }
 
     @Override
+    public boolean keepsOwnObjects(String path) throws IOException {
+        return storeOf(path).keepsOwnObjects(path);
+    }
+
+    @Override
+    public void writeOnce(String path, MemorySegment content) throws IOException {
+        storeOf(path).writeOnce(path, content);
+    }
+
+    @Override
     public void deleteOnce(String path) throws IOException {
         storeOf(path).deleteOnce(path);
     }

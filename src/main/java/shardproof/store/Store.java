@@ -146,6 +146,16 @@ public interface Store extends AutoCloseable {
     /** Removes a file, if it is there. */
     void delete(String path) throws IOException;
 
+    /** Whether the store that holds this object is known to keep its objects itself, and so is no gateway to a folder. */
+    default boolean keepsOwnObjects(String path) throws IOException {
+        return false;
+    }
+
+    /** Writes durably with a single attempt. If it returns, no request of it can still land; after a failure one may, at any later time. */
+    default void writeOnce(String path, MemorySegment content) throws IOException {
+        write(path, content, Durability.SYNCED);
+    }
+
     /** Deletes with a single attempt. If it returns, no request of it can still land; after a failure one may, at any later time. */
     default void deleteOnce(String path) throws IOException {
         delete(path);

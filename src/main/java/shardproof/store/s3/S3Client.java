@@ -87,6 +87,10 @@ final class S3Client implements AutoCloseable {
         return bucket(path).breaker.isUp();
     }
 
+    boolean isAmazons() {
+        return Vendor.isAmazons(settings.endpoint());
+    }
+
     /** Unknown until the bucket has answered. */
     Vendor vendor(S3Path path) throws IOException {
         return bucket(path).vendor;

@@ -138,7 +138,25 @@ public final class S3Store implements Store {
         if (content.byteSize() > LARGEST_PUT_BYTES) {
             throw new IOException(path + ": larger than the 5 GiB that S3 takes in one request");
         }
-        client.call(new S3Request("PUT", objectAt(path), Map.of(), ObjectChecksum.forUpload(content), content));
+        client.call(put(path, content));
+    }
+
+    /** Gateways call themselves AmazonS3 too, so Amazon is known only by its address. */
+    @Override
+    public boolean keepsOwnObjects(String path) throws IOException {
+        if (client.isAmazons()) {
+            return true;
+        }
+        S3Path object = objectAt(path);
+        if (client.vendor(object) == Vendor.UNKNOWN) {
+            client.call(S3Request.listing(object, 1, Map.of(), Map.of()));
+        }
+        return client.vendor(object) == Vendor.MINIO || client.vendor(object) == Vendor.SEAWEEDFS;
+    }
+
+    @Override
+    public void writeOnce(String path, MemorySegment content) throws IOException {
+        sendOnce(put(path, content));
     }
 
     @Override
@@ -150,16 +168,26 @@ public final class S3Store implements Store {
         }
     }
 
-    /** A request that the store has turned away, as by throttling, is sent again, since it can no longer land. */
     @Override
     public void deleteOnce(String path) throws IOException {
         try {
-            client.send(S3Request.of("DELETE", objectAt(path), Map.of()), null);
+            sendOnce(S3Request.of("DELETE", objectAt(path), Map.of()));
         } catch (NoSuchFileException e) {
             // As for any deletion.
-        } catch (RetryableException e) {
-            throw new IOException(path + ": " + e.getMessage(), e);
         }
+    }
+
+    /** A request that the store has turned away, as by throttling, is sent again, since it can no longer land. */
+    private void sendOnce(S3Request request) throws IOException {
+        try {
+            client.send(request, null);
+        } catch (RetryableException e) {
+            throw new IOException(request.path() + ": " + e.getMessage(), e);
+        }
+    }
+
+    private S3Request put(String path, MemorySegment content) throws IOException {
+        return new S3Request("PUT", objectAt(path), Map.of(), ObjectChecksum.forUpload(content), content);
     }
 
     @Override

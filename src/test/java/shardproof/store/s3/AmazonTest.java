@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.net.URI;
 import java.lang.foreign.ValueLayout;
 import java.lang.reflect.Field;
 import java.net.InetAddress;
@@ -605,6 +606,29 @@ class AmazonTest {
 
         assertThatThrownBy(() -> first(store))
                 .matches(failure -> Stores.isOffLimits((IOException) failure) == offLimits);
+    }
+
+    @Test
+    void amazonIsKnownByItsAddressAndNotByItsName() throws IOException {
+        serve(request -> bucket.answer(request).withHeader("server", "AmazonS3"));
+        assertThat(store.keepsOwnObjects(file.path())).isFalse();
+
+        assertThat(List.of("s3", "s3.eu-west-1", "s3-fips.dualstack.us-east-1", "bucket.vpce-1.s3.us-east-1.vpce"))
+                .allMatch(name -> Vendor.isAmazons(URI.create("https://" + name + ".amazonaws.com")));
+        assertThat(List.of("ec2-1-2-3-4.compute-1", "s3-gateway-1.us-east-1.elb"))
+                .noneMatch(name -> Vendor.isAmazons(URI.create("https://" + name + ".amazonaws.com")));
+    }
+
+    @Test
+    void aSingleWriteIsNeverRepeated() throws IOException {
+        MemorySegment content = MemorySegment.ofArray(new byte[] {7});
+        failFirst(1, Answer.error(500, "InternalError"));
+        assertThatThrownBy(() -> store.writeOnce(file.path(), content)).hasMessageContaining(file.path());
+        assertThat(requests).hasSize(1);
+
+        serve(bucket);
+        store.writeOnce(file.path(), content);
+        assertThat(store.read(file.path())).containsExactly(7);
     }
 
     @Test
