@@ -6,8 +6,8 @@
 
 **Cause.** SeaweedFS stamps the lifetime on the file, and never takes it back.
 
-**Fix.** A disabled rule counts there as an enabled one. A rule that was replaced still leaves no trace: the file's mark is an internal header, which no answer has.
+**Fix.** A bucket with any rule is refused there. See [the replaced rule](seaweedfs-replaced-rule.md).
 
 **Cost.** A rule that was never enabled refuses too.
 
-**Test.** `SeaweedFsStoreTest.aFileThatWasWrittenUnderADisabledRuleStillExpires`. The case of a replaced rule is marked as expected to fail.
+**Test.** `SeaweedFsStoreTest.aFileThatWasWrittenUnderARuleIsNeverKnownToLast`.

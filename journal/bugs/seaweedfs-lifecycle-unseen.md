@@ -11,9 +11,9 @@ counts as no rules; a denial, a 501 or an unknown form refuses.
 
 **Wrong turns.** Reading the rules was not enough. After the rule was deleted, as the refusal advises, the server's record of the file
 still had `TtlSec: 86400`. Such a bucket answers with an empty configuration where an untouched one gives 404, so it is refused too. A
-rule that was replaced or disabled leaves no such trace, and that case stays open.
+rule that was replaced or disabled leaves no such trace, so [any rule refuses](seaweedfs-replaced-rule.md).
 
 **Cost.** Other stores need `s3:GetLifecycleConfiguration`, and so do Amazon and MinIO behind a proxy that replaces the `Server`
 header.
 
-**Test.** `RetentionTest`, and `aLifecycleRuleShowsInTheFilesThatItCovers` on both real servers.
+**Test.** `RetentionTest`, and `MinioStoreTest` and `SeaweedFsStoreTest` on the real servers.

@@ -7,8 +7,8 @@
 **Cause.** `S3Retention` believes the rule's days.
 
 **Fix.** The days are rounded as SeaweedFS's `fitTtlCount` does, and a lifetime of 2^31 seconds or more is refused. That holds for every store
-but Amazon S3 and MinIO, since a proxy can hide the make.
+but Amazon S3 and MinIO, since a proxy can hide the make. Where the make shows, [any rule refuses](seaweedfs-replaced-rule.md).
 
 **Cost.** On other stores too, `keptUntil` must lie before the rounded end.
 
-**Test.** `RetentionTest.seaweedFsRoundsALifetimeDown` and `aLifetimeThatOverflowsOnSeaweedFsIsUnknown`.
+**Test.** `RetentionTest.seaweedFsBehindAProxyRoundsALifetimeDown` and `aLifetimeThatOverflowsOnSeaweedFsIsUnknown`.

@@ -34,6 +34,11 @@ public record PathRange(@Nullable String after, @Nullable String upTo) {
         return holds(path, BYTE_ORDER) && holds(path, FOLDER_ORDER);
     }
 
+    /** Whether the range holds {@code path} on a store that lists folder by folder. */
+    public boolean holdsInFolderOrder(String path) {
+        return holds(path, FOLDER_ORDER);
+    }
+
     /**
      * Cuts this range, the rest of a visit that stopped, into at most {@code parts} ranges that tile it. The bounds
      * guess where the remaining paths lie, so some ranges may be empty and others worth cutting again. A rest that

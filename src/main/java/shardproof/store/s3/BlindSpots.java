@@ -7,9 +7,11 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import shardproof.common.Parallel;
@@ -67,52 +69,79 @@ final class BlindSpots {
         return switch (client.vendor(top)) {
             case MINIO -> behindObjects();
             case SEAWEEDFS -> {
-                List<BlindSpot> found = new ArrayList<>(uploadFolders());
+                FolderWalk.Tree tree = new FolderWalk(client, range).below(top, matters);
+                List<BlindSpot> found = new ArrayList<>(uploadFolders(tree.folders()));
                 found.addAll(behindDeletedKeys());
+                found.addAll(behindEmptyFolders(tree.files()));
                 yield found;
             }
             case AMAZON, UNKNOWN -> List.of();
         };
     }
 
-    /** MinIO lists nothing of {@code a/} while any version of an object {@code a} exists, and no request tells that. */
+    /** A drive of MinIO lists nothing of {@code a/} while it has any version of an object {@code a}. */
     private List<BlindSpot> behindObjects() throws IOException {
+        NavigableSet<String> listed = new TreeSet<>(shown);
         Set<String> objects = new TreeSet<>();
-        shown.stream().filter(this::mayNameAFolder).forEach(objects::add);
+        Consumer<String> consider = object -> {
+            if ((mayNameAFolder(object) || hasKeysBelow(object, listed) || straddlesTheEnd(object))
+                    && !object.endsWith("/")
+                    && matters.test(object + "/")) {
+                objects.add(object);
+            }
+        };
+        shown.forEach(consider);
         if (versions.mayBeKept(top)) {
             versions.visit(top, range, key -> {
-                if (key.deleted() && mayNameAFolder(key.path())) {
-                    objects.add(key.path());
+                if (key.deleted()) {
+                    consider.accept(key.path());
                 }
             });
         }
         return probe(
                 objects,
-                object -> FILES_NAME.matcher(object).matches() && !client.exists(S3Path.parse(object + "/_SUCCESS"))
-                        ? Optional.empty()
-                        : Optional.of(new BlindSpot(
+                object -> mayHideAFolder(object, listed)
+                        ? Optional.of(new BlindSpot(
                                 object + "/",
-                                "MinIO lists no file in this folder while an object of the same name exists, or a deleted"
-                                        + " version of one. Rename that object to end in .parquet, or move it away, and"
-                                        + " remove all its old versions")));
+                                "MinIO keeps this folder's files from every listing while an object of the same name"
+                                        + " exists, or a deleted version of one. Give that object another name that ends"
+                                        + " in .parquet, or move it away, and remove all its old versions"))
+                        : Optional.empty());
     }
 
-    private boolean mayNameAFolder(String object) {
+    /** No request of S3 tells, so the object's name decides unless the folder shows in part. */
+    private boolean mayHideAFolder(String object, NavigableSet<String> listed) throws IOException {
+        return hasKeysBelow(object, listed)
+                || (straddlesTheEnd(object)
+                        && !new S3Pager(client, Map.of())
+                                .probe(S3Path.parse(object + "/"), null)
+                                .isEmpty())
+                || (mayNameAFolder(object)
+                        && (!FILES_NAME.matcher(object).matches()
+                                || client.exists(S3Path.parse(object + "/_SUCCESS"))));
+    }
+
+    /** MinIO still lists the folder's marker, and those of its files that lie on another set of drives than the object. */
+    private static boolean hasKeysBelow(String object, NavigableSet<String> listed) {
+        String next = listed.ceiling(object + "/");
+        return next != null && next.startsWith(object + "/");
+    }
+
+    /** Whether the keys below the object's name may belong to the next range. */
+    private boolean straddlesTheEnd(String object) {
+        return range.upTo() != null && range.upTo().startsWith(object);
+    }
+
+    private static boolean mayNameAFolder(String object) {
         return !NO_FOLDERS_NAME
-                        .matcher(object.substring(object.lastIndexOf('/') + 1))
-                        .matches()
-                && matters.test(object + "/");
+                .matcher(object.substring(object.lastIndexOf('/') + 1))
+                .matches();
     }
 
     /** SeaweedFS passes over a folder of this name, unless a listing starts inside it. */
-    private List<BlindSpot> uploadFolders() throws IOException {
+    private List<BlindSpot> uploadFolders(List<String> parents) throws IOException {
         Set<String> folders = new TreeSet<>();
-        for (String path : shown) {
-            int slash = path.lastIndexOf('/');
-            while (slash >= top.toString().length() - 1 && folders.add(path.substring(0, slash) + "/.uploads/")) {
-                slash = path.lastIndexOf('/', slash - 1);
-            }
-        }
+        parents.forEach(parent -> folders.add(parent + ".uploads/"));
         // The bucket's own holds unfinished uploads.
         folders.removeIf(folder -> folder.equals(top.root() + ".uploads/") || !matters.test(folder));
         return probe(
@@ -134,7 +163,7 @@ final class BlindSpots {
         List<String> unlisted = new ArrayList<>();
         versions.visit(top, range, key -> {
             if (key.deleted()) {
-                deleted.add(key.path().substring(0, key.path().lastIndexOf('/') + 1));
+                deleted.add(folderOf(key.path()));
             } else if (range.surelyHolds(key.path()) && !listed.contains(key.path())) {
                 unlisted.add(key.path());
             }
@@ -149,6 +178,33 @@ final class BlindSpots {
                                 "SeaweedFS does not list " + path + " behind this folder's many deleted files;"
                                         + " remove their versions")))
                 .toList();
+    }
+
+    /**
+     * Folders without a live file use up a page of SeaweedFS 4.18 too. A file that only the walk shows may be merely new,
+     * so it counts only if it outlasts a second listing that lacks it again.
+     */
+    private List<BlindSpot> behindEmptyFolders(List<String> walked) throws IOException {
+        Set<String> unlisted = new TreeSet<>(walked);
+        shown.forEach(unlisted::remove);
+        if (!unlisted.isEmpty()) {
+            new S3Listing(client).visit(top.toString(), range, file -> {
+                unlisted.remove(file.path());
+                return !unlisted.isEmpty();
+            });
+        }
+        return probe(
+                unlisted,
+                path -> client.exists(S3Path.parse(path))
+                        ? Optional.of(new BlindSpot(
+                                folderOf(path),
+                                "SeaweedFS does not list " + path + " behind many folders without a file; remove those"
+                                        + " folders, and any old versions in them"))
+                        : Optional.empty());
+    }
+
+    private static String folderOf(String path) {
+        return path.substring(0, path.lastIndexOf('/') + 1);
     }
 
     private static List<BlindSpot> probe(Set<String> paths, Probe probe) throws IOException {

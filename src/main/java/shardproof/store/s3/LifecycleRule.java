@@ -27,12 +27,8 @@ record LifecycleRule(
         @Nullable Duration age,
         @Nullable Instant date) {
 
-    /**
-     * Reads an answer to GetBucketLifecycleConfiguration.
-     *
-     * @param evenDisabled for a store on which a rule goes on covering the files that were written while it was enabled
-     */
-    static List<LifecycleRule> parseAll(XmlElement root, boolean evenDisabled) throws RetryableException {
+    /** Reads an answer to GetBucketLifecycleConfiguration. */
+    static List<LifecycleRule> parseAll(XmlElement root) throws RetryableException {
         // SeaweedFS calls the root Lifecycle. A store that does not know the request answers with a listing.
         if (!root.name().startsWith("Lifecycle")) {
             throw new RetryableException("S3 sent " + root.name() + " in place of lifecycle rules");
@@ -42,7 +38,7 @@ record LifecycleRule(
             for (XmlElement rule : root.all("Rule").toList()) {
                 // Google's rules, for one, have another form, and no status.
                 String status = rule.text("Status").orElseThrow(() -> new IllegalArgumentException("no status"));
-                if (evenDisabled || !status.equals("Disabled")) {
+                if (!status.equals("Disabled")) {
                     rule.all("Expiration")
                             .map(expiration -> parse(rule, expiration))
                             .filter(parsed -> parsed.age != null || parsed.date != null)

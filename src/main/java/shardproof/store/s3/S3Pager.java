@@ -21,7 +21,7 @@ final class S3Pager {
      * SeaweedFS reads only as many entries of a folder as the page still has room for, and then leaves the folder in
      * silence. Deleted versions and empty folders use up that allowance, so it is always asked for this many keys.
      */
-    private static final int WIDE_PAGE_KEYS = 20_000;
+    static final int WIDE_PAGE_KEYS = 20_000;
 
     /** Only this many keys of a page are relied on, so that the rest of a wide page is room to spare. */
     static final int RELIABLE_KEYS = 8000;

@@ -36,18 +36,19 @@ final class S3Retention implements Retention {
 
     private String whyNoRules = "";
 
+    /** Whether the store has answered with a configuration, even an empty one. */
+    private boolean configured;
+
     S3Retention(S3Client client, S3Path folder) throws IOException {
         this.client = client;
         client.trustEndpoint();
         S3Path bucket = new S3Path(folder.bucket(), "");
         S3Request request = new S3Request("GET", bucket, Map.of("lifecycle", ""), Map.of(), null);
         try {
-            rules = client.retries(bucket).run(() -> {
-                XmlElement configuration =
-                        XmlElement.parse(client.send(request, null).body());
-                requireNoRemovedRule(bucket, configuration);
-                return LifecycleRule.parseAll(configuration, client.vendor(bucket) == Vendor.SEAWEEDFS);
-            });
+            rules = client.retries(bucket)
+                    .run(() -> LifecycleRule.parseAll(
+                            XmlElement.parse(client.send(request, null).body())));
+            configured = true;
         } catch (NoSuchFileException e) {
             rules = List.of();
         } catch (S3Error.Rejected e) {
@@ -56,13 +57,19 @@ final class S3Retention implements Retention {
         }
     }
 
-    /** SeaweedFS stamps a rule's lifetime on each file. After the rule's removal, only an empty answer betrays that. */
-    private void requireNoRemovedRule(S3Path bucket, XmlElement configuration) throws IOException {
-        if (client.vendor(bucket) == Vendor.SEAWEEDFS
-                && configuration.all("Rule").findAny().isEmpty()) {
-            throw new UnknownExpiryException(
-                    bucket + ": had a lifecycle rule, and SeaweedFS still deletes the files that were"
-                            + " written under it, without saying which. Copy the archive to a bucket that never had one");
+    /**
+     * SeaweedFS stamps a rule's lifetime on each file and on the volume that holds its bytes, and keeps it when the rule
+     * is removed, disabled, moved or lengthened. It also counts the days from a key's first write. No answer shows either,
+     * so only a bucket that has never had a configuration is taken to keep its files.
+     */
+    private void refuseRulesOfSeaweedFs(S3Path path, Response head) throws IOException {
+        // A file's own headers pass a proxy that replaces the server's name.
+        if (configured
+                && (client.vendor(path) == Vendor.SEAWEEDFS
+                        || head.headers().keySet().stream().anyMatch(name -> name.startsWith("seaweed-")))) {
+            throw new UnknownExpiryException(path.root()
+                    + ": has or had a lifecycle rule. SeaweedFS goes on deleting files under every earlier rule of a"
+                    + " bucket, and does not say when. Copy the archive to a bucket that never had one");
         }
     }
 
@@ -79,6 +86,7 @@ final class S3Retention implements Retention {
             return null;
         }
         Response head = new ListedObject(client, file).head(Map.of(), Map.of());
+        refuseRulesOfSeaweedFs(path, head);
         Instant announced = announced(file, head);
         if (announced != null && announces(path)) {
             return announced;
@@ -154,13 +162,7 @@ final class S3Retention implements Retention {
     private Map<String, String> tags(S3Path path) throws IOException {
         S3Request request = new S3Request("GET", path, Map.of("tagging", ""), Map.of(), null);
         try {
-            return client.retries(path).run(() -> {
-                XmlElement tagging = XmlElement.parse(client.send(request, null).body());
-                if (!tagging.name().equals("Tagging")) {
-                    throw new RetryableException("S3 sent " + tagging.name() + " in place of tags");
-                }
-                return LifecycleRule.tagsIn(tagging);
-            });
+            return LifecycleRule.tagsIn(XmlElement.ask(client, request, "Tagging"));
         } catch (S3Error.Rejected e) {
             throw new UnknownExpiryException(
                     path + ": a lifecycle rule deletes files by their tags. Grant s3:GetObjectTagging on the archive ("

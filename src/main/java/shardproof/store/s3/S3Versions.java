@@ -1,9 +1,6 @@
 package shardproof.store.s3;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
-import java.net.URLDecoder;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,7 +25,7 @@ final class S3Versions {
     boolean mayBeKept(S3Path folder) throws IOException {
         var request = new S3Request("GET", new S3Path(folder.bucket(), ""), Map.of("versioning", ""), Map.of(), null);
         try {
-            return ask(request, "VersioningConfiguration")
+            return XmlElement.ask(client, request, "VersioningConfiguration")
                     .text("Status")
                     .filter(status -> !status.isEmpty())
                     .isPresent();
@@ -48,11 +45,11 @@ final class S3Versions {
         while (asked.add(marker)) {
             Map<String, String> query = new HashMap<>(marker);
             query.putAll(Map.of("versions", "", "encoding-type", "url", "prefix", folder.key()));
-            XmlElement page = ask(
-                    new S3Request("GET", new S3Path(folder.bucket(), ""), query, Map.of(), null), "ListVersionsResult");
-            UnaryOperator<String> decode = page.text("EncodingType").orElse("").equals("url")
-                    ? key -> URLDecoder.decode(key, UTF_8)
-                    : key -> key;
+            XmlElement page = XmlElement.ask(
+                    client,
+                    new S3Request("GET", new S3Path(folder.bucket(), ""), query, Map.of(), null),
+                    "ListVersionsResult");
+            UnaryOperator<String> decode = page.keyDecoder();
             List<Latest> keys = Stream.concat(page.all("Version"), page.all("DeleteMarker"))
                     .filter(version -> version.text("IsLatest").orElse("").equals("true"))
                     .map(version -> new Latest(
@@ -69,15 +66,5 @@ final class S3Versions {
                     "version-id-marker", page.text("NextVersionIdMarker").orElse(""));
         }
         throw new IOException(folder + ": S3's listing of versions does not advance");
-    }
-
-    private XmlElement ask(S3Request request, String root) throws IOException {
-        return client.retries(request.path()).run(() -> {
-            XmlElement answer = XmlElement.parse(client.send(request, null).body());
-            if (!answer.name().equals(root)) {
-                throw new RetryableException("S3 sent " + answer.name() + " in place of " + root);
-            }
-            return answer;
-        });
     }
 }

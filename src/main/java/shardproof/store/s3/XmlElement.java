@@ -1,8 +1,12 @@
 package shardproof.store.s3;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.net.URLDecoder;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.xml.parsers.DocumentBuilder;
@@ -28,6 +32,22 @@ record XmlElement(Element element) {
         } catch (ParserConfigurationException e) {
             throw new IllegalStateException(e);
         }
+    }
+
+    /** Sends the request until its answer is an element of this name. */
+    static XmlElement ask(S3Client client, S3Request request, String root) throws IOException {
+        return client.retries(request.path()).run(() -> {
+            XmlElement answer = parse(client.send(request, null).body());
+            if (!answer.name().equals(root)) {
+                throw new RetryableException("S3 sent " + answer.name() + " in place of " + root);
+            }
+            return answer;
+        });
+    }
+
+    /** Undoes the encoding that a listing declares for its keys. */
+    UnaryOperator<String> keyDecoder() {
+        return text("EncodingType").orElse("").equals("url") ? key -> URLDecoder.decode(key, UTF_8) : key -> key;
     }
 
     String name() {

@@ -24,6 +24,7 @@ import shardproof.job.JobFile;
 import shardproof.job.Layout;
 import shardproof.job.ListingCheck;
 import shardproof.job.ListingRefusals;
+import shardproof.store.BlindSpot;
 import shardproof.store.Listing;
 import shardproof.store.PathRange;
 import shardproof.store.S3Server;
@@ -71,6 +72,9 @@ class BlindSpotsTest {
             arc/ws=0/3f2c1b9e-1111-4222-8333-444455556666/_SUCCESS arc/ws=0/3f2c1b9e-1111-4222-8333-444455556666 | [-1]
             src/a/shard=2/7/x.parquet src/a/shard=2/7 | []
             arc/ws=0/t.parquet -arc/ws=0/t.parquet arc/README -arc/README | []
+            arc/ws=0/t.parquet/ arc/ws=0/t.parquet/x.parquet arc/ws=0/t.parquet | [-1]
+            arc/ws=0/part-00000/ arc/ws=0/part-00000/x arc/ws=0/part-00000 -arc/ws=0/part-00000 | [-1]
+            arc/ws=0/ arc/ws=0/t.parquet/ arc/ws=0/t.parquet/x.parquet arc/ws=0/t.parquet.parquet | []
             """)
     void minioHidesAFolderBehindAnObjectOfItsName(String keys, String refused) throws IOException {
         try (Store store = Stores.open(minio.environment())) {
@@ -100,6 +104,18 @@ class BlindSpotsTest {
     }
 
     @Test
+    void minioShowsAHiddenFoldersMarkerInTheNextRange() throws IOException {
+        try (Store store = Stores.open(minio.environment())) {
+            String bucket = bucket(minio, false);
+            String object = write(store, bucket + "t.parquet");
+            var range = new PathRange(null, write(store, object + ".crc.parquet"));
+            assertThat(blindSpots(store, bucket, range)).isEmpty();
+            write(store, object + "/");
+            assertThat(blindSpots(store, bucket, range)).containsExactly(object + "/");
+        }
+    }
+
+    @Test
     void seaweedFsHidesAFolderThatIsNamedLikeItsUploads() throws IOException {
         try (Store store = Stores.open(seaweedFs.environment())) {
             String bucket = bucket(seaweedFs, false);
@@ -109,6 +125,8 @@ class BlindSpotsTest {
             assertThat(refusals(store, bucket)).isEmpty();
             write(store, bucket + "src/a/shard=1/.uploads/x");
             assertThat(refusals(store, bucket)).containsOnlyKeys(1);
+            write(store, bucket + "src/a/shard=0/alone/.uploads/x");
+            assertThat(refusals(store, bucket)).containsOnlyKeys(0, 1);
         }
     }
 
@@ -119,17 +137,52 @@ class BlindSpotsTest {
             String files = bucket + "arc/ws=0/";
             write(store, files + "a");
             write(store, files + "z");
-            deleteMany(store, files, 0, 1100);
+            deleteMany(store, files + "m%d", 0, 1100);
             assertThat(refusals(store, bucket)).isEmpty();
-            deleteMany(store, files, 1100, 20_100);
+            deleteMany(store, files + "m%d", 1100, 20_100);
             assertThat(refusals(store, bucket).get(-1).reason()).contains(files + "z");
         }
     }
 
+    /** Each folder keeps a deleted key, since SeaweedFS removes a wholly empty one after a while. */
+    @Test
+    void seaweedFsHidesTheKeysBehindManyEmptyFolders() throws IOException {
+        try (Store store = Stores.open(seaweedFs.environment())) {
+            String bucket = bucket(seaweedFs, true);
+            String files = bucket + "arc/ws=0/a b+c=é/";
+            write(store, bucket + "arc/ws=0/a");
+            write(store, bucket + "arc/ws=1/a");
+            String hidden = write(store, files + "z/x+y");
+            deleteMany(store, files + "m%d/x", 0, 20_100);
+
+            assertThat(refusals(store, bucket).get(-1).reason()).contains(hidden);
+        }
+    }
+
+    @Test
+    void aFileThatIsMerelyNewIsNotHidden() throws IOException {
+        try (Store store = Stores.open(seaweedFs.environment())) {
+            String bucket = bucket(seaweedFs, false);
+            List<String> shown = List.of(write(store, bucket + "a/x"));
+            write(store, bucket + "b/x");
+
+            assertThat(store.listing().blindSpots(bucket, PathRange.ALL, shown, _ -> true))
+                    .isEmpty();
+        }
+    }
+
+    private static List<String> blindSpots(Store store, String top, PathRange range) throws IOException {
+        List<String> shown = new ArrayList<>();
+        store.listing().visit(top, range, file -> shown.add(file.path()));
+        return store.listing().blindSpots(top, range, shown, _ -> true).stream()
+                .map(BlindSpot::folder)
+                .toList();
+    }
+
     /** The deletion of an absent key leaves a marker too. */
-    private static void deleteMany(Store store, String files, int from, int to) throws IOException {
+    private static void deleteMany(Store store, String format, int from, int to) throws IOException {
         Parallel.map(IntStream.range(from, to).boxed().toList(), 8, number -> {
-            store.delete(files + "m" + number);
+            store.delete(format.formatted(number));
             return number;
         });
     }

@@ -139,11 +139,20 @@ class RandomTreeListingTest {
         String after = null;
         for (String bound : bounds) {
             if (after == null || PathRange.precedes(after, bound)) {
-                listing.visit(top, new PathRange(after, bound), file -> paths.add(file.path()));
+                paths.addAll(withoutBlindSpots(listing, top, new PathRange(after, bound)));
                 after = bound;
             }
         }
-        listing.visit(top, new PathRange(after, null), file -> paths.add(file.path()));
+        paths.addAll(withoutBlindSpots(listing, top, new PathRange(after, null)));
+        return paths;
+    }
+
+    private static List<String> withoutBlindSpots(Listing listing, String top, PathRange range) throws IOException {
+        List<String> paths = new ArrayList<>();
+        listing.visit(top, range, file -> paths.add(file.path()));
+        // MinIO could hide a folder behind the keys a0 and a00.
+        assertThat(listing.blindSpots(top, range, paths, folder -> !folder.startsWith(top + "a0")))
+                .isEmpty();
         return paths;
     }
 

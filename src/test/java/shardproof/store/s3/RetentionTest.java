@@ -172,13 +172,11 @@ class RetentionTest {
     /** The lifetimes are those that SeaweedFS 4.18 records for its files. */
     @ParameterizedTest
     @CsvSource({"255, 255", "256, 252", "270, 270", "400, 399", "2555, 2555", "2557, 2550", "7300, 7300", "9000, 8760"})
-    void seaweedFsRoundsALifetimeDown(int days, int kept) throws IOException {
+    void seaweedFsBehindAProxyRoundsALifetimeDown(int days, int kept) throws IOException {
         Instant written = TENTH_DAY.minus(Duration.ofDays(10));
         enable("<Expiration><Days>" + days + "</Days></Expiration>");
-        for (String name : List.of("SeaweedFS 30GB 4.18", "nginx")) {
-            vendor = name;
-            assertThat(expiry()).isEqualTo(written.plus(Duration.ofDays(kept)));
-        }
+        vendor = "nginx";
+        assertThat(expiry()).isEqualTo(written.plus(Duration.ofDays(kept)));
     }
 
     @ParameterizedTest
@@ -191,7 +189,7 @@ class RetentionTest {
 
     @Test
     void aLifetimeThatOverflowsOnSeaweedFsIsUnknown() {
-        vendor = "SeaweedFS 30GB 4.18";
+        vendor = "nginx";
         enable("<Expiration><Days>36500</Days></Expiration>");
         assertThatThrownBy(this::expiry).isInstanceOf(UnknownExpiryException.class);
     }
@@ -203,6 +201,16 @@ class RetentionTest {
 
         vendor = "SeaweedFS 30GB 4.18";
         assertThatThrownBy(this::expiry).hasMessageContainingAll("s3://data/", "had a lifecycle rule");
+    }
+
+    @Test
+    void seaweedFsBehindAProxyIsKnownByItsFilesHeaders() throws IOException {
+        vendor = "nginx";
+        bucket.objects().put("arc/file", ServedObject.of(new byte[9]).withHeader("Seaweed-X-Amz-Etag", "0"));
+        assertThat(expiry()).isNull();
+
+        enable(TEN_DAYS);
+        assertThatThrownBy(this::expiry).hasMessageContaining("had a lifecycle rule");
     }
 
     @Test

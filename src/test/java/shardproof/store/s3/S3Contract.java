@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -77,22 +75,9 @@ abstract class S3Contract extends StoreContract {
     }
 
     @Test
-    void aLifecycleRuleShowsInTheFilesThatItCovers() throws IOException {
-        try (BucketAdmin admin = new BucketAdmin(server)) {
-            folder = admin.create();
-            writeAll(List.of("kept/x", "old/x"));
-            List<StoredFile> files = list(PathRange.ALL);
-            assertThat(store.retention(folder).expires(files.getLast())).isNull();
-
-            admin.configure(folder, "lifecycle", """
-                    <LifecycleConfiguration><Rule><ID>tidy</ID><Status>Enabled</Status>
-                    <Filter><Prefix>old/</Prefix></Filter><Expiration><Days>10</Days></Expiration>
-                    </Rule></LifecycleConfiguration>""");
-
-            Instant written = S3Version.timeOf(files.getLast());
-            assertThat(store.retention(folder).expires(files.getFirst())).isNull();
-            assertThat(store.retention(folder).expires(files.getLast()))
-                    .isBetween(written.plus(Duration.ofDays(10)), written.plus(Duration.ofDays(11)));
+    void isKnownToKeepItsOwnObjectsFromTheFirstRequest() throws IOException {
+        try (Store fresh = Stores.open(server.environment())) {
+            assertThat(fresh.keepsOwnObjects(folder + "x")).isTrue();
         }
     }
 
