@@ -6,8 +6,10 @@
 
 **Cause.** The audit compared only the counts of files.
 
-**Fix.** `PermitRule` compares the listing with those that were certified. Any change makes the shard `unaccounted` until it is VERIFIED again, and adds that advice.
+**Fix.** An audit holds each changed source against the manifest of its last VERIFIED, certified or not. If a file has gone or has another version, the shard is `unaccounted` until it is VERIFIED again. A changed source that was certified also gets that advice.
 
-**Cost.** A late file in a certified source that is not released also fails an audit of all shards, until `verify`. A source that was only VERIFIED is still judged by its count.
+**Wrong turns.** The first fix compared only the digests of listings, and only for certified sources. It refused a source that had merely gained a file, and passed one that was only VERIFIED.
 
-**Test.** `AuditResultTest.aCheckedSourceThatGaveWayToAsManyFilesIsUnaccounted`
+**Cost.** One pass over the changed pages of a manifest. If that manifest is lost, a late file fails the audit until `verify`.
+
+**Test.** `AuditResultTest.aCheckedSourceThatGaveWayToAsManyFilesIsUnaccounted`, and `UnreleasedLossesTest.aSourceThatHasOnlyGainedFilesIsToldFromOneThatGaveWayToMore`

@@ -6,8 +6,11 @@
 
 **Cause.** A bundle carries releases, and no passed checks.
 
-**Fix.** Open, and not attempted. Bundles would have to carry the permits.
+**Fix.** A shard's last release carries the digest of the rows that were certified after it, into the bundle and from there into the ledger. An archive
+that equals only the release is then `unaccounted`. Such an export has format 3, which earlier builds refuse. Every other keeps format 2.
 
-**Cost.** None.
+**Wrong turns.** Whole permits in a bundle would need their manifests too, or the gate would take those for lost and refuse sound jobs.
 
-**Test.** `OpenUnreleasedLossesTest.norDoesAnAuditAfterARestore` is expected to fail.
+**Cost.** Ledger format 5. A bundle from before the check still knows nothing of it, and `audit --bundle` covers no shard without a release.
+
+**Test.** `UnreleasedLossesTest.norDoesAnAuditAfterARestore` and `StoredFormatsTest.whatFormat5AddedIsKept`

@@ -6,7 +6,7 @@
 
 **Cause.** The gate asked only whether a listing still showed the files.
 
-**Fix.** An archive is not whole while its job has a file in doubt, or a released or certified shard whose last verdict was not VERIFIED. The absence of a certified source is no such failure, so once that source is gone, no verdict reads its archive any more. A file that has moved below a hidden name counts as gone. Rot that no read has met yet remains unknown.
+**Fix.** An archive is not whole while its job has a file in doubt, or a released or certified shard whose last verdict was not VERIFIED. The absence of a certified source is no such failure, but [its archive is still held against its digest](rot-behind-a-checked-source.md). A file that has moved below a hidden name counts as gone. Rot that no read has met yet remains unknown.
 
 **Cost.** A job that could read that archive, and leaves a column out, waits until the earlier job's released shards verify again.
 

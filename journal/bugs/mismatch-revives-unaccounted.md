@@ -1,13 +1,13 @@
-# A later MISMATCH brings `unaccounted` back
+# A MISMATCH made an audit call a sound source unaccounted
 
-**Found by** the fourth tester of the record (a model), in the record of a run on five control nodes.
+**Found by** a tester of the fixes (a model).
 
-**How it showed.** A cleared source gained files, and was VERIFIED again. After a later MISMATCH, audits called the shard `unaccounted`.
+**How it showed.** A certified source gained a file and was VERIFIED again. After a later MISMATCH, an audit of all shards called it `unaccounted`.
 
-**Cause.** `PermitRule` counts only the last decision.
+**Cause.** This round's rule for certified sources asked only the shard's last decision whether today's files had been VERIFIED.
 
-**Fix.** Open, and not attempted. It errs on the safe side.
+**Fix.** The shard's trail keeps the listing of its last VERIFIED. For an older state, the audit finds the same from the manifest.
 
-**Cost.** None.
+**Cost.** Ledger format 5.
 
-**Test.** None yet.
+**Test.** `UnreleasedLossesTest.aMismatchDoesNotUndoTheVerdictThatAccountedForACheckedSource`

@@ -6,9 +6,14 @@
 
 **Cause.** The ledger voided it only so that the next run would add the advice to keep the row.
 
-**Fix.** The ledger adds that advice to the verdict that stands. Another job's *release* still voids such a list: only a run can tell whether the
-archive holds a copy of released files, and a released key must never be shown as `extra`. So do newly found misplaced rows.
+**Fix.** The ledger adds that advice to the verdict that stands. So it does for another job's misplaced rows, and for `altered` keys at another job's release.
+A released key must never be shown as `extra`, so a release still voids the lists that could hold one. `OtherLists` asks what a new run would: whether that
+archive shares a folder or a file's bytes with the release, under a shard and range that can meet, or whether its count of rows fits a rewritten copy. The
+release's entry names the lists that pass, and the ledger voids the others.
 
-**Cost.** The advice also reaches lists that a new run would have found unrelated.
+**Wrong turns.** The first fix left every release voiding every list under a similar key. The ledger cannot decide by paths alone, since a copy has other paths.
 
-**Test.** `FencedEntriesTest.anotherJobsVerdictAddsAdviceAndOnlyItsReleaseVoidsAListOfExtraKeys`.
+**Cost.** A release searches the manifests behind such lists, if there are any. The advice also reaches lists that a new run would have found unrelated. An unrelated
+list is still voided if its shard's count of rows fits a copy by chance, if its manifest is lost, or if it is recorded during that release.
+
+**Test.** `OtherListsTest`, and `FencedEntriesTest.aReleaseFromAnotherArchiveLeavesAMismatch` and `anotherJobsMisplacedRowOnlyAddsAdvice`.

@@ -73,7 +73,7 @@ public sealed interface Request<R> {
      * is not changed: {@code job} only says where the archive lies and, if that is elsewhere, how to read it.
      *
      * @param shards null for all that are released
-     * @param detached record nothing and list no source, even if the archive is the kept job's own
+     * @param detached record nothing and list no released source, even if the archive is the kept job's own
      */
     @SuppressWarnings("ArrayRecordComponent")
     @Route("/v1/audit")

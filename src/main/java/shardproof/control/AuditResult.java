@@ -13,8 +13,9 @@ import shardproof.common.Refusal;
 import shardproof.control.service.ShardViews;
 import shardproof.ledger.JobState;
 import shardproof.rules.AuditRule;
-import shardproof.rules.PermitRule;
+import shardproof.rules.Decision;
 import shardproof.rules.ShardState;
+import shardproof.rules.Trail;
 
 /** Shows a job's recorded verdicts as the result of one audit, by the {@link AuditRule}. */
 final class AuditResult {
@@ -28,17 +29,12 @@ final class AuditResult {
         this.audit = audit;
         List<JobState> jobs = views.ledger().states();
         runner = audit.runnerAmong(jobs);
-        String hashKey = runner.context().hashKey();
-        kept = jobs.stream()
-                .filter(job -> !job.temporary() && job.context().hashKey().equals(hashKey))
-                .findFirst()
-                .orElseThrow();
+        kept = runner.keptAmong(jobs);
     }
 
     /** The shards that are not accounted for follow those that were asked for, so that no caller can miss them. */
     JobStatus status(Request.Status request) {
-        List<Integer> asked = Objects.requireNonNullElseGet(
-                request.shards(), () -> List.copyOf(runner.lastReleases().keySet()));
+        List<Integer> asked = Objects.requireNonNullElseGet(request.shards(), runner::auditedShards);
         JobStatus recorded = views.recorded(
                 new Request.Status(runner.job().name(), null, asked, request.offenders(), request.maxOffenders()),
                 runner);
@@ -67,9 +63,9 @@ final class AuditResult {
         Refusal refusal = unaccounted != null
                 ? unaccounted
                 : AuditRule.withheld(run, runner.shown(shard), runner.trails().of(shard));
-        return refusal != null || shard >= audit.shardCount()
+        return refusal != null || shard >= kept.shards().size()
                 ? refusal
-                : new PermitRule(shard, keptState(shard), kept.permits(), null).lostBeyondRelease(runner.shown(shard));
+                : kept.permitRule(shard).lostBeyondRelease(runner.shown(shard));
     }
 
     private String ending() {
@@ -86,18 +82,23 @@ final class AuditResult {
         ShardState listed = listed(shard);
         Refusal gone = AuditRule.unaccounted(
                 restored, keptState(shard), kept.trails().of(shard), listed == null ? null : listed.dataFiles());
-        return gone != null || listed == null
-                ? gone
-                : new PermitRule(shard, keptState(shard), kept.permits(), listed.sourceFiles()).unaccounted();
+        if (gone == null && listed != null) {
+            List<Trail> trails =
+                    List.of(kept.trails().of(shard), runner.trails().of(shard));
+            return AuditRule.replaced(keptState(shard), trails, listed.sourceFiles());
+        }
+        // The job's own archive has been held against the rows of a certified source.
+        Decision last = keptState(shard).decision();
+        return gone != null && !runner.temporary() && last != null && last.code() == Code.UNACCOUNTED
+                ? new Refusal(Code.UNACCOUNTED, Objects.requireNonNull(last.reason()))
+                : gone;
     }
 
-    /** Where the audit was not to list the source, the kept job's last listing is all that there is to go by. */
+    /** Null unless this audit has listed the shard's source. An earlier listing may be from before a deletion. */
     private @Nullable ShardState listed(int shard) {
-        if (shard >= runner.job().shardCount()
-                || (runner.temporary() && runner.job().sources().get(shard).path() == null)) {
-            return keptState(shard);
-        }
-        return runner.trails().sourcesListedRun() >= audit.run() ? runner.shard(shard) : null;
+        boolean asked = shard < runner.job().shardCount()
+                && (!runner.temporary() || runner.job().sources().get(shard).path() != null);
+        return asked && runner.trails().sourcesListedRun() >= audit.run() ? runner.shard(shard) : null;
     }
 
     private ShardStatus inKeptJob(int shard) {

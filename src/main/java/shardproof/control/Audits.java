@@ -19,6 +19,7 @@ import shardproof.control.session.Alarms;
 import shardproof.control.session.Environment;
 import shardproof.control.session.Futures;
 import shardproof.job.Job;
+import shardproof.job.Locations;
 import shardproof.job.ShardSet;
 import shardproof.ledger.Command;
 import shardproof.ledger.JobState;
@@ -55,7 +56,7 @@ final class Audits {
 
     CompletableFuture<Reply.Auditing> start(String caller, Request.Audit request) {
         JobState kept = Views.require(ledger, request.job().name());
-        List<Integer> shards = releasedShards(kept, request.shards());
+        List<Integer> shards = auditedShards(kept, request.shards());
         if (request.detached() || Placing.of(kept.job()).equals(Placing.of(request.job()))) {
             return start(caller, request, kept, shards, List.of());
         }
@@ -69,6 +70,9 @@ final class Audits {
     private CompletableFuture<Reply.Auditing> start(
             String caller, Request.Audit request, JobState kept, List<Integer> shards, List<Placing.Move> toKept) {
         boolean own = !request.detached() && AuditRule.answers(kept.job(), request.job(), toKept);
+        if (!own) {
+            requireRelease(kept);
+        }
         Job job = own ? kept.job() : copy(kept, request);
         int accountFor = request.shards() != null
                 ? 0
@@ -128,19 +132,24 @@ final class Audits {
                 .toList();
     }
 
-    private static List<Integer> releasedShards(JobState kept, @Nullable List<Integer> chosen) {
-        List<Integer> released = List.copyOf(kept.lastReleases().keySet());
-        if (released.isEmpty()) {
-            throw new BadInputException(kept.job().name() + ": no shard is released yet");
-        }
-        if (chosen == null) {
+    private static List<Integer> auditedShards(JobState kept, @Nullable List<Integer> chosen) {
+        List<Integer> released = kept.auditedShards();
+        if (chosen == null && !released.isEmpty()) {
             return released;
         }
+        requireRelease(kept);
+        Objects.requireNonNull(chosen);
         Views.requireShards(kept.job(), chosen);
         if (chosen.isEmpty() || !Set.copyOf(released).containsAll(chosen)) {
             throw new BadInputException("of the job's shards, only " + ShardSet.format(released) + " are released");
         }
         return chosen;
+    }
+
+    private static void requireRelease(JobState kept) {
+        if (kept.lastReleases().isEmpty()) {
+            throw new BadInputException(kept.job().name() + ": no shard is released yet");
+        }
     }
 
     private CompletableFuture<Void> requireReleasedTerms(JobState kept, Request.Audit request, List<Integer> shards) {
@@ -169,13 +178,9 @@ final class Audits {
     /** The copy is named after its content, so that equal audits share it and others leave it alone. */
     private static Job copy(JobState kept, Request.Audit request) {
         Job asked = request.job();
-        // An audit of the whole job has to see that the sources without a release are still there.
-        boolean listSources = request.shards() == null && !request.detached();
         List<Job.Source> sources = asked.shards().stream()
-                .map(shard -> listSources
-                                && hasUnreleasedSource(
-                                        kept, shard, asked.sources().get(shard))
-                        ? asked.sources().get(shard)
+                .map(shard -> request.shards() == null && hasUnreleasedSource(kept, shard, asked)
+                        ? kept.job().sources().get(shard)
                         : new Job.Source(null, null, null))
                 .toList();
         String content = Json.sha256(
@@ -183,11 +188,15 @@ final class Audits {
         return asked.withSources(sources).withName("audit-" + content.substring(0, 16));
     }
 
-    private static boolean hasUnreleasedSource(JobState kept, int shard, Job.Source asked) {
-        return shard < kept.job().shardCount()
+    /** An audit of the whole job has to see such a source where the kept job has it, whatever the job file says now. */
+    private static boolean hasUnreleasedSource(JobState kept, int shard, Job asked) {
+        String path = shard < kept.job().shardCount()
+                ? kept.job().sources().get(shard).path()
+                : null;
+        return path != null
                 && kept.shard(shard).release() == null
-                && Objects.requireNonNullElse(kept.shard(shard).dataFiles(), 0L) > 0
-                && Objects.equals(kept.job().sources().get(shard).path(), asked.path());
+                && AuditRule.mustBeSeen(kept.shard(shard), kept.trails().of(shard))
+                && !Locations.overlap(Locations.topFolder(path), Locations.topFolder(asked.archivePath()));
     }
 
     private CompletableFuture<?> keepCopy(JobState kept, Job copy, byte @Nullable [] map, Command.Stamp stamp) {

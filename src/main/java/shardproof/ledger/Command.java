@@ -202,6 +202,10 @@ public sealed interface Command {
     @JsonTypeName("CountDeletable")
     record CountDeletable(String job, Map<Integer, Trail.Deletable> counts) implements OfJob {}
 
+    /** Records, by shard, that a source which has changed still has every file of its last VERIFIED. */
+    @JsonTypeName("NoteIntact")
+    record NoteIntact(String job, Map<Integer, Trail.Intact> listings) implements OfJob {}
+
     /** Records whether the files of a shard's last release, read together, still give its digest {@code rows}. */
     @JsonTypeName("Reread")
     record Reread(String job, int shard, Digest rows, boolean borneOut) implements OfJob {}
@@ -257,9 +261,22 @@ public sealed interface Command {
      *
      * @param otherReleases the {@link Ledger#countPermissions} of the other jobs that the archive was held against; one
      *     more releases nothing
+     * @param unrelated the other jobs' lists of extra keys that cannot hold these rows, and so stand; absent before format 5
      */
     @JsonTypeName("Release")
-    record RecordRelease(String job, List<Receipted> shards, long otherReleases, Stamp stamp) implements OfJob {}
+    record RecordRelease(String job, List<Receipted> shards, long otherReleases, Stamp stamp, List<Listed> unrelated)
+            implements OfJob {
+        public RecordRelease {
+            unrelated = Objects.requireNonNullElse(unrelated, List.of());
+        }
+
+        public RecordRelease(String job, List<Receipted> shards, long otherReleases, Stamp stamp) {
+            this(job, shards, otherReleases, stamp, List.of());
+        }
+    }
+
+    /** Names one MISMATCH. */
+    record Listed(String jobId, int shard, long generation) {}
 
     /**
      * One shard of a release.

@@ -25,8 +25,11 @@ public record Entry(
     /** Since this format, entries are fenced and may come in parts, and revisions only rise. */
     static final int FENCED = 4;
 
+    /** Since this format, the ledger knows which listing holds a verified source, and spares other tables' lists. */
+    static final int WITNESSED = 5;
+
     /** Of what is written today, entries and snapshots alike. All earlier formats are read too. */
-    static final int VERSION = FENCED;
+    static final int VERSION = WITNESSED;
 
     /** Small entries keep the log's heartbeats flowing. */
     public static final int PART_BYTES = Log.MAX_ENTRY_BYTES / 8;

@@ -27,6 +27,7 @@ import shardproof.common.Spilled;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.reconcile.Digest;
+import shardproof.reconcile.Offender;
 import shardproof.reconcile.Verdict;
 import shardproof.row.Column;
 import shardproof.rules.Decision;
@@ -56,6 +57,8 @@ final class JobLedger {
             "many source rows have been reported as misplaced, and may have been purged";
     private static final String KEEP_EXTRA_ROWS =
             "an extra row may be the only copy of one that was once VERIFIED, so keep it";
+    private static final String KEEP_ALTERED_ROWS =
+            "an altered row in the archive may be the only copy of a released one, so keep it";
 
     static final String RECOVERED = "the ledger was recovered: ";
 
@@ -327,11 +330,31 @@ final class JobLedger {
 
     /** Has each list of extra keys say to keep them. Its verdict stands, since its input is the same. */
     void adviseKeeping(String why) {
-        shards.replaceAll(state -> InvalidationRule.listsExtraKeys(state)
-                        && !String.valueOf(requireNonNull(state.decision()).reason())
-                                .contains(KEEP_EXTRA_ROWS)
-                ? state.withDecision(requireNonNull(state.decision()).withAdvice(why + ": " + KEEP_EXTRA_ROWS))
-                : state);
+        advise(Offender.Kind.EXTRA, why, KEEP_EXTRA_ROWS);
+    }
+
+    /** A key that another job has released must not stay listed as extra. Every other list needs only advice. */
+    void heedRelease(String other, Set<Command.Listed> unrelated, Command.Stamp stamp) {
+        voidLists(
+                decision -> decision.listsExtraKeys()
+                        && !unrelated.contains(new Command.Listed(id(), decision.shard(), decision.generation())),
+                "the job " + other + " has released a shard",
+                stamp);
+        String why = "the job " + other + " has released what may be the same table";
+        adviseKeeping(why);
+        advise(Offender.Kind.ALTERED, why, KEEP_ALTERED_ROWS);
+    }
+
+    private void advise(Offender.Kind kind, String why, String advice) {
+        shards.replaceAll(state -> {
+            Decision decision = state.verdict() == Verdict.MISMATCH ? state.decision() : null;
+            return decision != null
+                            && decision.offences() != null
+                            && decision.offences().has(kind)
+                            && !String.valueOf(decision.reason()).contains(advice)
+                    ? state.withDecision(decision.withAdvice(why + ": " + advice))
+                    : state;
+        });
     }
 
     void endRuns(String note) {
@@ -379,6 +402,7 @@ final class JobLedger {
                 return Outcome.numbered(enqueue(context.job(), command.run(), version));
             }
             case Command.CountDeletable command -> trails = trails.counted(command.counts());
+            case Command.NoteIntact command -> trails = trails.found(command.listings());
             case Command.Finish command -> {
                 if (version >= Entry.FENCED) {
                     trails = trails.finished(command, runs.waiting);
@@ -426,6 +450,9 @@ final class JobLedger {
                 }
                 if (version >= Entry.FENCED) {
                     trails = trails.decided(decided, before, shards, runs.auditedRun);
+                }
+                if (version >= Entry.WITNESSED) {
+                    trails = trails.verified(decided, shards);
                 }
                 account(decided, version);
                 return Outcome.of(decided, command.decisions().size());

@@ -17,8 +17,10 @@ import shardproof.job.Job;
 import shardproof.reconcile.Digest;
 import shardproof.rules.Decision;
 import shardproof.rules.Permit;
+import shardproof.rules.PermitRule;
 import shardproof.rules.Release;
 import shardproof.rules.ShardState;
+import shardproof.rules.Terms;
 import shardproof.task.JobContext;
 
 /**
@@ -125,12 +127,51 @@ public record JobState(
         return shards.get(shard);
     }
 
-    /** A shard as clients see it: REFUSED, though not void, for as long as a live archive has an unread file. */
+    /**
+     * A shard as clients see it. It is REFUSED, though not void, for as long as a live archive has an unread file, or its
+     * VERIFIED lacks rows that were certified since its release.
+     */
     public ShardState shown(int shard) {
         ShardState state = shard(shard);
-        return unread == null || state.standing() == null || (rowsCompared && state.sourceIsReleased())
-                ? state
-                : state.withDecision(Decision.refused(shard, state.generation(), unread));
+        Refusal refusal = unread == null || state.standing() == null || (rowsCompared && state.sourceIsReleased())
+                ? permitRule(shard).lostBeyondRelease(state)
+                : unread;
+        return refusal == null ? state : state.withDecision(Decision.refused(shard, state.generation(), refusal));
+    }
+
+    /** This job, or for a copy that serves an audit, the job whose releases it has. */
+    public JobState keptAmong(List<JobState> jobs) {
+        return !temporary
+                ? this
+                : jobs.stream()
+                        .filter(job -> !job.temporary && job.context.hashKey().equals(context.hashKey()))
+                        .findFirst()
+                        .orElse(this);
+    }
+
+    /** The shards that an audit of the whole job reports: the released ones, or if there are none, the certified ones. */
+    public List<Integer> auditedShards() {
+        Set<Integer> released = lastReleases().keySet();
+        return !released.isEmpty()
+                ? List.copyOf(released)
+                : permits.stream()
+                        .map(Permit::shard)
+                        .filter(shard -> shard < job().shardCount())
+                        .distinct()
+                        .sorted()
+                        .toList();
+    }
+
+    public PermitRule permitRule(int shard) {
+        return new PermitRule(shard, shard(shard), permits);
+    }
+
+    /** The rows of a certified source that is gone without a release, if the archive can be held against them. */
+    public @Nullable Digest deletedRows(int shard) {
+        return permits.isEmpty()
+                ? null
+                : permitRule(shard)
+                        .deletedRows(Terms.of(job(), context.slots()).withFormerMeanings(context.formerMeanings()));
     }
 
     /** Whether the shard may have had a release that the ledger has lost. A source file alone does not rule that out. */

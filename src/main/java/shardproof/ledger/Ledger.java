@@ -281,10 +281,15 @@ public final class Ledger implements Machine {
     /** A hash of all that can, without any change to a job's own shards, make it protect more of its extra keys. */
     public synchronized String earlierRows(JobState own) {
         List<?> others = others(own.job().name()).stream()
-                .filter(other -> Table.of(other.job()).resembles(own.job()))
+                .filter(other -> resembles(other.job(), own.job()))
                 .map(Ledger::protectedRows)
                 .toList();
         return Json.sha256(own.restored(), own.lostVerdicts() != null, others);
+    }
+
+    /** Whether the extra keys of {@code other} may be rows that {@code own} protects, by the two job files alone. */
+    public static boolean resembles(Job own, Job other) {
+        return Table.of(own).resembles(other);
     }
 
     public static long countReleases(List<JobState> jobs) {
@@ -422,7 +427,12 @@ public final class Ledger implements Machine {
                         : Outcome.UNMET;
             }
             case Command.NoteMisplaced command -> {
-                if (job(command.job()).apply(command, version).applied()) {
+                boolean news = job(command.job()).apply(command, version).applied();
+                if (news && version >= Entry.WITNESSED) {
+                    resembling(command.job())
+                            .forEach(other -> other.adviseKeeping(
+                                    "the job " + command.job() + " has found a source row in another shard's folder"));
+                } else if (news) {
                     voidOthersLists(
                             command.job(), "found a misplaced row in", Decision::listsExtraKeys, command.stamp());
                 }
@@ -468,7 +478,12 @@ public final class Ledger implements Machine {
         }
         Outcome outcome = job(name).apply(command, version);
         if (countReleases(List.of(state(name))) > before) {
-            voidOthersLists(name, "released", Decision::endangersArchiveRows, command.stamp());
+            if (version >= Entry.WITNESSED) {
+                Set<Command.Listed> unrelated = Set.copyOf(command.unrelated());
+                resembling(name).forEach(other -> other.heedRelease(name, unrelated, command.stamp()));
+            } else {
+                voidOthersLists(name, "released", Decision::endangersArchiveRows, command.stamp());
+            }
             voidArchivesInReleasedSources(name, command.stamp());
         }
         return outcome;
@@ -486,8 +501,7 @@ public final class Ledger implements Machine {
         return state(name).temporary()
                 ? List.of()
                 : jobs.values().stream()
-                        .filter(other ->
-                                !other.equals(own) && Table.of(own.job()).resembles(other.job()))
+                        .filter(other -> !other.equals(own) && resembles(own.job(), other.job()))
                         .toList();
     }
 

@@ -4,10 +4,13 @@ import com.google.common.collect.ImmutableSortedMap;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import shardproof.job.Job;
+import shardproof.reconcile.Verdict;
+import shardproof.rules.Decision;
 import shardproof.rules.ShardState;
 import shardproof.rules.Trail;
 
@@ -52,6 +55,21 @@ public record Trails(Map<Integer, Trail> shards, long sourcesListedRun) {
 
     Trails decided(Collection<Integer> decided, List<ShardState> before, List<ShardState> after, long lastAudit) {
         return with(decided, (shard, trail) -> trail.decided(after.get(shard).verdict(), before.get(shard), lastAudit));
+    }
+
+    /** A VERIFIED has read the very files of its listing. */
+    Trails verified(Collection<Integer> decided, List<ShardState> after) {
+        return with(decided, (shard, trail) -> {
+            Decision.Basis basis = after.get(shard).standing();
+            return basis == null || after.get(shard).verdict() != Verdict.VERIFIED
+                    ? trail
+                    : trail.found(
+                            new Trail.Intact(basis.manifest(), basis.source().files()));
+        });
+    }
+
+    Trails found(Map<Integer, Trail.Intact> listings) {
+        return with(listings.keySet(), (shard, trail) -> trail.found(Objects.requireNonNull(listings.get(shard))));
     }
 
     Trails counted(Map<Integer, Trail.Deletable> counts) {

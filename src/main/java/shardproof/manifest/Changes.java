@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -56,10 +57,21 @@ public final class Changes {
 
     /** Finds files that are gone, and files whose rows have given way to other content, until {@code enough}. */
     public void findLosses(BooleanSupplier enough) throws IOException {
+        findLosses(enough, FileEntry::sha256);
+    }
+
+    /** The same for files that have only been listed, of which any new version may have other content. */
+    public void findListedLosses(BooleanSupplier enough) throws IOException {
+        findLosses(enough, FileEntry::file);
+    }
+
+    private void findLosses(BooleanSupplier enough, Function<FileEntry, @Nullable Object> content) throws IOException {
         pair(before, now, enough, (ours, theirs) -> {
             if (theirs == null && matters.test(ours)) {
                 note(removals, ours, "removed");
-            } else if (theirs != null && matters.test(ours) && !Objects.equals(ours.sha256(), theirs.sha256())) {
+            } else if (theirs != null
+                    && matters.test(ours)
+                    && !Objects.equals(content.apply(ours), content.apply(theirs))) {
                 note(overwrites, ours, "changed");
             }
         });
@@ -80,7 +92,6 @@ public final class Changes {
         return List.copyOf(removals);
     }
 
-    /** These mean something only if the files of both lists have been read, and so have checksums. */
     public List<String> overwrites() {
         return List.copyOf(overwrites);
     }

@@ -8,6 +8,7 @@ import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.job.Job;
 import shardproof.job.SideSettings;
+import shardproof.reconcile.Digest;
 import shardproof.reconcile.Verdict;
 
 /**
@@ -66,21 +67,48 @@ public final class AuditRule {
             return unaccounted("the ledger was restored, and may have forgotten one. Restore a newer bundle, or verify"
                     + " the shard");
         }
-        ShardState.Verified verified = state.verified();
-        boolean hadRows =
-                verified != null && (verified.rows() == null || verified.rows().count() > 0);
-        long earlierFiles = trail.mostFiles(state);
-        if (!hadRows && earlierFiles == 0) {
+        if (!mustBeSeen(state, trail)) {
             return null;
         }
         if (listedFiles == null) {
             return unaccounted("the audit could not list its source, which may be gone");
         }
         // Only a VERIFIED lets files be deleted. Before that, an export may well be made again in fewer files.
-        return listedFiles == 0 || (hadRows && listedFiles < earlierFiles)
+        return listedFiles == 0 || (hadRows(state) && listedFiles < trail.mostFiles(state))
                 ? unaccounted("files of its source are gone. If they were released, the ledger has been rolled back, so"
                         + " restore a newer bundle. Otherwise verify the shard")
                 : null;
+    }
+
+    /** Whether a source has had files, so that an audit of all shards has to list it unless it is released. */
+    public static boolean mustBeSeen(ShardState state, Trail trail) {
+        return hadRows(state) || trail.mostFiles(state) > 0;
+    }
+
+    /**
+     * What has to be shown of a source without a release before an audit may pass it over; null if nothing has. Its
+     * files may have been deleted on a certificate, and the next export may have any number of them.
+     *
+     * @param trails the shard's in the kept job, and in the copy that runs the audit
+     * @param listed the digest of the source's files now
+     */
+    public static Trail.@Nullable Intact unproved(ShardState state, List<Trail> trails, Digest listed) {
+        Decision.Basis last = state.verifiedBasis();
+        if (state.release() != null
+                || !hadRows(state)
+                || (last != null && last.source().files().equals(listed))) {
+            return null;
+        }
+        var wanted = new Trail.Intact(Objects.requireNonNull(state.verified()).manifest(), listed);
+        return trails.stream().anyMatch(trail -> wanted.equals(trail.intact())) ? null : wanted;
+    }
+
+    /** The refusal for a source that is still {@link #unproved} after the audit's listing; null for any other. */
+    public static @Nullable Refusal replaced(ShardState state, List<Trail> trails, @Nullable Digest listed) {
+        return listed == null || unproved(state, trails, listed) == null
+                ? null
+                : unaccounted("its source is not known to have every file that was VERIFIED, so the archive may hold"
+                        + " rows that no audit covers. Verify the shard");
     }
 
     /**
@@ -126,6 +154,11 @@ public final class AuditRule {
                         && own.moveTo(asked, moves).losing().contains(shard)
                 ? "the shard rule, count or map"
                 : null;
+    }
+
+    private static boolean hadRows(ShardState state) {
+        ShardState.Verified verified = state.verified();
+        return verified != null && (verified.rows() == null || verified.rows().count() > 0);
     }
 
     private static Refusal unaccounted(String cause) {

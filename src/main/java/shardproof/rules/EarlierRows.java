@@ -57,6 +57,21 @@ public final class EarlierRows {
     }
 
     /**
+     * Whether a new release of another job could be among the extra keys of a MISMATCH that stands. It is so wherever a
+     * new run might find that: in an archive that shares files with the release's, or whose count of rows fits a copy.
+     *
+     * @param listed the basis of the MISMATCH, which is on {@code shard} of {@code job}
+     */
+    public static boolean mayListReleasedKeys(
+            Job job, int shard, Decision.Basis listed, int releasedShard, Release release, boolean sameArchive) {
+        Terms terms = Objects.requireNonNull(release.terms());
+        return (sameArchive && mayShareRows(job, shard, terms.range(), terms.placing(), releasedShard))
+                || (shard == releasedShard
+                        && ReleasedCopy.of(job, release, listed.source().rows().count(), listed.archiveRows())
+                                != ReleasedCopy.NONE);
+    }
+
+    /**
      * Why an altered row may be the only copy of a released one, though the shard has no release; null if none can be.
      * Another job counts if it has a similar key, and a release whose rows this job could give to {@code shard}.
      */
@@ -158,7 +173,7 @@ public final class EarlierRows {
                         .equals(Objects.requireNonNull(state.verified()).rows());
     }
 
-    private static boolean mayShareRows(
+    static boolean mayShareRows(
             Job job, int shard, Job.@Nullable Range range, @Nullable Placing placing, int otherShard) {
         return !disjoint(job, range) && (shard == otherShard || !Placing.of(job).equals(placing));
     }

@@ -1,6 +1,7 @@
 package shardproof.rules;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import shardproof.reconcile.Digest;
 
@@ -19,6 +20,15 @@ public record Permit(
 
     public Permit(int shard, Decision.Basis basis, String certificate, Terms terms) {
         this(shard, basis, certificate, terms, null);
+    }
+
+    /** Whether rows that are read under these terms can be held against its digest. */
+    boolean isComparableUnder(Terms other) {
+        return terms.hashesAs(other)
+                && terms.columns().equals(other.columns())
+                && terms.key().equals(other.key())
+                && Objects.equals(terms.range(), other.range())
+                && Objects.equals(terms.placing(), other.placing());
     }
 
     /** Whether it came after a release of these rows, and has others too. */

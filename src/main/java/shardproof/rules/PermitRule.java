@@ -1,5 +1,6 @@
 package shardproof.rules;
 
+import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -14,42 +15,32 @@ import shardproof.reconcile.Verdict;
  * export may have any number of files.
  *
  * @param permits all of the job's
- * @param listed the digest of the source's files now; null if they have not been listed
  */
-public record PermitRule(
-        int shard,
-        ShardState state,
-        List<Permit> permits,
-        @Nullable Digest listed) {
-    private static final String CAUSE = "its source has changed since it was certified for deletion";
-
-    /** Why an audit of all shards may not pass this one over; null if it may. */
-    public @Nullable Refusal unaccounted() {
-        Decision.Basis last = state.verifiedBasis();
-        boolean verifiedSince = last != null && last.source().files().equals(listed);
-        return state.release() == null && !verifiedSince && sourceHasChanged()
-                ? new Refusal(
-                        Code.UNACCOUNTED,
-                        "the shard has no release here, and " + CAUSE
-                                + ", so the archive may hold rows that no audit covers. Verify the shard")
-                : null;
+public record PermitRule(int shard, ShardState state, List<Permit> permits) {
+    /** The rows that were last certified after a release of {@code released}; null if only those were. */
+    public @Nullable Digest certifiedSince(Digest released) {
+        if (state.verified() != null && released.equals(state.verified().rows())) {
+            // Every VERIFIED of this ledger had those rows, which spares a search of all permits.
+            return bundled(released).findFirst().orElse(null);
+        }
+        Stream<Digest> recorded = own().filter(permit -> permit.goesBeyond(released))
+                .map(permit -> permit.basis().source().rows());
+        return Streams.findLast(Stream.concat(bundled(released), recorded)).orElse(null);
     }
 
     /**
-     * Why an audit of all shards may not pass this released one; null if it may. An archive that equals the release lacks
-     * the rows that were certified since.
+     * Why a released shard may not count as VERIFIED; null if it may. An archive that equals the release lacks the rows
+     * that were certified since.
      *
-     * @param audited the shard as the audit has left it
+     * @param judged the shard as a run of the job, or of its copy, has left it
      */
-    public @Nullable Refusal lostBeyondRelease(ShardState audited) {
-        if (audited.verdict() != Verdict.VERIFIED) {
+    public @Nullable Refusal lostBeyondRelease(ShardState judged) {
+        Release release = state.release();
+        if (release == null || judged.verdict() != Verdict.VERIFIED) {
             return null;
         }
-        Digest found = Objects.requireNonNull(audited.standing()).source().rows();
-        return state.release() != null
-                        && found.equals(
-                                Objects.requireNonNull(state.release()).source().rows())
-                        && own().anyMatch(permit -> permit.goesBeyond(found))
+        Digest found = Objects.requireNonNull(judged.standing()).source().rows();
+        return found.equals(release.source().rows()) && certifiedSince(found) != null
                 ? new Refusal(
                         Code.UNACCOUNTED,
                         "the archive holds only the released rows, but others were certified for deletion since, and"
@@ -57,18 +48,54 @@ public record PermitRule(
                 : null;
     }
 
-    /** Why an altered row in the archive may be the only copy of an earlier one; null if not for this cause. */
-    public @Nullable String whyKeepAltered() {
-        return sourceHasChanged() ? CAUSE : null;
+    /**
+     * The rows that only the archive may still hold, since a certified source has no data file left and no release; null
+     * if it has, or if they were read under other terms than {@code today}.
+     */
+    public @Nullable Digest deletedRows(Terms today) {
+        return state.release() != null || !Long.valueOf(0).equals(state.dataFiles())
+                ? null
+                : Streams.findLast(own())
+                        .filter(last -> last.isComparableUnder(today))
+                        .map(last -> last.basis().source().rows())
+                        .filter(rows -> rows.count() > 0)
+                        .orElse(null);
+    }
+
+    /** The refusal of a shard whose source is {@code absent}, once its archive has been held against the {@link #deletedRows}. */
+    public static Refusal afterDeletion(Refusal absent, Digest certified, Digest archived) {
+        return archived.equals(certified)
+                ? new Refusal(
+                        absent.code(),
+                        absent.reason() + ". The archive holds exactly the rows that were certified for deletion")
+                : new Refusal(
+                        Code.UNACCOUNTED,
+                        "its source is gone without a release, and the archive does not hold exactly the rows that were"
+                                + " certified for deletion: it has " + archived.count() + ", and they were "
+                                + certified.count() + ". Keep every row, and put back any file that was removed or"
+                                + " has changed");
+    }
+
+    /**
+     * Why an altered row in the archive may be the only copy of an earlier one; null if not for this cause.
+     *
+     * @param listed the digest of the source's files now
+     */
+    public @Nullable String whyKeepAltered(Digest listed) {
+        return own().findAny().isPresent()
+                        && own().noneMatch(permit ->
+                                permit.basis().source().files().equals(listed))
+                ? "its source has changed since it was certified for deletion"
+                : null;
+    }
+
+    private Stream<Digest> bundled(Digest released) {
+        return state.releases().stream()
+                .filter(release -> release.source().rows().equals(released))
+                .flatMap(release -> Stream.ofNullable(release.certifiedSince()));
     }
 
     private Stream<Permit> own() {
         return permits.stream().filter(permit -> permit.shard() == shard);
-    }
-
-    private boolean sourceHasChanged() {
-        List<Digest> certified =
-                own().map(permit -> permit.basis().source().files()).toList();
-        return !certified.isEmpty() && certified.stream().noneMatch(files -> files.equals(listed));
     }
 }

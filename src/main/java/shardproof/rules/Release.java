@@ -3,6 +3,7 @@ package shardproof.rules;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Shared;
+import shardproof.reconcile.Digest;
 
 /**
  * The permission to delete a source, with all that it rested on.
@@ -14,6 +15,7 @@ import shardproof.common.Shared;
  * @param firstReceipt the statement that {@code receipt} has replaced, if a later request licensed more
  * @param borneOut whether all its files gave its digest when they were last read together; null if only a version
  *     before 0.6.0 has done that
+ * @param certifiedSince from a bundle, the other rows that the shard had when it was last certified after this release
  */
 public record Release(
         Decision.Basis basis,
@@ -22,7 +24,8 @@ public record Release(
         @Nullable Terms terms,
         @Nullable Origin origin,
         @Nullable String firstReceipt,
-        @Nullable Boolean borneOut) {
+        @Nullable Boolean borneOut,
+        @Nullable Digest certifiedSince) {
 
     public Release {
         Objects.requireNonNull(basis);
@@ -32,7 +35,7 @@ public record Release(
 
     public Release(
             Decision.Basis basis, String certificate, String receipt, @Nullable Terms terms, @Nullable Origin origin) {
-        this(basis, certificate, receipt, terms, origin, null, null);
+        this(basis, certificate, receipt, terms, origin, null, null, null);
     }
 
     /** The envelopes as the releasing deployment signed them, and its public key as PEM. */
@@ -55,21 +58,32 @@ public record Release(
     }
 
     public Release withTerms(Terms other) {
-        return new Release(basis, certificate, receipt, other, origin, firstReceipt, borneOut);
+        return new Release(basis, certificate, receipt, other, origin, firstReceipt, borneOut, certifiedSince);
     }
 
     public Release withOrigin(Origin other) {
-        return new Release(basis, certificate, receipt, terms, other, firstReceipt, borneOut);
+        return new Release(basis, certificate, receipt, terms, other, firstReceipt, borneOut, certifiedSince);
     }
 
     /** The same release under a receipt that licenses more. */
     public Release withReceipt(String wider) {
         return new Release(
-                basis, certificate, wider, terms, origin, Objects.requireNonNullElse(firstReceipt, receipt), borneOut);
+                basis,
+                certificate,
+                wider,
+                terms,
+                origin,
+                Objects.requireNonNullElse(firstReceipt, receipt),
+                borneOut,
+                certifiedSince);
     }
 
     public Release withBorneOut(@Nullable Boolean found) {
-        return new Release(basis, certificate, receipt, terms, origin, firstReceipt, found);
+        return new Release(basis, certificate, receipt, terms, origin, firstReceipt, found, certifiedSince);
+    }
+
+    public Release withCertifiedSince(@Nullable Digest rows) {
+        return new Release(basis, certificate, receipt, terms, origin, firstReceipt, borneOut, rows);
     }
 
     /** A release that today's reader makes after {@code last}. One that rests on the same digest knows no more of it. */

@@ -24,8 +24,9 @@ public final class ReleaseOrder {
 
     /** All releases, oldest first; null if nothing shows that either list's rows include the other's. */
     public static @Nullable List<Release> merge(List<Release> kept, List<Release> restored) {
-        List<Release> own =
-                kept.stream().map(release -> completed(release, restored)).toList();
+        List<Release> own = kept.stream()
+                .map(release -> withLaterRows(completed(release, restored), restored))
+                .toList();
         List<Release> added =
                 restored.stream().filter(release -> twin(release, kept) == null).toList();
         if (added.isEmpty() || kept.isEmpty()) {
@@ -66,8 +67,15 @@ public final class ReleaseOrder {
                         kept.terms(),
                         twin.origin(),
                         twin.firstReceipt(),
-                        kept.borneOut())
+                        kept.borneOut(),
+                        kept.certifiedSince())
                 : kept;
+    }
+
+    /** A newer bundle may know of rows that were certified after the release. */
+    private static Release withLaterRows(Release kept, List<Release> restored) {
+        Release twin = twin(kept, restored);
+        return twin == null || twin.certifiedSince() == null ? kept : kept.withCertifiedSince(twin.certifiedSince());
     }
 
     private static boolean includes(List<Release> list, Release other) {

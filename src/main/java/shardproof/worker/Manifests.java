@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import shardproof.job.FileRole;
 import shardproof.manifest.Changes;
@@ -64,14 +65,19 @@ record Manifests(TaskContext context, Scratch scratch) {
         if (!rowsOnly) {
             changes.findArrivals();
         }
-        changes.findLosses(() -> switch (task.scope()) {
+        BooleanSupplier enough = () -> switch (task.scope()) {
             case ARRIVALS -> true;
             case FIRST_FEW -> changes.arrivals().size() + changes.removals().size() >= Changes.MAX_NAMES;
             case FIRST_LOSS ->
                 !changes.removals().isEmpty() || !changes.overwrites().isEmpty();
             case LOSSES -> changes.removals().size() + changes.overwrites().size() >= Changes.MAX_NAMES;
             case EACH_KIND -> !changes.removals().isEmpty();
-        });
+        };
+        if (task.now().stream().allMatch(files -> files.page() != null)) {
+            changes.findLosses(enough);
+        } else {
+            changes.findListedLosses(enough);
+        }
         return new Result.Differences(changes.arrivals(), changes.removals(), changes.overwrites(), changes.compared());
     }
 

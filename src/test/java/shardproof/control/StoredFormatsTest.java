@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,7 @@ import shardproof.api.ShardStatus;
 import shardproof.certificate.Certificate;
 import shardproof.certificate.Envelope;
 import shardproof.certificate.Receipt;
+import shardproof.common.Code;
 import shardproof.common.Json;
 import shardproof.common.Sha256;
 import shardproof.job.Job;
@@ -44,8 +46,10 @@ import shardproof.ledger.Ledger;
 import shardproof.log.local.LocalLog;
 import shardproof.manifest.FileEntry;
 import shardproof.manifest.Manifest;
+import shardproof.reconcile.Digest;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
+import shardproof.rules.Trail;
 import shardproof.workstore.MemoryStore;
 import tools.jackson.databind.JsonNode;
 
@@ -55,11 +59,12 @@ import tools.jackson.databind.JsonNode;
  * be made again. A new format gets its folder from one run with {@code -Dformats.make=true}.
  */
 @ParameterizedClass
-@ValueSource(ints = {1, 2, 3, StoredFormatsTest.NEWEST})
+@ValueSource(ints = {1, 2, 3, 4, StoredFormatsTest.NEWEST})
 class StoredFormatsTest {
-    static final int NEWEST = 4;
+    static final int NEWEST = 5;
 
     private static final String DOUBT = "a file did not answer";
+    private static final Trail.Intact INTACT = new Trail.Intact("root", new Digest(1, 2, 3));
     private static final String INPUT = "s3://example/";
     private static final Job.Source SOURCE = new Job.Source(INPUT + "source/shard={shard}/", "first", 6L);
     private static final Job JOB = new Job(
@@ -219,6 +224,25 @@ class StoredFormatsTest {
         }
     }
 
+    @Test
+    void whatFormat5AddedIsKept(@TempDir Path elsewhere) throws IOException {
+        assumeTrue(format >= 5);
+        Ledger replayed = new Ledger();
+        LocalLog.read(state.resolve("ledger"), replayed);
+        Ledger restored = new Ledger();
+        restored.restore(new ByteArrayInputStream(Files.readAllBytes(kept.resolve("snapshot.json"))));
+
+        assertThat(restored.state("notes").trails())
+                .isEqualTo(replayed.state("notes").trails());
+        assertThat(restored.state("notes").trails().of(2).intact()).isEqualTo(INTACT);
+        try (LocalService service = LocalService.open(elsewhere, store, 2)) {
+            byte[] export = Files.readAllBytes(kept.resolve("export-of-later-wave.json"));
+            Job job = service.call(new Request.Import(export)).job();
+
+            assertThat(Site.code(verify(service, job, false), 0)).isEqualTo(Code.UNACCOUNTED);
+        }
+    }
+
     /** How the newest files came to be. Their keys protect nothing. */
     private void make() throws IOException {
         Path folder = state.toRealPath().resolve("first");
@@ -243,6 +267,12 @@ class StoredFormatsTest {
         }
         try (LocalLog log = LocalLog.open(folder.resolve("ledger"), new Ledger())) {
             log.append(Ledger.encode(new Command.Doubt("notes", DOUBT))).join();
+            log.append(Ledger.encode(new Command.NoteIntact("notes", Map.of(2, INTACT))))
+                    .join();
+            var unrelated = List.of(new Command.Listed("0".repeat(32), 0, 0));
+            var stamp = new Command.Stamp("ann", "2027-01-07T00:00:00Z");
+            log.append(Ledger.encode(new Command.RecordRelease("notes", List.of(), 0, stamp, unrelated)))
+                    .join();
         }
         // With its mark, the copy would count as a backup. So it would with its branch, once another copy has grown.
         Files.delete(folder.resolve("ledger/mark"));
@@ -262,7 +292,22 @@ class StoredFormatsTest {
         try (var out = Files.newOutputStream(kept.resolve("snapshot.json"))) {
             ledger.snapshot(out);
         }
+        makeAnExportOfALaterWave(folder.resolveSibling("second"));
         store.objects.clear();
+    }
+
+    private void makeAnExportOfALaterWave(Path folder) throws IOException {
+        Job job = JOB.withSources(Collections.nCopies(Site.SHARDS, new Job.Source(SOURCE.path(), null, null)));
+        try (LocalService service = LocalService.open(folder, store, 2)) {
+            verify(service, job, true);
+            put(source(0) + ".late", Row.range(0, 4, 4));
+            put(archive(0) + ".late", Row.range(0, 4, 4));
+            verify(service, job, false);
+            service.call(new Request.Check(job, List.of(new Request.Claim(0, null, null)), false));
+            Files.write(
+                    kept.resolve("export-of-later-wave.json"),
+                    service.call(new Request.Export("notes")).bytes());
+        }
     }
 
     private static JsonNode rosters(Ledger ledger) {
@@ -276,9 +321,13 @@ class StoredFormatsTest {
     }
 
     private static JobStatus verify(Api api, boolean release) {
-        long run = api.call(new Request.Verify(JOB, null, List.of(0, 1, 2), false, release))
+        return verify(api, JOB, release);
+    }
+
+    private static JobStatus verify(Api api, Job job, boolean release) {
+        long run = api.call(new Request.Verify(job, null, List.of(0, 1, 2), false, release))
                 .run();
-        Request.Status status = new Request.Status("notes", JOB, null, true);
+        Request.Status status = new Request.Status("notes", job, null, true);
         await(() -> api.call(status).finishedRun() >= run);
         return api.call(status);
     }

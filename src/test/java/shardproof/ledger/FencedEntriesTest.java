@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import shardproof.api.Event;
 import shardproof.common.BadInputException;
 import shardproof.common.Code;
-import shardproof.common.KnownBug;
 import shardproof.common.Refusal;
 import shardproof.job.SideSettings;
 import shardproof.reconcile.Digest;
@@ -156,15 +155,33 @@ class FencedEntriesTest {
     }
 
     @Test
-    @KnownBug("another job's release voids a MISMATCH under a similar key, though no file changed")
     void aReleaseFromAnotherArchiveLeavesAMismatch() {
         test.decide(NAME, 0, MISMATCH);
+        test.decide(NAME, 1, MISMATCH);
         test.submit(job("other", 1, 10));
         test.decide("other", 0, VERIFIED);
+        String id = state().context().id();
+        var unrelated = List.of(new Command.Listed(id, 0, 0), new Command.Listed(id, 1, -1));
 
-        test.apply(new Command.RecordRelease("other", List.of(new Command.Receipted(0, 0, "receipt")), 0, STAMP));
+        test.apply(new Command.RecordRelease(
+                "other", List.of(new Command.Receipted(0, 0, "receipt")), 0, STAMP, unrelated));
 
         assertThat(test.verdict(NAME, 0)).isEqualTo(MISMATCH);
+        assertThat(state().shard(0).reason()).contains("keep it");
+        assertThat(test.verdict(NAME, 1)).isEqualTo(VOID);
+    }
+
+    @Test
+    void anotherJobsMisplacedRowOnlyAddsAdvice() {
+        test.decide(NAME, 0, MISMATCH);
+        test.submit(job("other", 1, 10));
+
+        test.apply(new Command.NoteMisplaced("other", Set.of("1"), STAMP));
+        assertThat(test.verdict(NAME, 0)).isEqualTo(MISMATCH);
+        assertThat(state().shard(0).reason()).contains("keep it");
+
+        test.apply(new Entry(Entry.FENCED, new Command.NoteMisplaced("other", Set.of("2"), STAMP), null, null));
+        assertThat(test.verdict(NAME, 0)).isEqualTo(VOID);
     }
 
     @Test

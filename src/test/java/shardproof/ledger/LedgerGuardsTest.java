@@ -80,6 +80,7 @@ class LedgerGuardsTest {
                         "Raise[job, shards, cause, stamp]",
                         "Decide[job, decisions, stamp, earlierRows]",
                         "CountDeletable[job, counts]",
+                        "NoteIntact[job, listings]",
                         "Confirm[job, generations, reader]",
                         "Reread[job, shard, rows, borneOut]",
                         "Doubt[job, cause]",
@@ -93,9 +94,9 @@ class LedgerGuardsTest {
                         "DiscardParts[]",
                         "DoubtHistory[cause, stamp]",
                         "Misplaced[job, values, stamp]",
-                        "Release[job, shards, otherReleases, stamp]");
+                        "Release[job, shards, otherReleases, stamp, unrelated]");
         assertThat(new String(Ledger.encode(new Command.Remove(NAME)), UTF_8))
-                .isEqualTo("{\"version\":4,\"command\":{\"command\":\"Remove\",\"job\":\"notes\"}}");
+                .isEqualTo("{\"version\":5,\"command\":{\"command\":\"Remove\",\"job\":\"notes\"}}");
     }
 
     @Test
@@ -140,7 +141,7 @@ class LedgerGuardsTest {
                 Ledger.encode(new Command.Import(context(job("old", 2), KEY), Map.of(1, kept("a"), 7, kept("b"))));
 
         ledger.apply(new String(entry, UTF_8)
-                .replace("\"version\":4", "\"version\":2")
+                .replace("\"version\":5", "\"version\":2")
                 .getBytes(UTF_8));
 
         assertThat(ledger.state("old").lastReleases()).containsOnlyKeys(1);

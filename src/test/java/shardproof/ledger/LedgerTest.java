@@ -325,7 +325,7 @@ class LedgerTest {
         observe(OTHER_FILES, FILES, FILES);
         byte[] entry = Ledger.encode(new Command.Decide(NAME, List.of(decision(0, VERIFIED)), STAMP));
         ledger.apply(new String(entry, UTF_8)
-                .replaceFirst("\"version\":4", "\"version\":1")
+                .replaceFirst("\"version\":5", "\"version\":1")
                 .getBytes(UTF_8));
         assertThat(shard(0).verdict()).isEqualTo(VERIFIED);
         assertThat(shard(0).holding()).isNull();
@@ -346,14 +346,14 @@ class LedgerTest {
     @Test
     void aLaterFormatIsRefused() {
         UnaryOperator<byte[]> later = json -> new String(json, UTF_8)
-                .replaceFirst("\"version\":4", "\"version\":5")
+                .replaceFirst("\"version\":5", "\"version\":6")
                 .getBytes(UTF_8);
 
         assertThatThrownBy(() -> ledger.apply(later.apply(ledger.recoveryEntry("cause"))))
                 .isInstanceOf(BadInputException.class)
-                .hasMessageContaining("format 5");
+                .hasMessageContaining("format 6");
         assertThatThrownBy(() -> ledger.restore(new ByteArrayInputStream(later.apply(snapshot(ledger)))))
-                .hasMessageContaining("format 5");
+                .hasMessageContaining("format 6");
     }
 
     private static Job job(List<Job.Source> sources, int cap) {

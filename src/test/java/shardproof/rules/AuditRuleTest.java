@@ -89,6 +89,32 @@ class AuditRuleTest {
     }
 
     @Test
+    void aVerifiedSourceThatHasChangedMayBeGone() {
+        for (ShardState state : List.of(decided(VERIFIED), decided(MISMATCH))) {
+            assertThat(AuditRule.replaced(state.withVerified("root", ROWS), List.of(Trail.NONE), OTHER_FILES)
+                            .code())
+                    .isEqualTo(Code.UNACCOUNTED);
+        }
+    }
+
+    @Test
+    void unlessItIsKnownToHaveEveryFileOfItsLastVerdictOrIsReleased() {
+        ShardState verified = decided(VERIFIED).withVerified("root", ROWS);
+        ShardState mismatched = decided(MISMATCH).withVerified("root", ROWS);
+        List<Trail> grown = List.of(Trail.NONE, Trail.NONE.found(new Trail.Intact("root", OTHER_FILES)));
+
+        assertThat(AuditRule.replaced(verified, List.of(), Samples.FILES)).isNull();
+        assertThat(AuditRule.replaced(verified, List.of(), null)).isNull();
+        assertThat(AuditRule.replaced(mismatched, grown, OTHER_FILES)).isNull();
+        assertThat(AuditRule.replaced(mismatched, grown, Digest.EMPTY)).isNotNull();
+        assertThat(AuditRule.replaced(mismatched.withVerified("next", ROWS), grown, OTHER_FILES))
+                .isNotNull();
+        assertThat(List.of(
+                        decided(MISMATCH), INTACT.withVerified("root", ROWS), NEW.withVerified("root", Digest.EMPTY)))
+                .allMatch(state -> AuditRule.replaced(state, List.of(), OTHER_FILES) == null);
+    }
+
+    @Test
     void theKeptJobAnswersOnlyAJobFileThatSaysNoMore() {
         Job wider = JOB.withColumns(List.of(ID, YEAR, BODY, LATER), List.of());
         List<Job> sayingMore = List.of(

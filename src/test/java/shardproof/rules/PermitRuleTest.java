@@ -2,7 +2,6 @@ package shardproof.rules;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.reconcile.Verdict.MISMATCH;
-import static shardproof.reconcile.Verdict.VERIFIED;
 import static shardproof.rules.Samples.FILES;
 import static shardproof.rules.Samples.JOB;
 import static shardproof.rules.Samples.OTHER_FILES;
@@ -11,6 +10,7 @@ import static shardproof.rules.Samples.ROWS;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import shardproof.common.Code;
+import shardproof.common.Refusal;
 import shardproof.reconcile.Digest;
 
 class PermitRuleTest {
@@ -19,30 +19,58 @@ class PermitRuleTest {
 
     @Test
     void aCertifiedSourceThatHasChangedMayBeGone() {
-        for (ShardState state : List.of(Samples.decided(VERIFIED), Samples.decided(MISMATCH))) {
-            assertThat(rule(0, state, OTHER_FILES).unaccounted().code()).isEqualTo(Code.UNACCOUNTED);
-            assertThat(rule(0, state, OTHER_FILES).whyKeepAltered()).contains("certified");
-        }
+        ShardState state = Samples.decided(MISMATCH);
+
+        assertThat(rule(0, state).whyKeepAltered(OTHER_FILES)).contains("certified");
+        assertThat(rule(0, state).whyKeepAltered(FILES)).isNull();
+        assertThat(rule(1, state).whyKeepAltered(OTHER_FILES)).isNull();
     }
 
     @Test
-    void oneThatIsInPlaceOrWasNeverCertifiedIsNot() {
-        for (PermitRule rule :
-                List.of(rule(0, Samples.decided(MISMATCH), FILES), rule(1, Samples.decided(MISMATCH), OTHER_FILES))) {
-            assertThat(rule.unaccounted()).isNull();
-            assertThat(rule.whyKeepAltered()).isNull();
-        }
-    }
+    void onlyASourceThatIsGoneWithoutAReleaseLeavesItsRowsToTheArchive() {
+        ShardState gone = Samples.pending().withListing(OTHER_FILES, null, 0L);
+        Terms terms = Samples.terms(JOB);
 
-    @Test
-    void aReleaseOrAVerdictOnTodaysFilesAccountsForIt() {
-        var source = new Decision.Source(Samples.EXPORT, List.of(), OTHER_FILES, ROWS, "encoding", 0);
-        var basis = new Decision.Basis("next", "node", 1, ROWS.count(), source, null);
-        ShardState later = Samples.pending().withDecision(Samples.decision(VERIFIED, basis, "next", Decision.READER));
-
-        assertThat(rule(0, later, OTHER_FILES).unaccounted()).isNull();
-        assertThat(rule(0, Samples.released(Samples.release(JOB)), OTHER_FILES).unaccounted())
+        assertThat(rule(0, gone).deletedRows(terms)).isEqualTo(ROWS);
+        assertThat(rule(1, gone).deletedRows(terms)).isNull();
+        assertThat(rule(0, gone.withListing(OTHER_FILES, null, 1L)).deletedRows(terms))
                 .isNull();
+        assertThat(rule(0, gone.withReleases(List.of(Samples.release(JOB)), null))
+                        .deletedRows(terms))
+                .isNull();
+        assertThat(after(gone, null, Digest.EMPTY).deletedRows(terms)).isNull();
+        assertThat(List.of(
+                        terms.withFormerMeanings(!terms.formerMeanings()),
+                        terms.withPlacing(null),
+                        Samples.terms(Samples.years("1", null)),
+                        Samples.terms(Samples.job("notes", List.of("id", "year"), null, 2)),
+                        Terms.of(JOB.withColumns(List.of(Samples.ID), List.of()), terms.slots())))
+                .allMatch(other -> rule(0, gone).deletedRows(other) == null);
+    }
+
+    @Test
+    void anArchiveWithOtherRowsThanThoseIsNoMereAbsence() {
+        var absent = new Refusal(Code.SOURCE_ABSENT, "absent");
+
+        assertThat(PermitRule.afterDeletion(absent, ROWS, ROWS).code()).isEqualTo(Code.SOURCE_ABSENT);
+        assertThat(PermitRule.afterDeletion(absent, ROWS, Digest.EMPTY).code()).isEqualTo(Code.UNACCOUNTED);
+    }
+
+    @Test
+    void aBundleTellsOfLaterRowsUntilAReleaseHasOthers() {
+        Digest more = new Digest(9, 7, 8);
+        Release first = Samples.release(JOB).withCertifiedSince(more);
+        ShardState restored = Samples.released(first);
+        ShardState releasedAgain = restored.withReleases(List.of(first, Samples.release(JOB, more, "second")), null);
+
+        for (ShardState state : List.of(restored, restored.withVerified("root", ROWS))) {
+            assertThat(rule(0, state).lostBeyondRelease(restored).code()).isEqualTo(Code.UNACCOUNTED);
+        }
+        assertThat(rule(0, releasedAgain).certifiedSince(more)).isNull();
+        assertThat(ReleaseOrder.merge(List.of(Samples.release(JOB)), List.of(first)))
+                .containsExactly(first);
+        assertThat(ReleaseOrder.merge(List.of(first), List.of(Samples.release(JOB))))
+                .containsExactly(first);
     }
 
     @Test
@@ -64,10 +92,10 @@ class PermitRuleTest {
 
     private static PermitRule after(ShardState state, Digest releasedThen, Digest certified) {
         var permit = new Permit(0, Samples.basis(certified), "statement", Samples.terms(JOB), releasedThen);
-        return new PermitRule(0, state, List.of(permit), null);
+        return new PermitRule(0, state.withVerified("root", certified), List.of(permit));
     }
 
-    private static PermitRule rule(int shard, ShardState state, Digest listed) {
-        return new PermitRule(shard, state, PERMITS, listed);
+    private static PermitRule rule(int shard, ShardState state) {
+        return new PermitRule(shard, state, PERMITS);
     }
 }

@@ -23,6 +23,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import shardproof.api.Caller;
 import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.UnavailableException;
@@ -73,6 +74,7 @@ public final class ReleaseCheck {
     private final SigningKey key;
     private final Patience patience;
     private final ManifestInspector evidence;
+    private final OtherLists otherLists;
     private final int attempt;
 
     /** The claimed shards that were VERIFIED when the check began. */
@@ -110,15 +112,24 @@ public final class ReleaseCheck {
                 .filter(claim -> isShard(claim) && before.shard(claim.shard()).verdict() == Verdict.VERIFIED)
                 .forEach(claim -> verified.add(claim.shard()));
         evidence = new ManifestInspector(session);
+        otherLists = new OtherLists(session);
+        verified.forEach(shard -> Stream.ofNullable(before.permitRule(shard).lostBeyondRelease(before.shard(shard)))
+                .forEach(refusal -> objections.put(shard, refusal)));
+    }
+
+    /** A check for a run, which no caller has to wait for. */
+    public static CompletableFuture<Reply.Checked> run(
+            Session session, ChangeDetector detector, Request.Check request, String caller) {
+        return run(session, detector, request, Caller.staying(caller));
     }
 
     public static CompletableFuture<Reply.Checked> run(
-            Session session, ChangeDetector detector, Request.Check request, String caller) {
+            Session session, ChangeDetector detector, Request.Check request, Caller caller) {
         if (request.release() && request.certificateOnly()) {
             throw new BadInputException("a check cannot both release and only fetch certificates");
         }
-        Patience patience = new Patience(session);
-        return patience.watch(new ReleaseCheck(session, detector, request, caller, patience, 1).run());
+        Patience patience = new Patience(session, caller);
+        return patience.watch(new ReleaseCheck(session, detector, request, caller.name(), patience, 1).run());
     }
 
     private CompletableFuture<Reply.Checked> run() {
@@ -126,7 +137,11 @@ public final class ReleaseCheck {
         return session.checks
                 .after(compared.thenCompose(trust -> findRemaining())
                         .thenCompose(found -> CompletableFuture.allOf(
-                                inspectManifests(), inspectStorage(), inspectSides(), confirmSources())))
+                                inspectManifests(),
+                                inspectStorage(),
+                                inspectSides(),
+                                confirmSources(),
+                                inspectOtherLists())))
                 .thenCompose(inspected -> {
                     patience.require();
                     return detector.listAndRecord(
@@ -286,6 +301,12 @@ public final class ReleaseCheck {
         return objectIfRefused(verified, copies().secondNames().thenAccept(found -> found.forEach(objections::put)));
     }
 
+    private CompletableFuture<?> inspectOtherLists() {
+        return request.release()
+                ? otherLists.inspect(verified.stream().map(this::standing).toList())
+                : Futures.done();
+    }
+
     private CompletableFuture<?> inspectFolder(ListingSnapshot listing) {
         if (verified.isEmpty()) {
             return Futures.done();
@@ -300,6 +321,7 @@ public final class ReleaseCheck {
                 ArchiveFolder.inspect(session, listing)
                         .thenCompose(folder -> {
                             fuseMount = folder.fuseMount();
+                            otherLists.share(folder.sharing());
                             verified.forEach(shard -> objections.putAll(shard, folder.objections()));
                             return copies().objections(Stream.concat(Stream.of(session.state()), others.stream())
                                     .toList());
@@ -362,7 +384,9 @@ public final class ReleaseCheck {
                         Statements.receipt(session, claim.shard(), now.shard(claim.shard()), claim.liveRows(), stamp))
                 .toList();
         return session.commit(
-                shards, part -> new Command.RecordRelease(session.job.name(), part, otherPermissions, stamp));
+                shards,
+                part -> new Command.RecordRelease(
+                        session.job.name(), part, otherPermissions, stamp, otherLists.unrelatedTo(now, part)));
     }
 
     /** Nothing is recorded for a caller who gets no answer. */

@@ -18,6 +18,8 @@ import shardproof.common.Json;
 import shardproof.common.Sha256;
 import shardproof.job.Job;
 import shardproof.ledger.JobState;
+import shardproof.reconcile.Digest;
+import shardproof.rules.PermitRule;
 import shardproof.rules.Release;
 import shardproof.rules.Terms;
 import shardproof.task.JobContext;
@@ -34,7 +36,10 @@ import tools.jackson.databind.DeserializationFeature;
 @SuppressWarnings("ArrayRecordComponent")
 public record JobExport(int version, JobContext context, byte @Nullable [] map, Map<Integer, List<Release>> releases) {
     /** Format 1 has only each shard's last release, and no envelopes. */
-    private static final int VERSION = 2;
+    private static final int SIGNED = 2;
+
+    /** Written only if a release has {@link Release#certifiedSince}, whose loss an earlier reader would pass. */
+    private static final int VERSION = 3;
 
     private record Header(int version) {}
 
@@ -58,8 +63,9 @@ public record JobExport(int version, JobContext context, byte @Nullable [] map, 
                                                 key.publicKeyPem(),
                                                 key.sign(release.certificate()),
                                                 key.sign(release.receipt()))))
+                                .map(release -> withLaterRows(release, state.permitRule(shard)))
                                 .toList()));
-        return new JobExport(VERSION, state.context(), map, releases);
+        return new JobExport(versionFor(releases), state.context(), map, releases);
     }
 
     public static JobExport parse(byte[] bytes) throws BadEvidenceException {
@@ -114,7 +120,7 @@ public record JobExport(int version, JobContext context, byte @Nullable [] map, 
                                         Objects.requireNonNullElse(origins.apply(shard), Release.Origin.UNSIGNED))
                                 : release)
                         .toList()));
-        return new JobExport(VERSION, context, map, signed);
+        return new JobExport(versionFor(signed), context, map, signed);
     }
 
     /**
@@ -173,6 +179,22 @@ public record JobExport(int version, JobContext context, byte @Nullable [] map, 
         require(
                 terms == null || Certificates.states(certificate, terms),
                 "its terms are not those that its certificate states");
+    }
+
+    /** A later release has the rows that were certified before it. */
+    private static Release withLaterRows(Release release, PermitRule permits) {
+        Digest rows = release.source().rows();
+        boolean last = Objects.requireNonNull(permits.state().release())
+                .source()
+                .rows()
+                .equals(rows);
+        return release.withCertifiedSince(last ? permits.certifiedSince(rows) : null);
+    }
+
+    private static int versionFor(Map<Integer, List<Release>> releases) {
+        return releases.values().stream().flatMap(List::stream).allMatch(release -> release.certifiedSince() == null)
+                ? SIGNED
+                : VERSION;
     }
 
     private static void require(boolean holds, String otherwise) throws BadEvidenceException {

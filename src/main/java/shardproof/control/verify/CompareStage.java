@@ -30,6 +30,7 @@ import shardproof.rules.Bindings;
 import shardproof.rules.Decision;
 import shardproof.rules.EarlierRows;
 import shardproof.rules.Judge;
+import shardproof.rules.PermitRule;
 import shardproof.rules.ReleasedRowsGuard;
 import shardproof.rules.ShardState;
 import shardproof.scan.RowScanner;
@@ -108,13 +109,15 @@ final class CompareStage {
 
     /** Reads the source as it is. */
     private CompletableFuture<ShardComparison> openSource(int shard) {
-        if (session.job.sources().get(shard).path() == null) {
-            throw TaskFailedException.finding(
-                    Code.SOURCE_ABSENT, "the job file gives shard " + shard + " no source path");
-        }
-        Refusal listed = listing.refusalOf(shard);
-        if (listed == null && listing.chunks().get(shard).isEmpty()) {
+        Digest deleted = listing.state().deletedRows(shard);
+        Refusal listed = session.job.sources().get(shard).path() == null
+                ? new Refusal(Code.SOURCE_ABSENT, "the job file gives shard " + shard + " no source path")
+                : listing.refusalOf(shard);
+        if (listed == null && (deleted != null || listing.chunks().get(shard).isEmpty())) {
             listed = sourceFault(shard, ScanStage.Scans.NONE);
+        }
+        if (listed != null && listed.code() == Code.SOURCE_ABSENT && deleted != null) {
+            return refuseDeleted(shard, listed, deleted);
         }
         if (listed != null) {
             throw TaskFailedException.finding(listed.code(), listed.reason());
@@ -122,6 +125,16 @@ final class CompareStage {
         CompletableFuture<ScanStage.Source> source = sides.source(shard);
         return failures.all(List.of(source.thenRun(() -> {}), archive().thenRun(() -> {})))
                 .thenCompose(read -> compare(shard, source.join(), null, true));
+    }
+
+    /** Other jobs take the archive of a certified source for whole unless this job's verdict says otherwise. */
+    private CompletableFuture<ShardComparison> refuseDeleted(int shard, Refusal absent, Digest certified) {
+        return archive()
+                .thenCompose(archived -> sides.compare(shard, ScanStage.Source.NONE, archived))
+                .thenApply(comparison -> {
+                    Refusal refusal = PermitRule.afterDeletion(absent, certified, comparison.archive());
+                    throw TaskFailedException.finding(refusal.code(), refusal.reason());
+                });
     }
 
     /** An archive that is not there is more likely mistyped or not mounted than short of every row. */

@@ -23,7 +23,6 @@ import shardproof.reconcile.Comparison;
 import shardproof.rules.ChainRule;
 import shardproof.rules.Clearance;
 import shardproof.rules.EarlierRows;
-import shardproof.rules.PermitRule;
 import shardproof.rules.Release;
 import shardproof.rules.ReleasedRowsGuard;
 import shardproof.rules.ShardState;
@@ -63,9 +62,7 @@ record Guards(
     private @Nullable String whyKeepAltered(int shard, List<EarlierRows.OtherJob> jobs) {
         JobState job = listing.state();
         String released = EarlierRows.whyKeepAltered(session.job, shard, job.restored(), jobs);
-        return released != null
-                ? released
-                : new PermitRule(shard, job.shard(shard), job.permits(), listing.digest(shard)).whyKeepAltered();
+        return released != null ? released : job.permitRule(shard).whyKeepAltered(listing.digest(shard));
     }
 
     /** Another job on this archive or on a copy of it, unless this source still has every file that it released. */

@@ -24,6 +24,7 @@ import shardproof.control.session.Session;
 import shardproof.control.session.TaskFailedException;
 import shardproof.control.session.TaskFailures;
 import shardproof.ledger.Command;
+import shardproof.ledger.JobState;
 import shardproof.reconcile.Digest;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.Decision;
@@ -38,6 +39,8 @@ import shardproof.task.Result;
 final class Round {
     private static final String KEEP_LATER_ROWS =
             ". An added row may be the only copy from a later release, which a bundle or a backup can lack, so keep it";
+    private static final String CERTIFIED_SINCE =
+            ". It holds exactly those that were certified for deletion since, so keep every row. Export the whole shard again, and verify and release it";
     private static final String NO_FILE_CHANGED =
             "no file has changed, so look for an edit of the job's archive settings";
 
@@ -205,6 +208,13 @@ final class Round {
     }
 
     private CompletableFuture<Judge.Ruling> explainLoss(ShardComparison found, Judge.Ruling ruling) {
+        JobState kept = listing.state().keptAmong(session.ledger.states());
+        Digest certified = kept.permitRule(found.shard())
+                .certifiedSince(found.basis().source().rows());
+        if (found.facts().comparison().archive().equals(certified)) {
+            return CompletableFuture.completedFuture(
+                    new Judge.Ruling(ruling.verdict(), ruling.code(), ruling.reason() + CERTIFIED_SINCE));
+        }
         ReleasedShard released = Objects.requireNonNull(ReleasedShard.of(session, listing, found.shard()));
         return released.changedArchiveFiles(
                         found.basis().source(), found.basis().archiveNode())

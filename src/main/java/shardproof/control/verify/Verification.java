@@ -131,6 +131,8 @@ public final class Verification {
         JobLog.phase(session.job, "listing, for run " + lastRun + " of " + caller);
         List<Integer> owners = new ArrayList<>(scope);
         owners.add(FileRole.ARCHIVE);
+        UnreleasedSources unreleased = afresh ? UnreleasedSources.of(session) : null;
+        owners.addAll(unreleased == null ? List.of() : unreleased.shards());
         long began = session.alarms.ticks();
         CompletableFuture<ListingSnapshot> listed = list(owners);
         scanSourcesMeanwhile();
@@ -145,7 +147,8 @@ public final class Verification {
                             .plan(listing, shards)
                             // Another job may have planned its chunks meanwhile.
                             .thenRun(() -> requireRoom(listing, shards))
-                            .thenCompose(planned -> round.run(shards, listingTicks))
+                            .thenCompose(planned -> unreleased == null ? Futures.done() : unreleased.record(listing))
+                            .thenCompose(recorded -> round.run(shards, listingTicks))
                             .thenCompose(done -> after(round));
                 });
     }
@@ -153,7 +156,10 @@ public final class Verification {
     /** A round that only bears out verdicts, or audits released shards, is never refused. */
     private void requireRoom(ListingSnapshot listing, List<Integer> shards) {
         JobState state = listing.state();
-        if (shards.stream().map(state::shard).allMatch(shard -> shard.standing() != null || shard.sourceIsReleased())) {
+        if (shards.stream()
+                .allMatch(shard -> state.shard(shard).standing() != null
+                        || state.shard(shard).sourceIsReleased()
+                        || state.deletedRows(shard) != null)) {
             return;
         }
         String refusal = new HeapBudget(session.ledger)
@@ -228,9 +234,14 @@ public final class Verification {
         return Futures.done();
     }
 
-    /** The shards that still need a round. */
+    /** The shards that still need a round. A fresh read of the archive is also held against every deleted source. */
     private List<Integer> open(JobState state) {
-        return scope.stream()
+        Stream<Integer> deleted = afresh
+                ? session.job.shards().stream().filter(shard -> state.deletedRows(shard) != null)
+                : Stream.empty();
+        return Stream.concat(scope.stream(), deleted)
+                .distinct()
+                .sorted()
                 .filter(shard -> switch (state.shard(shard).verdict()) {
                     case VERIFIED, MISMATCH -> toReview.contains(shard) && !settled.contains(shard);
                     case REFUSED -> !settled.contains(shard);

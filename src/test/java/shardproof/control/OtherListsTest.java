@@ -1,0 +1,88 @@
+package shardproof.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static shardproof.control.Site.offenders;
+import static shardproof.control.Site.reason;
+import static shardproof.control.Site.verdicts;
+import static shardproof.reconcile.Verdict.MISMATCH;
+import static shardproof.reconcile.Verdict.VERIFIED;
+import static shardproof.reconcile.Verdict.VOID;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import shardproof.api.JobStatus;
+import shardproof.api.Request;
+import shardproof.common.Code;
+
+/** The job {@code other} has a MISMATCH in shard 0, and then {@code notes}, which has the same key, releases. */
+class OtherListsTest extends OnSite {
+    private static final String OTHER = """
+            name: other
+            columns: {workspace: int, id: int, title: string, body: string}
+            key: [workspace, id]
+            shards: {count: 3, column: workspace, rule: modulo}
+            source: {path: 'export/{shard}/'}
+            archive: {path: cold/}
+            """;
+
+    @Test
+    void theListOfAnotherTableStands() throws IOException {
+        site.write("export/0/a", Row.range(6, 1, 2));
+        site.write("cold/a", Row.range(6, 1, 3));
+
+        JobStatus after = afterReleasing(OTHER, 0, 1, 2);
+
+        assertThat(verdicts(after).getFirst()).isEqualTo(MISMATCH);
+        assertThat(offenders(after, 0)).containsExactly("extra 6/3");
+        assertThat(reason(after, 0)).contains("keep it");
+    }
+
+    @Test
+    void aListOfAlteredKeysStandsAndSaysToKeepThem() throws IOException {
+        site.write("export/0/a", Row.altered(0));
+        site.write("cold/a", Row.all(0));
+
+        JobStatus after = afterReleasing(OTHER, 0);
+
+        assertThat(offenders(after, 0)).hasSize(1).allMatch(key -> key.startsWith("altered"));
+        assertThat(verdicts(after).getFirst()).isEqualTo(MISMATCH);
+        assertThat(reason(after, 0)).contains("altered row", "keep it");
+    }
+
+    @Test
+    void aCopyOfOneReleasedFileVoidsIt() throws IOException {
+        site.write("export/0/a", Row.range(6, 1, 2));
+        site.write("cold/a", Row.range(6, 1, 2));
+        site.write("cold/b", Row.all(3));
+
+        assertThat(verdicts(afterReleasing(OTHER, 0)).getFirst()).isEqualTo(VOID);
+        assertThat(Site.code(site.verifyAs(OTHER), 0)).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @Test
+    void soDoesACopyInWhichEveryFileWasRewritten() throws IOException {
+        site.write("export/0/a", Row.range(0, 1, 2));
+        site.write("cold/a", Row.all(0).reversed());
+        site.write("cold/b", Row.all(3).reversed());
+
+        assertThat(verdicts(afterReleasing(OTHER, 0)).getFirst()).isEqualTo(VOID);
+        assertThat(Site.code(site.verifyAs(OTHER), 0)).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @Test
+    void inTheSameArchiveOnlyTheReleaseOfItsOwnShardDoes() throws IOException {
+        site.write("export/0/a", Row.range(0, 1, 2));
+        String job = OTHER.replace("cold/", "'archive/workspace={workspace}/'");
+
+        assertThat(verdicts(afterReleasing(job, 1, 2)).getFirst()).isEqualTo(MISMATCH);
+        assertThat(verdicts(afterReleasing(job, 0)).getFirst()).isEqualTo(VOID);
+    }
+
+    private JobStatus afterReleasing(String other, Integer... shards) throws IOException {
+        assertThat(verdicts(site.verifyAs(other)).getFirst()).isEqualTo(MISMATCH);
+        assertThat(verdicts(site.verifyAs(Site.JOB))).containsOnly(VERIFIED);
+        assertThat(List.of(shards)).allMatch(shard -> site.release(shard, null).refusal() == null);
+        return site.call(new Request.Status("other", null, null, true));
+    }
+}
