@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +23,13 @@ import shardproof.row.Column;
  *
  * @param job the job whose source is to go
  * @param source the settings under which that source was read
+ * @param settled see {@link #isSettled}
  */
-public record ChainRule(Job job, SideSettings source, Clearance earlier) {
+public record ChainRule(Job job, SideSettings source, Clearance earlier, boolean settled) {
+    public ChainRule(Job job, SideSettings source, Clearance earlier) {
+        this(job, source, earlier, false);
+    }
+
     /** What the stores and manifests show of the source and the earlier archive. */
     public enum Finding {
         /** The two folders overlap, or the source has the bytes of one of that archive's files. */
@@ -33,6 +39,24 @@ public record ChainRule(Job job, SideSettings source, Clearance earlier) {
         /** Some of its files are damaged or have left its folder, so they may have been rewritten into this source. */
         VANISHED,
         ELSEWHERE
+    }
+
+    /**
+     * Whether a forgotten job's archive may be missing without stopping this source, as that of a trial is. It may if this
+     * job has one of its two folders, or if a job of that name has been verified anew with those columns.
+     *
+     * @param path the source's pattern
+     * @param namesakes the clearances of the job that has that name now
+     */
+    public static boolean isSettled(Job job, @Nullable String path, Clearance earlier, List<Clearance> namesakes) {
+        return earlier.kind().grounds() == Clearance.Grounds.FORGOTTEN
+                && (hasExport(earlier, path)
+                        || hasArchive(earlier, Locations.topFolder(job.archivePath()))
+                        || namesakes.stream()
+                                .anyMatch(anew -> anew.kind()
+                                        .terms()
+                                        .columns()
+                                        .containsAll(earlier.kind().terms().columns())));
     }
 
     /** Whether the answer depends on the {@link Finding}. It does not for a faithful copy, or for another table. */
@@ -68,7 +92,7 @@ public record ChainRule(Job job, SideSettings source, Clearance earlier) {
      * @param archiveWhole whether that archive's folder still has each file in which the earlier rows were last seen
      */
     public Finding finding(@Nullable String path, boolean sharesFile, boolean archiveWhole) {
-        boolean sameExport = earlier.sources().stream().anyMatch(each -> Objects.equals(each.path(), path));
+        boolean sameExport = hasExport(earlier, path);
         if (sharesFile) {
             // The archive was copied from these files, and is still there.
             return sameExport && archiveWhole ? Finding.ELSEWHERE : Finding.SAME;
@@ -83,18 +107,48 @@ public record ChainRule(Job job, SideSettings source, Clearance earlier) {
         if (!needsFinding() || finding == Finding.ELSEWHERE || (finding != Finding.SAME && !heedsDoubts())) {
             return null;
         }
-        String other = earlier.job().name();
+        return refusal(finding, lostColumn());
+    }
+
+    /**
+     * Why the source may not go unless the earlier archive is whole; null if it may anyhow. The reader shows only that no
+     * <i>file</i> has a column which this job lacks. An archive that was partitioned anew can have it in its folders' names.
+     *
+     * @param path the source's pattern
+     */
+    public @Nullable Refusal ifRewritten(@Nullable String path) {
+        Clearance.Grounds grounds = earlier.kind().grounds();
+        boolean elsewhere = grounds != Clearance.Grounds.VERDICT
+                && fitsArchive()
+                && !hasExport(earlier, path)
+                && !hasArchive(earlier, Locations.topFolder(job.archivePath()));
+        return settled || !sharesColumn(job, source, earlier) || !(isInPlace(path) || elsewhere)
+                ? null
+                : certainColumns(earlier)
+                        .filter(column -> isNeverRequired(comparing(column)))
+                        .findFirst()
+                        .map(column -> refusal(Finding.VANISHED, column.name()))
+                        .orElse(null);
+    }
+
+    /** Whether a source's pattern leads into the earlier archive's folder. Then a lost manifest leaves that doubt too. */
+    public boolean isInPlace(@Nullable String path) {
+        return path != null && hasArchive(earlier, Locations.topFolder(path));
+    }
+
+    private Refusal refusal(Finding finding, @Nullable String column) {
         String doubt = finding == Finding.VANISHED
                 ? "whose archive files have changed, failed a read or left their folder"
                 : "whose manifest is lost";
+        String cure = earlier.kind().grounds() == Clearance.Grounds.FORGOTTEN
+                ? ". If that was only a trial, verify a job of that name and those columns again, on any files, and keep it"
+                : ". If that archive is another, verify the job " + earlier.job().name() + " on its present path";
         return new Refusal(
                 Code.RELEASED_ROWS_AT_RISK,
                 "the source " + (finding == Finding.SAME ? "holds" : "may hold") + " the archive of rows that "
                         + earlier.deed() + (finding == Finding.SAME ? "" : ", and " + doubt) + ". Their column "
-                        + lostColumn() + " is not compared here as it was there; keep these files, or compare it"
-                        + (finding == Finding.SAME
-                                ? ""
-                                : ". If that archive is another, verify the job " + other + " on its present path"));
+                        + column + " is not compared here as it was there; keep these files, or compare it"
+                        + (finding == Finding.SAME ? "" : cure));
     }
 
     /** Whether one file could be read both on a side of {@code job} and as a file of the earlier archive. */
@@ -128,27 +182,66 @@ public record ChainRule(Job job, SideSettings source, Clearance earlier) {
 
     /** The first earlier column whose values could end with this source. */
     private @Nullable String lostColumn() {
-        Map<String, Column> compared = job.columns().stream()
-                .collect(Collectors.toMap(column -> source.nameInFiles(column.name()), column -> column));
         Set<String> inFolders = couldReadArchive() ? folderColumns(earlier) : Set.of();
         List<String> unexplained = unexplained();
         for (Column column : earlier.kind().terms().columns()) {
             List<String> names = namesInArchive(earlier, column);
-            List<Column> here = names.stream()
-                    .filter(compared::containsKey)
-                    .map(compared::get)
-                    .toList();
+            List<Column> here = comparing(column);
             boolean leftOut = !Collections.disjoint(names, source.uncompared());
             boolean retyped = here.stream().anyMatch(own -> !own.typeText().equals(column.typeText()));
-            // Files that lack an optional column read as NULL, whatever their folders say.
-            boolean unread = inFolders.contains(column.name())
-                    && here.stream().allMatch(own -> job.optional().contains(own.name()));
+            boolean unread = inFolders.contains(column.name()) && isNeverRequired(here);
             boolean mayBeRenamed = here.isEmpty() && !unexplained.isEmpty();
             if (leftOut || retyped || unread || mayBeRenamed) {
                 return names.getLast();
             }
         }
         return earlier.kind().exact() || unexplained.isEmpty() ? null : unexplained.getFirst();
+    }
+
+    /** This job's columns that would read an earlier one. One in folders has the folders' name, or else a job's own. */
+    private List<Column> comparing(Column column) {
+        List<String> names = namesInArchive(earlier, column);
+        boolean inFolders = folderColumns(earlier).contains(column.name());
+        return job.columns().stream()
+                .filter(own -> names.contains(source.nameInFiles(own.name()))
+                        || (!readsArchiveColumn(own)
+                                && (readsFolder(own, column) || (inFolders && own.name().equals(column.name())))))
+                .toList();
+    }
+
+    /** Whether the earlier archive has a column in folders {@code name=value} whose name is that of {@code own}. */
+    private boolean readsFolder(Column own, Column column) {
+        Pattern folder = Pattern.compile(Pattern.quote(
+                        "/" + source.nameInFiles(own.name()) + "={" + Locations.placeholder(column.name()))
+                + "(:\\d+)?}/");
+        return earlier.archivePaths().stream().anyMatch(folder.asPredicate());
+    }
+
+    /** Files that lack an optional column read as NULL, whatever their folders say. */
+    private boolean isNeverRequired(List<Column> own) {
+        return job.optional().containsAll(Column.names(own));
+    }
+
+    private boolean readsArchiveColumn(Column own) {
+        return earlier.kind().terms().columns().stream()
+                .anyMatch(column -> namesInArchive(earlier, column).contains(source.nameInFiles(own.name())));
+    }
+
+    /** Whether the earlier archive has every column that this source must have. */
+    private boolean fitsArchive() {
+        return job.columns().stream()
+                .allMatch(own -> job.optional().contains(own.name())
+                        || earlier.kind().terms().columns().stream()
+                                .anyMatch(column -> comparing(column).contains(own)));
+    }
+
+    private static boolean hasExport(Clearance earlier, @Nullable String path) {
+        return earlier.sources().stream().anyMatch(each -> Objects.equals(each.path(), path));
+    }
+
+    private static boolean hasArchive(Clearance earlier, String folder) {
+        return earlier.archivePaths().stream()
+                .anyMatch(archive -> Locations.overlap(folder, Locations.topFolder(archive)));
     }
 
     /** The columns that are left uncompared here, and were not in the earlier archive. */
@@ -160,12 +253,9 @@ public record ChainRule(Job job, SideSettings source, Clearance earlier) {
                 .toList();
     }
 
-    /**
-     * Where nothing is known, only a job that could read that archive's files is stopped. Nobody could end a doubt about a
-     * job that is forgotten.
-     */
+    /** Where nothing is known, only a job that could read that archive's files is stopped. */
     private boolean heedsDoubts() {
-        return earlier.kind().grounds() != Clearance.Grounds.FORGOTTEN && couldReadArchive();
+        return !settled && couldReadArchive();
     }
 
     private boolean couldReadArchive() {

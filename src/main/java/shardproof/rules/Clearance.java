@@ -137,6 +137,23 @@ public record Clearance(Job job, Kind kind, List<Source> sources) {
                         Collectors.mapping(Source::shard, Collectors.toList())));
     }
 
+    /** Whether a release has all rows and columns of these sources' shard that its archive had. Then it stands for them. */
+    public boolean isCoveredBy(Release release) {
+        Terms own = kind.terms();
+        Terms later = release.terms();
+        return later != null
+                && later.columns().containsAll(own.columns())
+                && Objects.equals(later.range(), own.range())
+                && own.placing() != null
+                && own.placing().equals(later.placing());
+    }
+
+    /** The node of the archive in which a shard's released rows were last seen. */
+    public static String lastSeen(ShardState state, Release last) {
+        ShardState.Holding holding = state.holding();
+        return holding != null ? holding.archiveNode() : last.basis().archiveNode();
+    }
+
     /** The archive's path today, and as it was when the sources were cleared. */
     public List<String> archivePaths() {
         return Stream.concat(Stream.of(job.archivePath()), archivePathsThen().stream())
@@ -187,9 +204,7 @@ public record Clearance(Job job, Kind kind, List<Source> sources) {
             if (last == null) {
                 return Stream.empty();
             }
-            ShardState.Holding holding = state.holding();
-            String archive =
-                    holding != null ? holding.archiveNode() : last.basis().archiveNode();
+            String archive = lastSeen(state, last);
             return state.releases().stream()
                     .map(release -> Map.entry(
                             new Kind(

@@ -5,6 +5,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.job.Job;
+import shardproof.job.Layout;
 import shardproof.reconcile.Digest;
 import shardproof.reconcile.Verdict;
 
@@ -46,20 +47,33 @@ public enum ReleasedCopy {
     }
 
     /**
-     * The same for rows that were certified for deletion. Their source may well be absent, which says nothing of the
-     * archive. Then only another shard's refusal can show a bad file, which may hold any shard's rows.
+     * The same for rows that were certified for deletion. Their source may well be absent or have a bad file, which says
+     * nothing of the archive. Then only another shard's refusal can show a bad archive file, which may hold any shard's rows.
      */
-    public static boolean certifiedIsDamaged(List<ShardState> shards, List<Permit> permits) {
+    public static boolean certifiedIsDamaged(Job job, List<ShardState> shards, List<Permit> permits) {
+        Layout layout = new Layout(job);
         boolean badFile = shards.stream()
                 .flatMap(state -> Stream.ofNullable(state.decision()))
-                .flatMap(last -> Stream.ofNullable(last.code()))
-                .anyMatch(Code::isOfAFilesBytes);
+                .anyMatch(last -> hasBadFile(last) && !blamesSource(last, layout));
         return (badFile && !permits.isEmpty())
                 || permits.stream()
                         .filter(permit -> permit.shard() < shards.size())
                         .flatMap(permit ->
                                 Stream.ofNullable(shards.get(permit.shard()).decision()))
-                        .anyMatch(last -> last.verdict() != Verdict.VERIFIED && last.code() != Code.SOURCE_ABSENT);
+                        .anyMatch(last -> last.verdict() != Verdict.VERIFIED && !blamesSource(last, layout));
+    }
+
+    private static boolean hasBadFile(Decision last) {
+        return last.code() != null && last.code().isOfAFilesBytes();
+    }
+
+    /** The ledger keeps a bad file's path only in the reason. One that does not clearly name the source is the archive's. */
+    private static boolean blamesSource(Decision last, Layout layout) {
+        String reason = String.valueOf(last.reason());
+        return last.code() == Code.SOURCE_ABSENT
+                || (hasBadFile(last)
+                        && !reason.contains(layout.archiveRoot())
+                        && layout.sourceRoots().stream().anyMatch(reason::contains));
     }
 
     /**

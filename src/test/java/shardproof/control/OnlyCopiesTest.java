@@ -173,7 +173,6 @@ class OnlyCopiesTest extends OnSite {
     }
 
     @Test
-    @KnownBug("the archive of a forgotten job is not recognised once it is moved and every file is rewritten")
     void evenIfItIsThenCompactedElsewhere() throws IOException {
         clear(Way.CERTIFICATE);
         site.call(new Request.Forget("notes"));
@@ -183,19 +182,44 @@ class OnlyCopiesTest extends OnSite {
     }
 
     @Test
-    void butAForgottenTrialStopsNeitherTheRealJobNorTheOtherDirection() throws IOException {
+    void butAForgottenTrialDoesNotStopTheOtherDirection() throws IOException {
         clear(Way.CERTIFICATE);
         site.call(new Request.Forget("notes"));
         site.write("job.yaml", job("swapped", FAITHFUL, "path: archive/", "path: source/"));
         site.verify();
         assertThat(site.fetch(0).code()).isNull();
-        site.call(new Request.Forget("swapped"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norTheRealJobOnOneOfItsFolders(boolean sameSource) throws IOException {
+        site.verifyAs(job("notes", FAITHFUL, "path: source/, uncompared: [shard]", "path: archive/"));
+        assertThat(site.fetch(0).code()).isNull();
+        site.call(new Request.Forget("notes"));
         site.delete("source");
         site.delete("archive");
-        site.write("export/all", allRows());
-        site.write("cold/all", allRows());
+        String source = sameSource ? "source/" : "export/";
+        String archive = sameSource ? "cold/" : "archive/";
+        site.write(source + "all", allRows());
+        site.write(archive + "all", allRows());
 
-        assertThat(release(lossy("export/"))).isNull();
+        assertThat(release(lossy(source).replace("cold/", archive))).isNull();
+    }
+
+    @Test
+    void aTrialOnOtherFoldersStopsALossyJobOnlyUntilItIsVerifiedAnew() throws IOException {
+        clear(Way.CERTIFICATE);
+        site.call(new Request.Forget("notes"));
+        compact();
+        assertThat(release(lossy("compact/"))).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+        assertThat(release(lossy("compact/").replace("lossy", "notes"))).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+
+        site.call(new Request.Forget("notes"));
+        site.write("sample/all", List.of(Row.of(0, 7)));
+        site.write("sampled/all", List.of(Row.of(0, 7)));
+        site.verifyAs(job("notes", FAITHFUL, "path: sample/", "path: sampled/"));
+
+        assertThat(release(lossy("compact/"))).isNull();
     }
 
     @ParameterizedTest
@@ -321,6 +345,53 @@ class OnlyCopiesTest extends OnSite {
                 .isEqualTo(Code.RELEASED_ROWS_AT_RISK);
         assertThat(release(job("optional", FAITHFUL, "path: archive/", "path: cold/") + "optional: [body]"))
                 .isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"archive", "parted"})
+    void alsoIfItWasMovedThereAfterTheRelease(String folder) throws IOException {
+        site.write("export/all", List.of(Row.of(0, 1).withBody("text")));
+        site.delete("archive");
+        site.write("archive/all", List.of(Row.of(0, 1).withBody("text")));
+        assertThat(release(job("notes", FAITHFUL, "path: export/", "path: archive/")))
+                .isNull();
+        site.write("titles/all", withoutBody(7));
+        site.write("kept/all", withoutBody(7));
+        assertThat(release(job("titles", COLUMNS, "path: titles/", "path: kept/")))
+                .isNull();
+        site.delete("archive");
+        site.write(folder + "/text/all", withoutBody(1));
+        site.write("cold/all", withoutBody(1));
+        String source = "path: '" + folder + "/{*}/'";
+
+        assertThat(release(job("lacking", COLUMNS, source, "path: cold/"))).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+        assertThat(release(job("optional", FAITHFUL, source, "path: cold/") + "optional: [body]"))
+                .isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void certifiedRowsGoWithALaterReleaseThatStillHadTheirFiles(boolean hadThem) throws IOException {
+        String job = job("notes", FAITHFUL, "path: export/", "path: kept/");
+        site.write("export/all", List.of(Row.of(0, 1)));
+        site.write("kept/first", List.of(Row.of(0, 1)));
+        site.verifyAs(job);
+        assertThat(site.fetch(0).code()).isNull();
+        List<Row> later = hadThem ? Row.range(0, 1, 2) : Row.range(0, 2, 3);
+        site.write("export/all", later);
+        site.write("kept/late", hadThem ? List.of(Row.of(0, 2)) : later);
+        if (!hadThem) {
+            site.delete("kept/first");
+        }
+        assertThat(release(job)).isNull();
+        site.delete("export");
+        site.delete("kept");
+        site.write("kept/compacted", later.reversed());
+        assertThat(verdicts(site.verifyAs(job))).containsOnly(VERIFIED);
+        site.write("other/all", List.of(Row.of(1, 7)));
+        site.write("cold/all", List.of(Row.of(1, 7)));
+
+        assertThat(release(lossy("other/"))).isEqualTo(hadThem ? null : Code.RELEASED_ROWS_AT_RISK);
     }
 
     @ParameterizedTest

@@ -146,8 +146,86 @@ class ChainRuleTest {
     }
 
     @Test
-    void aForgottenJobLeavesNoDoubt() {
-        var rule = new ChainRule(WITHOUT_BODY, leaving("body"), cleared(JOB, Clearance.Grounds.FORGOTTEN, "span"));
+    void aFolderColumnIsKnownByTheJobsOwnName() {
+        Clearance earlier = cleared(BODY_IN_FOLDERS, JOB);
+        var swapped = new SideSettings(null, Map.of("body", "year", "year", "body"), List.of(), List.of());
+        Job withoutYear = JOB.withColumns(List.of(ID, BODY), List.of());
+
+        assertThat(lost(JOB, named("body", "text"), earlier)).isNull();
+        assertThat(lost(JOB, swapped, earlier)).isNotNull();
+        assertThat(lost(withoutYear, named("body", "year"), earlier)).isNotNull();
+        assertThat(lost(JOB.withColumns(List.of(ID, YEAR, LATER), List.of()), SideSettings.NONE, earlier))
+                .contains("body");
+        var renamed = new SideSettings(null, Map.of("body", "text"), List.of("note"), List.of());
+        assertThat(lost(JOB, renamed, cleared(JOB, JOB))).contains("body");
+    }
+
+    @Test
+    void orByTheFoldersName() {
+        Job hive = JOB.withArchive("/archive/later={body}/", false, null, SideSettings.NONE);
+        Job migration = JOB.withColumns(List.of(ID, YEAR, LATER), List.of());
+
+        assertThat(lost(migration, SideSettings.NONE, cleared(hive, hive))).isNull();
+        assertThat(lost(migration, named("later", "text"), cleared(hive, hive))).contains("body");
+    }
+
+    @Test
+    void aRewrittenArchiveMayHaveAnyColumnInItsFolders() {
+        Clearance earlier = cleared(JOB, Clearance.Grounds.RELEASE, "span");
+
+        for (String path : List.of("/archive/{*}/", "/parted/{*}/")) {
+            assertThat(ifRewritten(WITHOUT_BODY, path, earlier)).contains("column body", "verify the job notes");
+            assertThat(ifRewritten(JOB.withColumns(JOB.columns(), List.of("body")), path, earlier))
+                    .contains("column body");
+            assertThat(ifRewritten(JOB.withColumns(List.of(ID, YEAR, LATER), List.of("later")), path, earlier))
+                    .contains("column body");
+            assertThat(ifRewritten(JOB, path, earlier)).isNull();
+        }
+    }
+
+    @Test
+    void butOutsideItsFolderOnlyALikelyMigrationIsStopped() {
+        Clearance earlier = cleared(JOB, Clearance.Grounds.PERMIT, "span");
+        Clearance verdict = cleared(JOB, Clearance.Grounds.VERDICT, "span");
+        Job wider = JOB.withColumns(List.of(ID, LATER), List.of());
+
+        assertThat(ifRewritten(wider, "/archive/", earlier)).isNotNull();
+        assertThat(ifRewritten(wider, "/parted/", earlier)).isNull();
+        assertThat(ifRewritten(WITHOUT_BODY, "/archive/", verdict)).isNotNull();
+        assertThat(ifRewritten(WITHOUT_BODY, "/parted/", verdict)).isNull();
+        assertThat(ifRewritten(WITHOUT_BODY, "/source/", earlier)).isNull();
+        assertThat(new ChainRule(WITHOUT_BODY, SideSettings.NONE, earlier).ifRewritten("/next-year/"))
+                .isNull();
+        assertThat(new ChainRule(WITHOUT_BODY, SideSettings.NONE, earlier).isInPlace(null))
+                .isFalse();
+        assertThat(new ChainRule(WITHOUT_BODY, SideSettings.NONE, earlier, true).ifRewritten("/archive/"))
+                .isNull();
+        assertThat(new ChainRule(JOB.withColumns(List.of(ID), List.of()), named("id", "number"), earlier)
+                        .ifRewritten("/archive/"))
+                .isNull();
+    }
+
+    @Test
+    void aForgottenJobLeavesADoubtThatItsFoldersOrItsNameSettle() {
+        Clearance forgotten = cleared(JOB, Clearance.Grounds.FORGOTTEN, "span");
+        Job moving = toCold(WITHOUT_BODY);
+
+        assertThat(new ChainRule(moving, leaving("body"), forgotten).refusal(VANISHED).reason())
+                .contains("only a trial");
+        assertThat(ChainRule.isSettled(moving, "/compact/", forgotten, List.of(cleared(WITHOUT_BODY, WITHOUT_BODY))))
+                .isFalse();
+        assertThat(ChainRule.isSettled(moving, "/compact/", forgotten, List.of(cleared(JOB, JOB))))
+                .isTrue();
+        assertThat(ChainRule.isSettled(moving, "/source/", forgotten, List.of())).isTrue();
+        assertThat(ChainRule.isSettled(WITHOUT_BODY, "/compact/", forgotten, List.of()))
+                .isTrue();
+        assertThat(ChainRule.isSettled(moving, "/source/", cleared(JOB, Clearance.Grounds.PERMIT, "span"), List.of()))
+                .isFalse();
+    }
+
+    @Test
+    void aSettledJobLeavesNoDoubt() {
+        var rule = new ChainRule(WITHOUT_BODY, leaving("body"), cleared(JOB, Clearance.Grounds.FORGOTTEN, "span"), true);
 
         assertThat(rule.refusal(SAME).reason()).contains("forgotten");
         assertThat(rule.refusal(VANISHED)).isNull();
@@ -173,6 +251,15 @@ class ChainRuleTest {
                 job,
                 new Clearance.Kind(grounds, Samples.terms(job), true, SideSettings.NONE),
                 List.of(new Clearance.Source(0, "/source/", "root", pages, List.of("node"), null)));
+    }
+
+    private static String ifRewritten(Job job, String path, Clearance earlier) {
+        var refusal = new ChainRule(toCold(job), SideSettings.NONE, earlier).ifRewritten(path);
+        return refusal == null ? null : refusal.reason();
+    }
+
+    private static Job toCold(Job job) {
+        return job.withArchive("/cold/", false, null, SideSettings.NONE);
     }
 
     private static String lost(Job job, SideSettings source, Clearance earlier) {

@@ -43,6 +43,19 @@ class ClearanceTest {
     }
 
     @Test
+    void aReleaseStandsForCertifiedRowsOnlyOnTheirTerms() {
+        Clearance certified = Clearance.of(JOB, List.of(VERIFIED_ONCE), List.of(OF_ROOT), false).getFirst();
+        var unplaced = new Clearance.Kind(PERMIT, Samples.terms(JOB).withPlacing(null), true, SideSettings.NONE);
+
+        assertThat(certified.isCoveredBy(Samples.release(JOB))).isTrue();
+        assertThat(List.of(WITHOUT_BODY, Samples.years("1", "2"), Samples.mapped("a")))
+                .noneMatch(other -> certified.isCoveredBy(Samples.release(other)));
+        assertThat(certified.isCoveredBy(new Release(Samples.basis(ROWS), "statement", "receipt", null, null)))
+                .isFalse();
+        assertThat(new Clearance(JOB, unplaced, List.of()).isCoveredBy(Samples.release(JOB))).isFalse();
+    }
+
+    @Test
     void aCheckThatNamedNoShardMayHaveBeenOfAny() {
         assertThat(grounds(VERIFIED_ONCE, List.of(), true)).containsExactly(PERMIT);
         assertThat(grounds(VERIFIED_ONCE.withVerified("later", ROWS), List.of(OF_ROOT), true))

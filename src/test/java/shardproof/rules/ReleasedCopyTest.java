@@ -22,19 +22,37 @@ class ReleasedCopyTest {
         ShardState sound = Samples.decided(Verdict.VERIFIED);
         ShardState deleted = sound.withDecision(Decision.refused(1, 1, new Refusal(Code.SOURCE_ABSENT, "a")));
 
-        assertThat(ReleasedCopy.certifiedIsDamaged(List.of(sound, failed), permits))
+        assertThat(ReleasedCopy.certifiedIsDamaged(JOB, List.of(sound, failed), permits))
                 .isTrue();
-        assertThat(ReleasedCopy.certifiedIsDamaged(List.of(failed, sound), permits))
+        assertThat(ReleasedCopy.certifiedIsDamaged(JOB, List.of(failed, sound), permits))
                 .isFalse();
-        assertThat(ReleasedCopy.certifiedIsDamaged(List.of(sound, deleted), permits))
+        assertThat(ReleasedCopy.certifiedIsDamaged(JOB, List.of(sound, deleted), permits))
                 .isFalse();
-        assertThat(ReleasedCopy.certifiedIsDamaged(List.of(failed), permits)).isFalse();
+        assertThat(ReleasedCopy.certifiedIsDamaged(JOB, List.of(failed), permits)).isFalse();
 
         ShardState rotten = sound.withDecision(Decision.refused(0, 1, new Refusal(Code.FILE_DAMAGED, "a")));
-        assertThat(ReleasedCopy.certifiedIsDamaged(List.of(rotten, deleted), permits))
+        assertThat(ReleasedCopy.certifiedIsDamaged(JOB, List.of(rotten, deleted), permits))
                 .isTrue();
-        assertThat(ReleasedCopy.certifiedIsDamaged(List.of(rotten, deleted), List.of()))
+        assertThat(ReleasedCopy.certifiedIsDamaged(JOB, List.of(rotten, deleted), List.of()))
                 .isFalse();
+    }
+
+    @Test
+    void orABadFileOfTheSource() {
+        var permits = List.of(new Permit(0, Samples.basis(Samples.ROWS), "statement", Samples.terms(JOB)));
+        ShardState sound = Samples.decided(Verdict.VERIFIED);
+        ShardState source = refused(Code.FILE_DAMAGED, "/source/1/a: cut short");
+        ShardState both = refused(Code.FILE_DAMAGED, "/source/1/a: cut short; /archive/b: cut short");
+
+        assertThat(ReleasedCopy.certifiedIsDamaged(JOB, List.of(sound, source), permits)).isFalse();
+        assertThat(ReleasedCopy.certifiedIsDamaged(JOB, List.of(source, sound), permits)).isFalse();
+        assertThat(ReleasedCopy.certifiedIsDamaged(JOB, List.of(sound, both), permits)).isTrue();
+        assertThat(ReleasedCopy.certifiedIsDamaged(JOB, List.of(refused(Code.ROW_COUNT, "/source/0/ has too few")), permits))
+                .isTrue();
+    }
+
+    private static ShardState refused(Code code, String reason) {
+        return Samples.pending().withDecision(Decision.refused(0, 1, new Refusal(code, reason)));
     }
 
     @Test

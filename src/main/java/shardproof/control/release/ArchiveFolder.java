@@ -7,7 +7,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -103,12 +107,41 @@ public record ArchiveFolder(
         JobState owner = session.ledger.find(earlier.job().name());
         if (owner != null
                 && (ReleasedCopy.originalIsDamaged(owner.shards(), owner.doubt())
-                        || ReleasedCopy.certifiedIsDamaged(owner.shards(), owner.permits()))) {
+                        || ReleasedCopy.certifiedIsDamaged(owner.job(), owner.shards(), owner.permits()))) {
             return CompletableFuture.completedFuture(false);
         }
-        return session.run(new Task.Remains(
-                        earlier.lastSeen(), folders(earlier), earlier.job().profiles()))
+        return remains(session, earlier, earlier.lastSeen())
+                .thenCompose(whole -> whole || owner == null || earlier.kind().grounds() != Clearance.Grounds.PERMIT
+                        ? CompletableFuture.completedFuture(whole)
+                        : seenWithReleases(session, earlier, owner)
+                                .thenCompose(later -> later.equals(earlier.lastSeen())
+                                        ? CompletableFuture.completedFuture(false)
+                                        : remains(session, earlier, later)));
+    }
+
+    private static CompletableFuture<Boolean> remains(
+            Session session, Clearance earlier, SortedMap<String, List<Integer>> shardsByNode) {
+        return session.run(new Task.Remains(shardsByNode, folders(earlier), earlier.job().profiles()))
                 .thenApply(Result.Recognized::all);
+    }
+
+    /** Like {@link Clearance#lastSeen}, but rows whose files were all still there at a later release go where its rows go. */
+    private static CompletableFuture<SortedMap<String, List<Integer>>> seenWithReleases(
+            Session session, Clearance earlier, JobState owner) {
+        Map<Integer, Release> releases = owner.lastReleases();
+        return Futures.each(earlier.sources(), source -> {
+                    int shard = source.shard();
+                    String node = source.archiveNodes().getFirst();
+                    Release later = releases.get(shard);
+                    if (later == null || !earlier.isCoveredBy(later)) {
+                        return CompletableFuture.completedFuture(Map.entry(node, shard));
+                    }
+                    return session.run(Task.Diff.ofNodes(node, later.basis().archiveNode(), shard, Task.Diff.Scope.FIRST_LOSS))
+                            .thenApply(found -> Map.entry(found.anyLoss() ? node : Clearance.lastSeen(owner.shard(shard), later), shard));
+                })
+                .thenApply(seen -> seen.stream()
+                        .collect(Collectors.groupingBy(
+                                Map.Entry::getKey, TreeMap::new, Collectors.mapping(Map.Entry::getValue, Collectors.toList()))));
     }
 
     static List<String> folders(Clearance earlier) {

@@ -55,10 +55,13 @@ record OnlyCopies(Session session, Map<Integer, Decision.Basis> bases) {
             List<Clearance> all = ArchiveFolder.clearances(job);
             for (Clearance earlier : all) {
                 steps.add(clearedFiles(new ClearedFileRule(session.job, earlier), job));
-                steps.addAll(chains(earlier, all));
+                steps.addAll(chains(earlier, all, List.of()));
             }
         }
-        session.ledger.bequeathed().forEach(earlier -> steps.addAll(chains(earlier, List.of(earlier))));
+        for (Clearance earlier : session.ledger.bequeathed()) {
+            JobState namesake = session.ledger.find(earlier.job().name());
+            steps.addAll(chains(earlier, List.of(earlier), namesake == null ? List.of() : ArchiveFolder.clearances(namesake)));
+        }
         return Futures.each(steps, step -> step).thenApply(refusals -> {
             ListMultimap<Integer, Refusal> found = ArrayListMultimap.create();
             refusals.forEach(byShard -> byShard.forEach(found::put));
@@ -159,8 +162,13 @@ record OnlyCopies(Session session, Map<Integer, Decision.Basis> bases) {
                 : session.run(new Task.Recognize(pages, List.of(), List.of(), archiveNodes(), by, null, List.of()));
     }
 
-    /** One step for the shards of each export. {@code all} are the clearances of the earlier job. */
-    private List<CompletableFuture<Map<Integer, Refusal>>> chains(Clearance earlier, List<Clearance> all) {
+    /**
+     * The steps for the shards of each export.
+     *
+     * @param all the clearances of the earlier job
+     * @param namesakes those of a job that has taken its name since it was forgotten
+     */
+    private List<CompletableFuture<Map<Integer, Refusal>>> chains(Clearance earlier, List<Clearance> all, List<Clearance> namesakes) {
         Map<Export, List<Integer>> byExport = bases.keySet().stream()
                 .collect(Collectors.groupingBy(
                         shard -> new Export(
@@ -170,7 +178,8 @@ record OnlyCopies(Session session, Map<Integer, Decision.Basis> bases) {
                         Collectors.toList()));
         List<CompletableFuture<Map<Integer, Refusal>>> steps = new ArrayList<>();
         byExport.forEach((export, shards) -> {
-            ChainRule rule = new ChainRule(session.job, export.settings(), earlier);
+            boolean settled = ChainRule.isSettled(session.job, export.path(), earlier, namesakes);
+            ChainRule rule = new ChainRule(session.job, export.settings(), earlier, settled);
             if (rule.needsFinding()) {
                 steps.add(overlaps(export.path(), earlier)
                         .thenCompose(same -> same
@@ -179,6 +188,11 @@ record OnlyCopies(Session session, Map<Integer, Decision.Basis> bases) {
                                         findByContent(rule, export.path(), filesOf(shards, rule.knownSources(all))),
                                         () -> completedFuture(ChainRule.Finding.MANIFEST_LOST)))
                         .thenApply(finding -> refuse(shards, rule.refusal(finding))));
+            }
+            Refusal ifRewritten = rule.ifRewritten(export.path());
+            if (ifRewritten != null) {
+                steps.add(ifLost(ArchiveFolder.isWhole(session, earlier), () -> completedFuture(!rule.isInPlace(export.path())))
+                        .thenApply(whole -> refuse(shards, whole ? null : ifRewritten)));
             }
         });
         return steps;
