@@ -3,7 +3,6 @@ package shardproof.rules;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -142,7 +141,8 @@ public record ChainRule(Job job, SideSettings source, Clearance earlier, boolean
                 : "whose manifest is lost";
         String cure = earlier.kind().grounds() == Clearance.Grounds.FORGOTTEN
                 ? ". If that was only a trial, verify a job of that name and those columns again, on any files, and keep it"
-                : ". If that archive is another, verify the job " + earlier.job().name() + " on its present path";
+                : ". If that archive is another, verify the job "
+                        + earlier.job().name() + " on its present path";
         return new Refusal(
                 Code.RELEASED_ROWS_AT_RISK,
                 "the source " + (finding == Finding.SAME ? "holds" : "may hold") + " the archive of rows that "
@@ -205,15 +205,16 @@ public record ChainRule(Job job, SideSettings source, Clearance earlier, boolean
         return job.columns().stream()
                 .filter(own -> names.contains(source.nameInFiles(own.name()))
                         || (!readsArchiveColumn(own)
-                                && (readsFolder(own, column) || (inFolders && own.name().equals(column.name())))))
+                                && (readsFolder(own, column)
+                                        || (inFolders && own.name().equals(column.name())))))
                 .toList();
     }
 
     /** Whether the earlier archive has a column in folders {@code name=value} whose name is that of {@code own}. */
     private boolean readsFolder(Column own, Column column) {
-        Pattern folder = Pattern.compile(Pattern.quote(
-                        "/" + source.nameInFiles(own.name()) + "={" + Locations.placeholder(column.name()))
-                + "(:\\d+)?}/");
+        Pattern folder = Pattern.compile(
+                Pattern.quote("/" + source.nameInFiles(own.name()) + "={" + Locations.placeholder(column.name()))
+                        + "(:\\d+)?}/");
         return earlier.archivePaths().stream().anyMatch(folder.asPredicate());
     }
 

@@ -44,17 +44,18 @@ public final class TwinRule {
      * Compares a local file's time with that of its twin.
      *
      * @param object null if the store gave no time
-     * @param localIsSource false if the local file lies in the archive
+     * @param objectStore whether the store is known to keep its objects itself
      */
-    public static Times compare(LocalVersion file, @Nullable Instant object, boolean localIsSource) {
+    public static Times compare(LocalVersion file, @Nullable Instant object, boolean objectStore) {
         if (object == null || !object.isAfter(Instant.EPOCH)) {
             return Times.TOO_COARSE;
         }
         Instant written = file.modified();
         Duration gap = Duration.between(written, object).abs();
-        // A download is often given its object's time afterwards. So is a file that is unpacked into a served folder.
-        if (file.changedNanos() != file.modifiedNanos() && file.modifiedNanos() % NANOS_PER_MILLI == 0) {
-            return localIsSource && gap.compareTo(SECOND) < 0 ? Times.TOO_COARSE : Times.APART;
+        // A download is often given its object's time afterwards. A file that is unpacked into a served folder looks
+        // the same.
+        if (objectStore && file.changedNanos() != file.modifiedNanos() && file.modifiedNanos() % NANOS_PER_MILLI == 0) {
+            return Times.APART;
         }
         if (written.truncatedTo(ChronoUnit.MILLIS).equals(object.truncatedTo(ChronoUnit.MILLIS))) {
             return Times.SAME_MILLISECOND;

@@ -86,31 +86,37 @@ final class ServedTwins {
 
     private void search(List<Page> archive) throws IOException {
         if (!batch.isEmpty()) {
-            forEach(archive, (_, entries) -> entries.forEach(this::pair));
+            forEach(archive, (_, entries) -> {
+                for (FileEntry entry : entries) {
+                    pair(entry);
+                }
+            });
             batch.clear();
         }
     }
 
     /** Of several source files with its name and content, an archive file is paired with the one in the most similar folder. */
-    private void pair(FileEntry archived) {
+    private void pair(FileEntry archived) throws IOException {
         String key = key(archived);
         String nameAndContent = key.substring(0, key.indexOf('/') + 1);
-        Stream.of(batch.floorEntry(key), batch.ceilingEntry(key))
+        var twin = Stream.of(batch.floorEntry(key), batch.ceilingEntry(key))
                 .filter(Objects::nonNull)
                 .filter(nearest -> nearest.getKey().startsWith(nameAndContent))
                 .max(Comparator.comparingInt(
-                        nearest -> Strings.commonPrefix(nearest.getKey(), key).length()))
-                .ifPresent(nearest -> note(nearest.getValue(), archived.file()));
+                        nearest -> Strings.commonPrefix(nearest.getKey(), key).length()));
+        if (twin.isPresent()) {
+            note(twin.get().getValue(), archived.file());
+        }
     }
 
-    private void note(Original original, StoredFile archived) {
-        boolean localIsSource = Stores.isRemote(archived.path());
-        Twins twins = localIsSource
+    private void note(Original original, StoredFile archived) throws IOException {
+        Twins twins = Stores.isRemote(archived.path())
                 ? new Twins(original.file(), archived, archived.path())
                 : new Twins(archived, original.file(), archived.path());
+        boolean objectStore = context.store.keepsOwnObjects(twins.object().path());
         TwinRule.Times times = LocalVersion.of(twins.local())
                 .map(version ->
-                        TwinRule.compare(version, ObjectTime.of(twins.object()).orElse(null), localIsSource))
+                        TwinRule.compare(version, ObjectTime.of(twins.object()).orElse(null), objectStore))
                 .orElse(TwinRule.Times.TOO_COARSE);
         Map<String, Twins> byFolder = found.computeIfAbsent(original.shard(), _ -> new EnumMap<>(TwinRule.Times.class))
                 .computeIfAbsent(times, _ -> new LinkedHashMap<>());

@@ -38,6 +38,7 @@ class ServedFolderTest extends OnSite {
     private static final Instant WRITTEN = Instant.parse("2026-01-01T00:00:00.123456Z");
 
     private List<Integer> asked = List.of(0);
+    private boolean objectStore;
 
     @Test
     void aNetworkMountShowsTheSameVersions() throws IOException {
@@ -65,8 +66,16 @@ class ServedFolderTest extends OnSite {
     @Test
     void aDownloadThatWasGivenItsObjectsTimesIsACopy() throws IOException {
         setTimes(Instant.parse("2026-01-01T00:00:00.123Z"));
+        objectStore = true;
 
         assertThat(release(BUCKET, timed(time -> time))).isNull();
+    }
+
+    @Test
+    void butFilesThatWereUnpackedIntoAServedFolderAreNot() throws IOException {
+        setTimes(Instant.parse("2026-01-01T00:00:00Z"));
+
+        assertThat(release(BUCKET, timed(time -> time))).isEqualTo(Code.SIDES_OVERLAP);
     }
 
     @ParameterizedTest
@@ -190,7 +199,9 @@ class ServedFolderTest extends OnSite {
     private @Nullable Code release(String top, Versions versions, Path bytes) throws IOException {
         site.write("job.yaml", Site.JOB.replace("archive/workspace={workspace}/", top));
         try (LocalService service = LocalService.open(
-                site.path("state"), new Served(site.store, top, site.path("source"), bytes, versions), 2)) {
+                site.path("state"),
+                new Served(site.store, top, site.path("source"), bytes, versions, objectStore),
+                2)) {
             site.use(service);
             assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
             List<Request.Claim> claims = asked.stream()
@@ -204,7 +215,13 @@ class ServedFolderTest extends OnSite {
     }
 
     /** Shows the files of {@code folder} below {@code top} too, and reads them from {@code bytes}. */
-    private record Served(Store local, String top, Path folder, Path bytes, Versions versions) implements Store {
+    private record Served(Store local, String top, Path folder, Path bytes, Versions versions, boolean objectStore)
+            implements Store {
+        @Override
+        public boolean keepsOwnObjects(String path) {
+            return objectStore;
+        }
+
         @Override
         public Listing listing() {
             return (listed, range, visitor) -> {

@@ -210,13 +210,16 @@ class ChainRuleTest {
         Clearance forgotten = cleared(JOB, Clearance.Grounds.FORGOTTEN, "span");
         Job moving = toCold(WITHOUT_BODY);
 
-        assertThat(new ChainRule(moving, leaving("body"), forgotten).refusal(VANISHED).reason())
+        assertThat(new ChainRule(moving, leaving("body"), forgotten)
+                        .refusal(VANISHED)
+                        .reason())
                 .contains("only a trial");
         assertThat(ChainRule.isSettled(moving, "/compact/", forgotten, List.of(cleared(WITHOUT_BODY, WITHOUT_BODY))))
                 .isFalse();
         assertThat(ChainRule.isSettled(moving, "/compact/", forgotten, List.of(cleared(JOB, JOB))))
                 .isTrue();
-        assertThat(ChainRule.isSettled(moving, "/source/", forgotten, List.of())).isTrue();
+        assertThat(ChainRule.isSettled(moving, "/source/", forgotten, List.of()))
+                .isTrue();
         assertThat(ChainRule.isSettled(WITHOUT_BODY, "/compact/", forgotten, List.of()))
                 .isTrue();
         assertThat(ChainRule.isSettled(moving, "/source/", cleared(JOB, Clearance.Grounds.PERMIT, "span"), List.of()))
@@ -225,7 +228,8 @@ class ChainRuleTest {
 
     @Test
     void aSettledJobLeavesNoDoubt() {
-        var rule = new ChainRule(WITHOUT_BODY, leaving("body"), cleared(JOB, Clearance.Grounds.FORGOTTEN, "span"), true);
+        var rule =
+                new ChainRule(WITHOUT_BODY, leaving("body"), cleared(JOB, Clearance.Grounds.FORGOTTEN, "span"), true);
 
         assertThat(rule.refusal(SAME).reason()).contains("forgotten");
         assertThat(rule.refusal(VANISHED)).isNull();

@@ -44,7 +44,8 @@ class ClearanceTest {
 
     @Test
     void aReleaseStandsForCertifiedRowsOnlyOnTheirTerms() {
-        Clearance certified = Clearance.of(JOB, List.of(VERIFIED_ONCE), List.of(OF_ROOT), false).getFirst();
+        Clearance certified = Clearance.of(JOB, List.of(VERIFIED_ONCE), List.of(OF_ROOT), false)
+                .getFirst();
         var unplaced = new Clearance.Kind(PERMIT, Samples.terms(JOB).withPlacing(null), true, SideSettings.NONE);
 
         assertThat(certified.isCoveredBy(Samples.release(JOB))).isTrue();
@@ -52,7 +53,8 @@ class ClearanceTest {
                 .noneMatch(other -> certified.isCoveredBy(Samples.release(other)));
         assertThat(certified.isCoveredBy(new Release(Samples.basis(ROWS), "statement", "receipt", null, null)))
                 .isFalse();
-        assertThat(new Clearance(JOB, unplaced, List.of()).isCoveredBy(Samples.release(JOB))).isFalse();
+        assertThat(new Clearance(JOB, unplaced, List.of()).isCoveredBy(Samples.release(JOB)))
+                .isFalse();
     }
 
     @Test

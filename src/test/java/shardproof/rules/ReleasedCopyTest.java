@@ -28,7 +28,8 @@ class ReleasedCopyTest {
                 .isFalse();
         assertThat(ReleasedCopy.certifiedIsDamaged(JOB, List.of(sound, deleted), permits))
                 .isFalse();
-        assertThat(ReleasedCopy.certifiedIsDamaged(JOB, List.of(failed), permits)).isFalse();
+        assertThat(ReleasedCopy.certifiedIsDamaged(JOB, List.of(failed), permits))
+                .isFalse();
 
         ShardState rotten = sound.withDecision(Decision.refused(0, 1, new Refusal(Code.FILE_DAMAGED, "a")));
         assertThat(ReleasedCopy.certifiedIsDamaged(JOB, List.of(rotten, deleted), permits))
@@ -44,10 +45,14 @@ class ReleasedCopyTest {
         ShardState source = refused(Code.FILE_DAMAGED, "/source/1/a: cut short");
         ShardState both = refused(Code.FILE_DAMAGED, "/source/1/a: cut short; /archive/b: cut short");
 
-        assertThat(ReleasedCopy.certifiedIsDamaged(JOB, List.of(sound, source), permits)).isFalse();
-        assertThat(ReleasedCopy.certifiedIsDamaged(JOB, List.of(source, sound), permits)).isFalse();
-        assertThat(ReleasedCopy.certifiedIsDamaged(JOB, List.of(sound, both), permits)).isTrue();
-        assertThat(ReleasedCopy.certifiedIsDamaged(JOB, List.of(refused(Code.ROW_COUNT, "/source/0/ has too few")), permits))
+        assertThat(ReleasedCopy.certifiedIsDamaged(JOB, List.of(sound, source), permits))
+                .isFalse();
+        assertThat(ReleasedCopy.certifiedIsDamaged(JOB, List.of(source, sound), permits))
+                .isFalse();
+        assertThat(ReleasedCopy.certifiedIsDamaged(JOB, List.of(sound, both), permits))
+                .isTrue();
+        assertThat(ReleasedCopy.certifiedIsDamaged(
+                        JOB, List.of(refused(Code.ROW_COUNT, "/source/0/ has too few")), permits))
                 .isTrue();
     }
 

@@ -19,7 +19,7 @@ import shardproof.store.local.LocalVersion;
 class TwinRuleTest {
     @ParameterizedTest
     @CsvSource(textBlock = """
-            # written, changed, object's time, source is local
+            # written, changed, object's time, store keeps its objects
             100.1234, 100.1234, 100.123,  true,  SAME_MILLISECOND
             100.1234, 107.5,    100.1234, false, SAME_MILLISECOND
             100,      100,      100,      false, SAME_MILLISECOND
@@ -35,15 +35,17 @@ class TwinRuleTest {
             100.9994, 100.9994, 102,      true,  APART
             100.1234, 100.1234, 0,        true,  TOO_COARSE
             # The file was given its time.
-            100.123,  107.5,    100.123,  false, APART
-            100.123,  107.5,    100.123,  true,  TOO_COARSE
-            100,      107.5,    101,      true,  APART
+            100.123,  107.5,    100.123,  true,  APART
+            100,      107.5,    100,      true,  APART
+            100,      107.5,    100,      false, SAME_MILLISECOND
+            100.1234, 107.5,    100.123,  true,  SAME_MILLISECOND
+            100,      100,      100,      true,  SAME_MILLISECOND
             """)
     void comparesTimes(
-            BigDecimal written, BigDecimal changed, BigDecimal object, boolean localIsSource, TwinRule.Times expected) {
+            BigDecimal written, BigDecimal changed, BigDecimal object, boolean objectStore, TwinRule.Times expected) {
         var file = new LocalVersion(nanos(changed), nanos(written), 1);
 
-        assertThat(TwinRule.compare(file, Instant.EPOCH.plusNanos(nanos(object)), localIsSource))
+        assertThat(TwinRule.compare(file, Instant.EPOCH.plusNanos(nanos(object)), objectStore))
                 .isEqualTo(expected);
     }
 

@@ -6,13 +6,13 @@ import com.google.common.collect.SetMultimap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
@@ -121,7 +121,8 @@ public record ArchiveFolder(
 
     private static CompletableFuture<Boolean> remains(
             Session session, Clearance earlier, SortedMap<String, List<Integer>> shardsByNode) {
-        return session.run(new Task.Remains(shardsByNode, folders(earlier), earlier.job().profiles()))
+        return session.run(new Task.Remains(
+                        shardsByNode, folders(earlier), earlier.job().profiles()))
                 .thenApply(Result.Recognized::all);
     }
 
@@ -136,12 +137,16 @@ public record ArchiveFolder(
                     if (later == null || !earlier.isCoveredBy(later)) {
                         return CompletableFuture.completedFuture(Map.entry(node, shard));
                     }
-                    return session.run(Task.Diff.ofNodes(node, later.basis().archiveNode(), shard, Task.Diff.Scope.FIRST_LOSS))
-                            .thenApply(found -> Map.entry(found.anyLoss() ? node : Clearance.lastSeen(owner.shard(shard), later), shard));
+                    return session.run(Task.Diff.ofNodes(
+                                    node, later.basis().archiveNode(), shard, Task.Diff.Scope.FIRST_LOSS))
+                            .thenApply(found -> Map.entry(
+                                    found.anyLoss() ? node : Clearance.lastSeen(owner.shard(shard), later), shard));
                 })
                 .thenApply(seen -> seen.stream()
                         .collect(Collectors.groupingBy(
-                                Map.Entry::getKey, TreeMap::new, Collectors.mapping(Map.Entry::getValue, Collectors.toList()))));
+                                Map.Entry::getKey,
+                                TreeMap::new,
+                                Collectors.mapping(Map.Entry::getValue, Collectors.toList()))));
     }
 
     static List<String> folders(Clearance earlier) {

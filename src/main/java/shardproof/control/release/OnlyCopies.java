@@ -60,7 +60,8 @@ record OnlyCopies(Session session, Map<Integer, Decision.Basis> bases) {
         }
         for (Clearance earlier : session.ledger.bequeathed()) {
             JobState namesake = session.ledger.find(earlier.job().name());
-            steps.addAll(chains(earlier, List.of(earlier), namesake == null ? List.of() : ArchiveFolder.clearances(namesake)));
+            steps.addAll(chains(
+                    earlier, List.of(earlier), namesake == null ? List.of() : ArchiveFolder.clearances(namesake)));
         }
         return Futures.each(steps, step -> step).thenApply(refusals -> {
             ListMultimap<Integer, Refusal> found = ArrayListMultimap.create();
@@ -168,7 +169,8 @@ record OnlyCopies(Session session, Map<Integer, Decision.Basis> bases) {
      * @param all the clearances of the earlier job
      * @param namesakes those of a job that has taken its name since it was forgotten
      */
-    private List<CompletableFuture<Map<Integer, Refusal>>> chains(Clearance earlier, List<Clearance> all, List<Clearance> namesakes) {
+    private List<CompletableFuture<Map<Integer, Refusal>>> chains(
+            Clearance earlier, List<Clearance> all, List<Clearance> namesakes) {
         Map<Export, List<Integer>> byExport = bases.keySet().stream()
                 .collect(Collectors.groupingBy(
                         shard -> new Export(
@@ -191,7 +193,9 @@ record OnlyCopies(Session session, Map<Integer, Decision.Basis> bases) {
             }
             Refusal ifRewritten = rule.ifRewritten(export.path());
             if (ifRewritten != null) {
-                steps.add(ifLost(ArchiveFolder.isWhole(session, earlier), () -> completedFuture(!rule.isInPlace(export.path())))
+                steps.add(ifLost(
+                                ArchiveFolder.isWhole(session, earlier),
+                                () -> completedFuture(!rule.isInPlace(export.path())))
                         .thenApply(whole -> refuse(shards, whole ? null : ifRewritten)));
             }
         });
