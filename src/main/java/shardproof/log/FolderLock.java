@@ -11,6 +11,8 @@ import shardproof.common.PrivateFiles;
 
 /** Keeps every other process, and every other thread, from writing to a folder. */
 public final class FolderLock implements Closeable {
+    public static final String FILE = "lock";
+
     /** A POSIX lock belongs to the whole process, and falls when any thread closes the file, so threads queue here. */
     private static final Map<Path, Semaphore> TURNS = new ConcurrentHashMap<>();
 
@@ -39,7 +41,7 @@ public final class FolderLock implements Closeable {
         }
         FileChannel file = null;
         try {
-            file = PrivateFiles.open(folder.resolve("lock"));
+            file = PrivateFiles.open(folder.resolve(FILE));
             if (file.tryLock() == null) {
                 onBusy(folder, wait);
                 file.lock();

@@ -61,7 +61,7 @@ public final class FolderMark {
         }
     }
 
-    private static String identity(Path file) throws IOException {
+    static String identity(Path file) throws IOException {
         Map<String, Object> attributes = Files.readAttributes(file, "unix:ino,creationTime");
         return attributes.get("ino") + " " + attributes.get("creationTime") + "\n";
     }

@@ -7,14 +7,14 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import shardproof.common.Json;
 import shardproof.common.PrivateFiles;
-import shardproof.log.raft.Checksummed;
+import shardproof.log.FolderLock;
 
 /**
  * Remembers outside a state folder how far its log has come. A snapshot of the folder's file system keeps the {@link
@@ -23,7 +23,8 @@ import shardproof.log.raft.Checksummed;
  *
  * <p>The length is kept under the name of the log's <i>branch</i>, a random id that moves with the folder. A copy or a
  * rollback begins a new branch, so that its growth says nothing against the folder that it came from. The branch that was
- * last seen at each path is kept too, since a rollback may lead to an earlier one.
+ * last seen at each path is kept too, since a rollback may lead to an earlier one, and so is the fact that a
+ * folder has had a branch, since it may lead to a version that kept none.
  */
 public final class RollbackWitness {
     private static final Logger LOG = LoggerFactory.getLogger(RollbackWitness.class);
@@ -37,13 +38,16 @@ public final class RollbackWitness {
     record Occupant(String owner, String branch) {}
 
     private final Path folder;
-    private final Path witnesses;
+    private final WitnessFolders witnesses;
     private final boolean shortened;
 
     /** Empty in a folder that is new, or comes from an earlier version. */
     private String branch;
 
     private @Nullable Occupant occupant;
+
+    /** The owners under which this very folder, at whatever path, has had a branch. */
+    private List<String> upgraded;
 
     /** Takes its look now. A caller that does not hold the folder's lock loads the log afterwards. */
     public RollbackWitness(Path folder) throws IOException {
@@ -52,10 +56,13 @@ public final class RollbackWitness {
 
     RollbackWitness(Path folder, Path witnesses) throws IOException {
         this.folder = folder;
-        this.witnesses = witnesses;
+        this.witnesses = new WitnessFolders(folder, witnesses);
         // Each witness is read before what it vouches for, since a writer changes them in the other order.
         boolean exists = Files.isDirectory(folder);
-        occupant = exists ? read(place(), Occupant.class).orElse(null) : null;
+        occupant = exists ? this.witnesses.readOwn(place(), Occupant.class).orElse(null) : null;
+        upgraded = Files.exists(folder.resolve(FolderLock.FILE))
+                ? this.witnesses.readAll(origin(), String.class)
+                : List.of();
         branch = exists ? readBranch() : "";
         shortened = isShortened();
     }
@@ -63,6 +70,7 @@ public final class RollbackWitness {
     /** Whether the log of that owner had gone further than it had when this witness took its look. */
     public boolean showsRollback(@Nullable String owner) {
         return shortened
+                || (branch.isEmpty() && owner != null && upgraded.contains(owner))
                 || (occupant != null
                         && occupant.owner().equals(owner)
                         && !occupant.branch().equals(branch));
@@ -74,27 +82,28 @@ public final class RollbackWitness {
      * @param diverged whether the folder is a copy or was rolled back, which the log must have recorded by now
      */
     public void begin(boolean diverged) throws IOException {
-        if (diverged || branch.isEmpty()) {
-            branch = UUID.randomUUID().toString();
-            try {
+        try {
+            if (diverged || branch.isEmpty()) {
+                branch = UUID.randomUUID().toString();
                 PrivateFiles.replace(folder.resolve(BRANCH), branch.getBytes(UTF_8));
-            } catch (IOException e) {
-                throw LedgerFile.cannotWrite(folder, e);
             }
+            witnesses.enlist();
+        } catch (IOException e) {
+            throw LedgerFile.cannotWrite(folder, e);
         }
     }
 
     /** Vouches for all that is committed. Nothing may be appended meanwhile. */
     public void renew(@Nullable String owner) {
         try {
-            // An account without a home folder has a relative path for it.
-            if (owner != null && witnesses.isAbsolute()) {
-                Files.createDirectories(witnesses);
-                PrivateFiles.replace(file(branch), Checksummed.encode(length()));
+            if (owner != null) {
+                witnesses.write(branch, length());
                 var present = new Occupant(owner, branch);
-                if (!present.equals(occupant)) {
-                    PrivateFiles.replace(file(place()), Checksummed.encode(present));
+                if (!present.equals(occupant) && witnesses.write(place(), present)) {
                     occupant = present;
+                }
+                if (!upgraded.contains(owner) && witnesses.write(origin(), owner)) {
+                    upgraded = List.of(owner);
                 }
             }
         } catch (IOException e) {
@@ -104,7 +113,8 @@ public final class RollbackWitness {
 
     private boolean isShortened() {
         try {
-            Optional<Length> seen = read(branch, Length.class);
+            Optional<Length> seen =
+                    witnesses.readAll(branch, Length.class).stream().max(ORDER);
             return seen.isPresent() && ORDER.compare(seen.get(), length()) > 0;
         } catch (IOException e) {
             LOG.debug("The length of {} is unknown", folder, e);
@@ -120,16 +130,6 @@ public final class RollbackWitness {
         }
     }
 
-    private <T> Optional<T> read(String subject, Class<T> type) {
-        Path file = file(subject);
-        try {
-            return Checksummed.decode(file.toString(), Files.readAllBytes(file), type);
-        } catch (IOException e) {
-            LOG.debug("{} has no witness", folder, e);
-            return Optional.empty();
-        }
-    }
-
     private Length length() throws IOException {
         Head head = LedgerFile.readHead(folder);
         return new Length(head.generation(), head.acknowledgedBytes());
@@ -139,8 +139,9 @@ public final class RollbackWitness {
         return folder.toRealPath().toUri().toString();
     }
 
-    private Path file(String subject) {
-        return witnesses.resolve(Json.sha256(subject));
+    /** The lock is never replaced or written, so a move and a snapshot keep its identity, and a copy does not. */
+    private String origin() throws IOException {
+        return "origin " + FolderMark.identity(folder.resolve(FolderLock.FILE));
     }
 
     private static Path stateHome() {

@@ -1,0 +1,136 @@
+package shardproof.log.local;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import shardproof.common.FileTrees;
+import shardproof.common.KnownBug;
+import shardproof.log.ListMachine;
+
+/** A state folder that several accounts use, or that moves between versions. */
+class SharedWitnessTest {
+    private static final String OWNER = "owner";
+
+    @TempDir
+    Path root;
+
+    @Test
+    void theLossOfAnotherAccountsReleaseIsNoticed() throws IOException {
+        Path state = root.resolve("state");
+        command(state, "ana", "verdict");
+        byte[] head = Files.readAllBytes(state.resolve("head"));
+        byte[] list = Files.readAllBytes(state.resolve("witnesses"));
+        command(state, "ben", "release");
+        assertThat(witness(state, "ana").showsRollback(OWNER)).isFalse();
+
+        Files.write(state.resolve("head"), head);
+        Files.write(state.resolve("witnesses"), list);
+
+        assertThat(witness(state, "ana").showsRollback(OWNER)).isTrue();
+    }
+
+    @Test
+    void soIsAReturnToAnEarlierVersionAndPath() throws IOException {
+        Path before = root.resolve("before");
+        Path after = root.resolve("after");
+        // Earlier versions kept no witness and no branch.
+        append(before, "verdict");
+        byte[] head = Files.readAllBytes(before.resolve("head"));
+        Files.move(before, after);
+        command(after, "ana", "release");
+        assertThat(witness(after, "ana").showsRollback(OWNER)).isFalse();
+
+        Files.move(after, before);
+        Files.write(before.resolve("head"), head);
+        Files.delete(before.resolve("branch"));
+
+        assertThat(witness(before, "ana").showsRollback(OWNER)).isTrue();
+    }
+
+    @Test
+    void anAccountThatIsNewToTheStateNoticesItToo() throws IOException {
+        Path state = root.resolve("state");
+        command(state, "ben", "verdict");
+        byte[] head = Files.readAllBytes(state.resolve("head"));
+        command(state, "ben", "release");
+        assertThat(witness(state, "ana").showsRollback(OWNER)).isFalse();
+
+        Files.write(state.resolve("head"), head);
+
+        assertThat(witness(state, "ana").showsRollback(OWNER)).isTrue();
+    }
+
+    @Test
+    void aRollbackThatOneAccountHasRecordedIsNoneToTheOther() throws IOException {
+        Path state = root.resolve("state");
+        command(state, "ana", "verdict");
+        RollbackWitness bens = witness(state, "ben");
+        bens.begin(true);
+        bens.renew(OWNER);
+
+        assertThat(witness(state, "ana").showsRollback(OWNER)).isFalse();
+    }
+
+    @Test
+    void aTrialOfTheUpgradeOnACopyLeavesTheOriginalAlone() throws IOException {
+        Path state = root.resolve("state");
+        append(state, "verdict");
+        Path trial = Files.createDirectory(root.resolve("trial"));
+        for (String name : state.toFile().list()) {
+            Files.copy(state.resolve(name), trial.resolve(name));
+        }
+
+        command(trial, "ana", "release");
+
+        assertThat(witness(state, "ana").showsRollback(OWNER)).isFalse();
+    }
+
+    @Test
+    void aFolderOfWitnessesThatHasGoneIsNotMadeAgain() throws IOException {
+        Path state = root.resolve("state");
+        command(state, "ana", "verdict");
+        FileTrees.deleteIfExists(root.resolve("home-of-ana"));
+
+        command(state, "ben", "release");
+
+        assertThat(root.resolve("home-of-ana")).doesNotExist();
+    }
+
+    @Test
+    @KnownBug("the witness misses a rollback whose lost commands were all run where its folder is out of reach")
+    void theLossOfAReleaseFromAnotherContainerIsNoticed() throws IOException {
+        Path state = root.resolve("state");
+        command(state, "ana", "verdict");
+        byte[] head = Files.readAllBytes(state.resolve("head"));
+        byte[] list = Files.readAllBytes(state.resolve("witnesses"));
+        Path unmounted = Files.move(root.resolve("home-of-ana"), root.resolve("unmounted"));
+        command(state, "ben", "release");
+        Files.move(unmounted, root.resolve("home-of-ana"));
+
+        Files.write(state.resolve("head"), head);
+        Files.write(state.resolve("witnesses"), list);
+
+        assertThat(witness(state, "ana").showsRollback(OWNER)).isTrue();
+    }
+
+    private void command(Path state, String account, String entry) throws IOException {
+        append(state, entry);
+        RollbackWitness witness = witness(state, account);
+        witness.begin(false);
+        witness.renew(OWNER);
+    }
+
+    private RollbackWitness witness(Path state, String account) throws IOException {
+        return new RollbackWitness(state, root.resolve("home-of-" + account));
+    }
+
+    private static void append(Path state, String entry) throws IOException {
+        try (var log = LocalLog.open(state, new ListMachine())) {
+            log.append(ListMachine.entry(entry)).join();
+        }
+    }
+}
