@@ -30,6 +30,8 @@ Old files must go, and a listing is not of one moment: it can miss both a new fi
 order, five seconds after the successor was seen, and a reader fetches the highest file that it listed. If that is still there, no higher
 one has been deleted under the listing. Files of 0.3.0 to 0.5.0 are merged in, and pruned like the others.
 
+After a wipe, late writes could rebuild an old state of the folder. So a complete mark names an [anchor](bugs/late-marks-of-two-nodes.md), which no late write can bring back.
+
 ## One store
 
 Equal `--work` options are not enough, since a mount can be missing. An id in the store and the ledger was weighed, but a wipe must stay legal,
@@ -44,7 +46,6 @@ only while it has seen a majority's names in its own store. The name also carrie
 - **An old majority that reaches neither the store nor a recovered node** (K14). It sees what a sound majority sees in a partition with the store down, and must answer
   reads there. A lease from the store would silence both. It can record nothing, since that needs a mark, and a recovery now needs `--lost` for each of its nodes.
 - **A replaced machine with the same credential** is the same node to everyone. Peers reach it only through its host name.
-- **Old writes of several nodes that all land after a wipe** leave the store as a restored backup would. [One such write](bugs/late-mark-after-wipe.md) does no harm.
 - **A mount that goes away under a running leader** is noticed within five seconds.
 
 ## The silences that stay
@@ -57,15 +58,19 @@ before it was settled. If they show it then, B can lose its disk, be admitted by
 
 **K31, if a mark is ahead of B and C.** A has reported an entry that only A still holds. Any answer would lack it.
 
-**K31, if A's mark was deleted.** Suppose that B and C could write any files which let them open without it. Those writes, or the store client's repeats of them, may land at any later time. So let A return,
-lead, and report a void with B while C is cut off. Let the marks be deleted again, the old writes land, and B's disk go back. B and C now see byte for byte what they saw the first time, and open without the void.
+**K31, if A's mark was deleted.** Let B and C start after the deletion. In a second history A had reported a void with B while C was cut off, and B's disk then went back. Only A's mark told the two apart, so B and C see
+the same bytes in both, and must wait.
+
+If B and C still run when the marks are deleted, they know more. Their own new marks are no substitute, since nothing in those says that A's was missing, and A may lead again later (`STAND_IN`). With anchors a cure looks possible:
+the leader could write a mark on A's behalf, for an entry that it commits after its new anchor. That is a new way to be admitted, for the sake of availability alone, and it is neither modelled nor built.
 
 | Variant, with three nodes and one entry | States | Result |
 |---|---|---|
 | `INHERIT`: a new leader shows what was reported; two terms, and three | 3.4 and 54 million | Holds |
 | `SHOWS_ANY`: it shows whatever a majority holds | 7.9 million | Fails |
-| `WIPE`: the marks are deleted, one old write lands, and the other nodes mark what they hold | 52 million | Holds |
+| `WIPE`: the marks are deleted, old writes land of which one needs no anchor, and the other nodes mark what they hold | 52 million | Holds |
 | `OLD_MARK`: they write their old marks again | 17 million | Fails |
+| `NO_ANCHOR`: every old write counts | 12 million | Fails |
 | `STAND_IN`: the running nodes' new marks suffice | 17 million | Fails |
 
 In each silence the caller is told the cause and the cure, which `SilenceCauseTest` and `MajorityTest` check. A store that retried for minutes once hid that cause, so a write that takes over three seconds is named too.

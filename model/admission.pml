@@ -17,7 +17,8 @@
  *   STRAY          the last node has a work store of its own
  *   ALL_BACK       every disk loses its last entry at once. From then on, only the marks must be honoured.
  *   INHERIT        a new leader shows its log without a mark of its own, if an earlier leader has reported all of it
- *   WIPE           the marks are deleted while one write may be on its way, and each node then marks what it holds
+ *   WIPE           the marks are deleted, and each node then marks what it holds. Old writes of every node may land
+ *                  afterwards. They name anchors that are gone, but one may be of a version that wrote no anchors.
  *
  * Each of these must fail:
  *   NO_FENCE       a node trusts its disk
@@ -38,6 +39,7 @@
  *   TRUSTS_STORE   with STRAY: a node relies on its mark without having seen that a majority shares its store
  *   UNREAD_ABSENT  with ALL_BACK: marks that cannot be read count as absent
  *   SHOWS_ANY      with INHERIT: it shows whatever a majority holds
+ *   NO_ANCHOR      with WIPE: a mark counts without its anchor, or the anchor's write may land again too
  *   STAND_IN       with WIPE: the running nodes' new marks stand in for that of an absent node
  *   OLD_MARK       with WIPE: a node writes again the mark that it had
  */
@@ -85,7 +87,7 @@ byte markTerm, markLast;
 /* One more than the position in a write that has timed out, or 0. */
 byte inFlight;
 
-/* Whether the wipe has come, and a write from before it; and the nodes that have had no mark since. */
+/* Whether the wipe has come, and a write that needs no anchor; and the nodes that have had no complete mark since. */
 bool wiped, landed;
 byte unmarked;
 
@@ -321,6 +323,13 @@ inline commit(i) {
 #define REWRITTEN POSITION(log[me])
 #endif
 
+/* An old mark, whether it lands late or its node has not yet noticed the wipe, adds nothing to markLast at worst. */
+#ifdef NO_ANCHOR
+#define OLD_WRITE_COUNTS true
+#else
+#define OLD_WRITE_COUNTS (!landed)
+#endif
+
 #ifdef STAND_IN
 #define ALL_MARKED (!(unmarked & polled))
 #else
@@ -387,7 +396,7 @@ end:
   :: d_step { me == 0 && !wiped -> wiped = true; markLast = 0; unmarked = BIT(N) - 1; endPoll() }
   :: d_step { unmarked & BIT(me) && poller == NOBODY && IS_SOUND(me) ->
        unmarked = unmarked & ~BIT(me); markLast = MAX(markLast, REWRITTEN) }
-  :: d_step { unmarked & BIT(me) && poller == NOBODY && !landed -> unmarked = unmarked & ~BIT(me); landed = true }
+  :: d_step { unmarked & BIT(me) && poller == NOBODY && OLD_WRITE_COUNTS -> unmarked = unmarked & ~BIT(me); landed = true }
 #endif
 
 #ifdef LATE

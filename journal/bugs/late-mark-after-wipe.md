@@ -8,7 +8,7 @@
 
 **Fix.** A node that notices a wipe counts its mark as incomplete until it covers all that the node held at that time. The model then holds with one late write.
 
-**What stays.** Late writes of two nodes, both across the same wipe, are the same as marks that were restored from a backup. A node also takes up to five seconds to notice a wipe, and an election within them can make it write its old mark.
+**What stayed.** Late writes of two nodes still misled, and so did one beside an election before the wipe was noticed. [Anchors](late-marks-of-two-nodes.md) close both.
 
 **Cost.** After a wipe, a node whose last entry is not known to be committed has no complete mark until there is a leader.
 

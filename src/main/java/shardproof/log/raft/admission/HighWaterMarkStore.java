@@ -298,9 +298,11 @@ public final class HighWaterMarkStore implements AutoCloseable {
         sinceReading.reset().start();
         Mark expected = storedMark();
         boolean announced = sharing.isAnnounced();
+        Optional<String> anchor = files.anchor();
         try {
             MarkFiles.Found found = files.read();
             if ((expected != null && !found.marks().of(name).covers(expected))
+                    || !anchor.map(found.anchors()::contains).orElse(true)
                     || (announced && !found.presences().contains(sharing.own()))) {
                 rewrite();
             }
@@ -319,7 +321,7 @@ public final class HighWaterMarkStore implements AutoCloseable {
         }
         try {
             sharing.tidy(earlier.presences());
-            if (earlier.of(name).size() > 1) {
+            if (files.hasSurplus(earlier)) {
                 Thread.sleep(READ_GAP);
                 files.prune(earlier, files.read());
             }
@@ -339,10 +341,11 @@ public final class HighWaterMarkStore implements AutoCloseable {
     }
 
     /**
-     * The work store was wiped, or has gone back in time. An old write of another node may still land, and pass for its
-     * latest mark. So this one is incomplete until it is raised to all that this node now holds.
+     * The work store was wiped, or has gone back in time. An old write of an earlier version, which needs no anchor, may
+     * still land, and pass for another node's latest mark. So this one is incomplete until it is raised to all that this node now holds.
      */
     private synchronized void rewrite() {
+        files.forgetAnchor();
         stored = Mark.NONE;
         if (wanted != null) {
             seenTerm = Math.max(seenTerm, Objects.requireNonNullElse(wanted.term(), 0L));

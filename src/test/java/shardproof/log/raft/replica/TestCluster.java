@@ -303,7 +303,7 @@ public final class TestCluster implements AutoCloseable {
             if (method.getName().equals("read") && readsHeld.contains(node)) {
                 throw new IOException("the test holds this read back");
             }
-            if (method.getName().equals("write") && writesHeld.contains(node)) {
+            if (method.getName().startsWith("write") && writesHeld.contains(node)) {
                 throw new IOException("the test holds this write back");
             }
             try {
