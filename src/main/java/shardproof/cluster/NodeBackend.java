@@ -20,6 +20,7 @@ import shardproof.api.Api;
 import shardproof.api.Service;
 import shardproof.cluster.access.RecordedRevocations;
 import shardproof.cluster.access.RevocationList;
+import shardproof.cluster.access.RevocationNotices;
 import shardproof.cluster.access.Token;
 import shardproof.cluster.http.Backend;
 import shardproof.cluster.http.ControlTransport;
@@ -32,6 +33,7 @@ import shardproof.log.raft.replica.LeadershipListener;
 import shardproof.log.raft.replica.ReplicaHealth;
 import shardproof.log.raft.replica.ReplicatedLog;
 import shardproof.store.Store;
+import shardproof.workstore.EvidenceStore;
 
 /**
  * What a control node answers with: its own service while it leads, and otherwise a client of the leader. A leader that
@@ -50,6 +52,7 @@ final class NodeBackend implements LeadershipListener, Backend, Closeable {
     volatile @Nullable ReplicatedLog replica;
     private final RevocationList revoked;
     private final RecordedRevocations recorded;
+    final RevocationNotices notices;
     private final Thread revocations =
             Thread.ofPlatform().name("revocations").daemon().unstarted(this::watchRevocations);
     private volatile @Nullable LeaderService service;
@@ -70,6 +73,9 @@ final class NodeBackend implements LeadershipListener, Backend, Closeable {
                 .maximumSize(MAX_LEADER_CLIENTS)
                 .build(CacheLoader.from(caller -> ClusterClient.toLeader(
                         String.join(",", servers()), new ControlTransport(config.credential(), caller))));
+        String markFolder = new EvidenceStore(store, config.work()).markFolder();
+        notices = new RevocationNotices(
+                store, markFolder + "revoked-" + config.credential().clusterId() + "/", revoked);
         revocations.start();
     }
 
@@ -89,6 +95,7 @@ final class NodeBackend implements LeadershipListener, Backend, Closeable {
     @Override
     public void close() {
         revocations.interrupt();
+        notices.close();
     }
 
     @Override
@@ -143,9 +150,14 @@ final class NodeBackend implements LeadershipListener, Backend, Closeable {
         try {
             while (true) {
                 Thread.sleep(REVOCATION_POLL);
+                ReplicatedLog running = replica;
+                boolean caughtUp = running != null && running.hasAppliedItsPast();
                 Set<String> names = ledger.revoked();
                 revoked.add(names);
                 recorded.add(names);
+                if (caughtUp) {
+                    notices.follow(names);
+                }
                 serveOrRecordRevocations();
             }
         } catch (InterruptedException closed) {

@@ -37,7 +37,7 @@ public final class Authenticator {
 
     /** Empty unless this cluster's authority signed the token, and its name is not revoked. Throws if that cannot be known. */
     public Optional<Token> admit(String secret) {
-        Set<String> refused = revoked.names();
+        Set<String> refused = revoked.refused();
         if (revoked.isUnreadable()) {
             throw new UnavailableException("this node cannot read its list of revoked credentials");
         }
@@ -74,7 +74,7 @@ public final class Authenticator {
     }
 
     private void requireNotRevoked(X500Principal peer) throws CertificateException {
-        if (revoked.names().stream().anyMatch(name -> peer.getName().equals("CN=" + name))) {
+        if (revoked.refused().stream().anyMatch(name -> peer.getName().equals("CN=" + name))) {
             throw new CertificateException(peer + " is revoked");
         }
     }

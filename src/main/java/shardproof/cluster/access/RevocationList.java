@@ -22,6 +22,7 @@ public final class RevocationList {
     private final Credential control;
     private final Path file;
     private Set<String> names = Set.of();
+    private Set<String> suspects = Set.of();
     private long readAtNanos = System.nanoTime();
     private @Nullable String problem;
     private boolean unreadable;
@@ -45,8 +46,20 @@ public final class RevocationList {
         return names;
     }
 
+    /** The {@link #names}, and those that are only suspected. */
+    synchronized Set<String> refused() {
+        return Sets.union(names(), suspects);
+    }
+
     public boolean contains(String name) {
-        return names().contains(name);
+        return refused().contains(name);
+    }
+
+    /** Refuses these names too, in place of the earlier suspects. */
+    synchronized void suspect(Set<String> latest, String source) {
+        Sets.difference(latest, Sets.union(names, suspects))
+                .forEach(name -> LOG.info("The credential {} is revoked, according to {}", name, source));
+        suspects = Set.copyOf(latest);
     }
 
     /** Adds names that are known from elsewhere, such as the ledger. */

@@ -103,6 +103,15 @@ public final class ReplicatedLog implements AutoCloseable {
         return replica != null && replica.ratis().isRejoining();
     }
 
+    /** Whether the machine has been given every entry that was reported before this node started. */
+    public boolean hasAppliedItsPast() {
+        Replica replica = supervisor.replica();
+        return replica != null
+                && replica.floor()
+                        .filter(floor -> replica.ratis().applied().reaches(floor.last()))
+                        .isPresent();
+    }
+
     /** Where each node's log is reached now, as {@code host:port} by name. */
     public Map<String, String> addresses() {
         return peers.addresses();

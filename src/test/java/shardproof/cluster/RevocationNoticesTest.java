@@ -25,19 +25,52 @@ import shardproof.cluster.access.Authority;
 import shardproof.cluster.access.Credential;
 import shardproof.cluster.access.RecordedRevocations;
 import shardproof.cluster.http.Routes;
+import shardproof.common.FileTrees;
 import shardproof.common.KnownBug;
 import shardproof.common.Ports;
 
 /** Three control nodes in this process. The time limit only turns a hang into a failure. */
 @Tag("slow")
 @Timeout(300)
-class OpenRevocationTest {
+class RevocationNoticesTest {
     @TempDir
     Path root;
 
     @Test
-    @KnownBug("a control node that has lost its folder and has an outdated list accepts a revoked node")
     void aNodeThatHasNotCaughtUpAcceptsNoRevokedOne() throws IOException, InterruptedException {
+        revokeAndRestoreAnOldList();
+
+        assertThat(askAloneAsTheRevokedNode()).isEqualTo(HTTP_UNAUTHORIZED);
+    }
+
+    @Test
+    @KnownBug(
+            "a control node accepts a revoked node if its folder, its list and the work store all lack the revocation")
+    void norDoesOneWhoseWorkStoreWasWipedToo() throws IOException, InterruptedException {
+        revokeAndRestoreAnOldList();
+        FileTrees.deleteIfExists(notice("c"));
+
+        assertThat(askAloneAsTheRevokedNode()).isNotEqualTo(HTTP_OK);
+    }
+
+    @Test
+    void aNoticeThatTheLedgerDoesNotBearOutRevokesNobody() throws IOException, InterruptedException {
+        List<Member> members = Member.parseAll("a=127.0.0.1:" + Ports.take(2));
+        credentials().complete(members);
+        Path forged = notice(credentials().of(Role.READER).token().name());
+        Files.createDirectories(forged.getParent());
+        Files.createFile(forged);
+
+        try (var _ = start(members.getFirst(), members, root.resolve("a"))) {
+            while (ask(members.getFirst(), Routes.NODE, credentials().of(Role.READER)) != HTTP_OK) {
+                Thread.sleep(50);
+            }
+        }
+
+        assertThat(new RecordedRevocations(root.resolve("a")).names()).isEmpty();
+    }
+
+    private void revokeAndRestoreAnOldList() throws IOException, InterruptedException {
         List<Member> members = onFreePorts();
         credentials().complete(members);
         Path list = credentials().of(members.getFirst()).folder().resolve("revoked");
@@ -53,20 +86,29 @@ class OpenRevocationTest {
                 }
             }
             Authority.open(credentials().folder()).revoke("c");
-            while (new RecordedRevocations(root.resolve("a")).names().isEmpty()) {
+            while (Files.notExists(notice("c"))) {
                 Thread.sleep(50);
             }
         }
         Files.write(list, outdated);
+    }
 
-        // It runs alone, so it cannot catch up.
+    /** The node runs alone on a new disk, so it cannot catch up. */
+    private int askAloneAsTheRevokedNode() throws IOException, InterruptedException {
         List<Member> again = onFreePorts();
         try (var _ = start(again.getFirst(), again, root.resolve("new-disk"))) {
             int status = ask(again.getFirst(), Routes.NODE, credentials().of(again.getLast()));
 
             checkState(List.of(HTTP_OK, HTTP_UNAUTHORIZED, HTTP_UNAVAILABLE).contains(status), status);
-            assertThat(status).isNotEqualTo(HTTP_OK);
+            checkState(ask(again.getFirst(), Routes.NODE, credentials().of(again.get(1))) == HTTP_OK);
+            return status;
         }
+    }
+
+    private Path notice(String name) {
+        return root.resolve("work/evidence/witness/revoked-"
+                        + credentials().of(Role.READER).clusterId())
+                .resolve(name);
     }
 
     private static int ask(Member node, String path, Credential caller) throws IOException, InterruptedException {
