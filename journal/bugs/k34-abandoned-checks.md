@@ -8,6 +8,6 @@
 
 **Fix.** It gives up after 20 s without any worker, which is before a command does, and then records nothing.
 
-**Cost.** The releasing step of `verify --release` ends too after 20 s without workers. A caller who leaves while workers run may still be recorded, as after any lost reply.
+**Cost.** The releasing step of `verify --release` ends too after 20 s without workers. A caller who leaves while workers run is [another bug](killed-caller-is-recorded.md).
 
 **Test.** `GateFaultsTest#norAClusterWithoutWorkers`

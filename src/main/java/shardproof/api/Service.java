@@ -7,8 +7,11 @@ public interface Service {
     /**
      * Never blocks. The future fails with {@code BadInputException}, {@link UnavailableException} or {@code
      * NotLeaderException}, perhaps inside a {@code CompletionException}.
-     *
-     * @param caller the credential's name, for the history
      */
-    <R> CompletableFuture<R> handle(String caller, Request<R> request);
+    <R> CompletableFuture<R> handle(Caller caller, Request<R> request);
+
+    /** The same for a caller that stays. */
+    default <R> CompletableFuture<R> handle(String caller, Request<R> request) {
+        return handle(Caller.staying(caller), request);
+    }
 }

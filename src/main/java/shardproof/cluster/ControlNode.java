@@ -106,9 +106,10 @@ public final class ControlNode implements Closeable {
         parts.register(store::close);
         var authenticator = new Authenticator(credential);
         String markFolder = new EvidenceStore(store, config.work()).markFolder();
-        WorkStoreCheck.requireWritable(store, markFolder + name + ".started");
         NodeBackend backend = parts.register(new NodeBackend(name, config, store, authenticator.revoked()));
-        parts.register(ApiServer.start(resolve(bound.api()), credential, authenticator, backend));
+        WorkStoreCheck.requireWritable(store, markFolder + name + ".started");
+        backend.notices.awaitFirstReading();
+        parts.register(ApiServer.start(resolve(bound.api()), credential, authenticator, backend, config.folder()));
         ReplicatedLog replica = ReplicatedLog.start(
                 new ReplicaConfig(
                         name,

@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import shardproof.api.Caller;
 import shardproof.api.Request;
 import shardproof.api.Role;
 import shardproof.api.Service;
@@ -55,14 +56,14 @@ final class LeaderService implements Service, AutoCloseable {
     }
 
     @Override
-    public <R> CompletableFuture<R> handle(String caller, Request<R> request) {
-        if (revoked.contains(caller)) {
+    public <R> CompletableFuture<R> handle(Caller caller, Request<R> request) {
+        if (revoked.contains(caller.name())) {
             // The caller was let in just before its revocation. It tries again, and is then refused by name.
             return CompletableFuture.failedFuture(new NotLeaderException("the credential has just been revoked"));
         }
         if (request.role() == Role.WORKER) {
             return admittedWorkers
-                    .computeIfAbsent(caller, this::admit)
+                    .computeIfAbsent(caller.name(), this::admit)
                     .thenCompose(_ -> control.handle(caller, request));
         }
         var reply = new CompletableFuture<R>();

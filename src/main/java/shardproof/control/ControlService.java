@@ -10,6 +10,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
+import shardproof.api.Caller;
 import shardproof.api.Request;
 import shardproof.api.Service;
 import shardproof.control.session.Environment;
@@ -49,7 +50,7 @@ public final class ControlService implements Service, AutoCloseable {
 
     @Override
     @SuppressWarnings("UndefinedEquals") // Futures are told apart by identity.
-    public <R> CompletableFuture<R> handle(String caller, Request<R> request) {
+    public <R> CompletableFuture<R> handle(Caller caller, Request<R> request) {
         CompletableFuture<R> reply = coordinator.handle(caller, request);
         unanswered.add(reply);
         if (loop.isShutdown()) {

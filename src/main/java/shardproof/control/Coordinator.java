@@ -5,6 +5,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import shardproof.api.Caller;
 import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.Service;
@@ -67,7 +68,7 @@ final class Coordinator implements Service {
     }
 
     @Override
-    public <R> CompletableFuture<R> handle(String caller, Request<R> request) {
+    public <R> CompletableFuture<R> handle(Caller caller, Request<R> request) {
         return (request instanceof Request.Read ? readable : ready)
                 .thenCompose(started -> route(caller, request, null))
                 .thenApply(request.replyType()::cast);
@@ -82,25 +83,29 @@ final class Coordinator implements Service {
     }
 
     /** {@code name} is that under which the ledger remembers the request, if its sender gave it one. */
-    private CompletableFuture<?> route(String caller, Request<?> any, @Nullable String name) {
+    private CompletableFuture<?> route(Caller caller, Request<?> any, @Nullable String name) {
         return switch (any) {
             case Request.Named<?> named ->
                 route(
                         caller,
                         named.request(),
                         Json.sha256(
-                                caller, named.name(), named.request().getClass().getSimpleName()));
+                                caller.name(),
+                                named.name(),
+                                named.request().getClass().getSimpleName()));
             case Request.Read<?> request -> read(() -> views().read(request));
             case Request.Export request -> read(() -> export(request.name()));
             case Request.Context request -> read(() -> context(request.name()));
-            case Request.Verify request -> current(() -> verify(caller, request, name));
-            case Request.Audit request -> current(() -> audit(caller, request));
-            case Request.Import request -> current(() -> intake.restore(caller, request.secret(), name));
+            case Request.Verify request -> change(caller, () -> verify(caller.name(), request, name));
+            case Request.Audit request -> change(caller, () -> audit(caller.name(), request));
+            case Request.Import request -> change(caller, () -> intake.restore(caller.name(), request.secret(), name));
             case Request.ImportNode request -> read(() -> intake.keepEvidence(request.bytes()));
             case Request.Forget request ->
-                current(() -> intake.removals().remove(request.name(), name).thenApply(removed -> new Reply.Done()));
-            case Request.Cancel request -> current(() -> cancel(caller, request.name(), name));
-            case Request.Check request -> current(() -> check(caller, request));
+                change(
+                        caller,
+                        () -> intake.removals().remove(request.name(), name).thenApply(removed -> new Reply.Done()));
+            case Request.Cancel request -> change(caller, () -> cancel(caller.name(), request.name(), name));
+            case Request.Check request -> change(caller, () -> check(caller, request));
             case Request.Poll request -> onLoop(() -> poll(request));
             case Request.Finish request -> onLoop(() -> finish(request));
             case Request.Finding request -> onLoop(() -> finding(request));
@@ -149,7 +154,7 @@ final class Coordinator implements Service {
         });
     }
 
-    private CompletableFuture<Reply.Checked> check(String caller, Request.Check request) {
+    private CompletableFuture<Reply.Checked> check(Caller caller, Request.Check request) {
         if (request.claims().size() > Job.MAX_SHARDS) {
             throw new BadInputException("a check takes at most " + Job.MAX_SHARDS + " claims");
         }
@@ -169,7 +174,7 @@ final class Coordinator implements Service {
         return drivers.current(job)
                 .check(caller, request)
                 .exceptionallyCompose(failure -> Futures.cause(failure) instanceof CancellationException
-                        ? current(() -> check(caller, request))
+                        ? change(caller, () -> check(caller, request))
                         : CompletableFuture.failedFuture(failure));
     }
 
@@ -244,6 +249,14 @@ final class Coordinator implements Service {
     /** Reads the ledger once it is known to be current, without waiting for the loop. */
     private <T> CompletableFuture<T> read(Supplier<T> view) {
         return log.confirm().thenApplyAsync(current -> view.get(), environment.readers());
+    }
+
+    /** The log may have kept a request waiting for hours, so it begins only if its caller still waits too. */
+    private <T> CompletableFuture<T> change(Caller caller, Supplier<CompletableFuture<T>> step) {
+        return current(() -> {
+            caller.requireWaiting();
+            return step.get();
+        });
     }
 
     /** Goes on, on the loop, once the ledger is known to be current. */

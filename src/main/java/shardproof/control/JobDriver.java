@@ -6,6 +6,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
+import shardproof.api.Caller;
 import shardproof.api.JobStatus;
 import shardproof.api.Reply;
 import shardproof.api.Request;
@@ -67,8 +68,8 @@ final class JobDriver {
                 });
     }
 
-    CompletableFuture<Reply.Checked> check(String caller, Request.Check request) {
-        return ReleaseCheck.run(session, detector, request, caller);
+    CompletableFuture<Reply.Checked> check(Caller caller, Request.Check request) {
+        return ReleaseCheck.run(session, detector, request, caller.name());
     }
 
     /** Returns the progress of the run under way, if there is one. */

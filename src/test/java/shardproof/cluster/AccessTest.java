@@ -216,7 +216,7 @@ class AccessTest {
                     .containsExactlyInAnyOrder("authority.pem", "token");
         }
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        assertThatThrownBy(() -> ApiServer.start(address, worker, new Authenticator(worker), null))
+        assertThatThrownBy(() -> ApiServer.start(address, worker, new Authenticator(worker), null, worker.folder()))
                 .isInstanceOf(BadInputException.class);
         assertThatThrownBy(() -> worker.token(Role.CONTROL)).hasMessageContaining("needs the role control");
     }

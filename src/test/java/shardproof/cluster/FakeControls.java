@@ -17,6 +17,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Api;
+import shardproof.api.Caller;
 import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.Role;
@@ -36,6 +37,8 @@ final class FakeControls implements Closeable {
 
     /** What reached the service. */
     final List<Call> calls = new CopyOnWriteArrayList<>();
+
+    volatile Caller lastCaller;
 
     final CredentialSet credentials;
     final List<Cable> cables = new ArrayList<>();
@@ -72,7 +75,8 @@ final class FakeControls implements Closeable {
                     new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                     credential,
                     new Authenticator(credential),
-                    new Node(cables.size(), credential)));
+                    new Node(cables.size(), credential),
+                    folder));
             cables.add(parts.register(new Cable(server.port())));
         }
         http = HttpClient.newBuilder()
@@ -164,10 +168,11 @@ final class FakeControls implements Closeable {
 
         @Override
         @SuppressWarnings("unchecked") // The test answers for the type.
-        public <R> CompletableFuture<R> handle(String caller, Request<R> request) {
+        public <R> CompletableFuture<R> handle(Caller caller, Request<R> request) {
+            lastCaller = caller;
             Call call = request instanceof Request.Named<R> named
-                    ? new Call(index, caller, named.request(), named.name())
-                    : new Call(index, caller, request);
+                    ? new Call(index, caller.name(), named.request(), named.name())
+                    : new Call(index, caller.name(), request);
             calls.add(call);
             return CompletableFuture.completedFuture(call.request())
                     .thenApply(answer)

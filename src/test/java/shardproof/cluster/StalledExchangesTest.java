@@ -3,6 +3,7 @@ package shardproof.cluster;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import com.google.common.io.Closer;
@@ -23,6 +24,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.Role;
@@ -119,6 +122,52 @@ class StalledExchangesTest {
     }
 
     @Test
+    void anUploadThatTricklesKeepsNoOtherOut(@TempDir Path folder) throws Exception {
+        try (var controls = new FakeControls(folder);
+                Closer sockets = Closer.create()) {
+            assumeTrue(folder.toFile().getUsableSpace() > 2L << 30, "uploads wait on the disk only if it has room");
+            controls.answer = _ -> new Reply.Done();
+            Socket slow = begin(controls, sockets, "/v1/import-node", 2 * UPLOAD_BYTES, " ".repeat(SENT_BYTES));
+            var other = new Request.ImportNode(new byte[8 << 20]);
+
+            var reply = inBackground(() -> controls.client(Role.OPERATOR).call(other));
+            while (!reply.isDone()) {
+                slow.getOutputStream().write(' ');
+                Thread.sleep(100);
+            }
+
+            assertThat(reply.get()).isEqualTo(new Reply.Done());
+            assertThat(((Request.ImportNode) controls.calls.getFirst().request()).bytes())
+                    .hasSameSizeAs(other.bytes());
+            assertThat(folder).isDirectoryNotContaining("glob:**/upload*");
+        }
+    }
+
+    /** Node 0 leads, and node 1 passes the request on. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    @SuppressWarnings("FutureReturnValueIgnored") // The fake answers with the future.
+    void theLeaderLearnsThatACallerHasHungUp(int node, @TempDir Path folder) throws Exception {
+        try (var controls = new FakeControls(folder)) {
+            var begun = new Semaphore(0);
+            controls.answer = _ -> {
+                begun.release();
+                return new CompletableFuture<>();
+            };
+            try (Closer sockets = Closer.create()) {
+                String body = "{\"claims\":[]}";
+                begin(controls, node, sockets, "/v1/check", body.length(), body);
+                begun.acquire();
+                assertThat(controls.lastCaller.left().getAsBoolean()).isFalse();
+            }
+
+            while (!controls.lastCaller.left().getAsBoolean()) {
+                Thread.sleep(10);
+            }
+        }
+    }
+
+    @Test
     @SuppressWarnings("FutureReturnValueIgnored") // The fake answers with the future.
     void aNodeHoldsASlowRequestUntilItHasAnswered(@TempDir Path folder) throws Exception {
         try (var controls = new FakeControls(folder)) {
@@ -148,9 +197,15 @@ class StalledExchangesTest {
     }
 
     /** Sends an operator's request as far as {@code sent} goes, and reads no reply. */
-    private static void begin(FakeControls controls, Closer sockets, String path, int lengthBytes, String sent)
+    private static Socket begin(FakeControls controls, Closer sockets, String path, int lengthBytes, String sent)
             throws IOException {
-        URI url = URI.create(controls.url(0));
+        return begin(controls, 0, sockets, path, lengthBytes, sent);
+    }
+
+    private static Socket begin(
+            FakeControls controls, int node, Closer sockets, String path, int lengthBytes, String sent)
+            throws IOException {
+        URI url = URI.create(controls.url(node));
         Socket plain = sockets.register(new Socket(url.getHost(), url.getPort()));
         Socket socket = controls.credential(Role.OPERATOR)
                 .clientTls()
@@ -159,6 +214,7 @@ class StalledExchangesTest {
         String head = "POST %s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
                 .formatted(path, controls.token(Role.OPERATOR), lengthBytes);
         socket.getOutputStream().write((head + sent).getBytes(UTF_8));
+        return socket;
     }
 
     private static <T> Future<T> inBackground(Callable<T> call) {

@@ -16,6 +16,7 @@ import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -24,10 +25,14 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import shardproof.api.Api;
+import shardproof.api.Caller;
 import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.Role;
@@ -37,6 +42,7 @@ import shardproof.cluster.access.Authenticator;
 import shardproof.cluster.access.Credential;
 import shardproof.cluster.access.Token;
 import shardproof.common.BadInputException;
+import shardproof.common.Failures;
 import shardproof.log.NotLeaderException;
 
 /** Answers one exchange: who asks, whether they may, and what the leader's service says. */
@@ -52,6 +58,7 @@ final class ApiHandler implements HttpHandler {
             Set.of(Request.ManifestNode.class, Request.Export.class, Request.ImportNode.class);
 
     private static final Duration STORE_WAIT = Duration.ofMinutes(3);
+    private static final Duration HANG_UP_POLL = Duration.ofMillis(20);
 
     private final Backend backend;
     private final Authenticator authenticator;
@@ -63,12 +70,13 @@ final class ApiHandler implements HttpHandler {
 
     private final HeldExchanges heldExchanges;
     private final Bulkhead bulkhead = new Bulkhead();
-    private final RequestReader reader = new RequestReader(bulkhead);
+    private final RequestReader reader;
     private final Map<String, Class<?>> requestTypes = Maps.uniqueIndex(Routes.requestTypes(), Routes::path);
     private final Map<String, Content> staticFiles = StaticFiles.load();
     private final AtomicLongMap<Integer> repliesByStatus = AtomicLongMap.create();
 
-    ApiHandler(Backend backend, Authenticator authenticator, Credential own) {
+    ApiHandler(Backend backend, Authenticator authenticator, Credential own, Path spoolFolder) {
+        reader = new RequestReader(bulkhead, spoolFolder);
         certificateExpiry = own.expiry();
         heldExchanges = new HeldExchanges(Suppliers.memoize(() -> new ControlTransport(own)));
         this.backend = backend;
@@ -149,16 +157,49 @@ final class ApiHandler implements HttpHandler {
     }
 
     private void answer(HttpExchange exchange, Class<?> requestType, Token caller) throws IOException {
-        Request<?> body = reader.read(exchange, requestType, caller.role());
+        try (RequestReader.Received received = reader.read(exchange, requestType, caller.role())) {
+            answer(exchange, received.request(), caller);
+        }
+    }
+
+    private void answer(HttpExchange exchange, Request<?> body, Token caller) throws IOException {
         String name = exchange.getRequestHeaders().getFirst(Routes.NAME_HEADER);
         Request<?> request = name == null ? body : Request.Named.ifNeeded(() -> name, body);
         exchange.getResponseHeaders().remove("Connection");
         require(caller, request.role());
-        boolean leaderOnly = exchange.getRequestHeaders().containsKey(Routes.LEADER_ONLY_HEADER);
-        Object reply = leaderOnly || backend.service() != null
-                ? ask(caller, request)
-                : backend.leader(caller).call(request);
+        boolean here = exchange.getRequestHeaders().containsKey(Routes.LEADER_ONLY_HEADER) || backend.service() != null;
+        Object reply;
+        if (request.role() == Role.OPERATOR) {
+            try (var connection = new CallerConnection(exchange)) {
+                var waiting = new Caller(caller.name(), connection::hasEnded);
+                reply = here ? ask(waiting, request) : passOn(waiting, backend.leader(caller), request);
+            }
+        } else {
+            reply = here ? ask(caller, request) : backend.leader(caller).call(request);
+        }
         send(exchange, HTTP_OK, bulkhead.compute(caller.role(), () -> Content.json(reply)));
+    }
+
+    /** Hangs up on the leader as soon as the caller hangs up here. */
+    private static <R> R passOn(Caller caller, Api leader, Request<R> request) throws IOException {
+        var reply = new FutureTask<>(() -> leader.call(request));
+        Thread.startVirtualThread(reply);
+        try {
+            while (true) {
+                try {
+                    return reply.get(HANG_UP_POLL.toMillis(), TimeUnit.MILLISECONDS);
+                } catch (TimeoutException e) {
+                    caller.requireWaiting();
+                }
+            }
+        } catch (ExecutionException e) {
+            throw Failures.unwrap(e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IOException("this node is stopping", e);
+        } finally {
+            reply.cancel(true);
+        }
     }
 
     private Content metrics(Token caller) {
@@ -188,11 +229,15 @@ final class ApiHandler implements HttpHandler {
     }
 
     private <R> R ask(Token caller, Request<R> request) {
+        return ask(Caller.staying(caller.name()), request);
+    }
+
+    private <R> R ask(Caller caller, Request<R> request) {
         Service service = backend.service();
         if (service == null) {
             throw new NotLeaderException("this node is not the leader");
         }
-        CompletableFuture<R> reply = service.handle(caller.name(), request);
+        CompletableFuture<R> reply = service.handle(caller, request);
         return (STORE_REQUESTS.contains(request.getClass())
                         ? reply.copy().orTimeout(STORE_WAIT.toSeconds(), TimeUnit.SECONDS)
                         : reply)

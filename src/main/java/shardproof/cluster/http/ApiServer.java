@@ -7,6 +7,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -53,8 +54,13 @@ public final class ApiServer implements Closeable {
         server = bound;
     }
 
+    /** Large bodies pass through {@code spoolFolder}. */
     public static ApiServer start(
-            InetSocketAddress address, Credential control, Authenticator authenticator, Backend backend)
+            InetSocketAddress address,
+            Credential control,
+            Authenticator authenticator,
+            Backend backend,
+            Path spoolFolder)
             throws IOException {
         var tls = new HttpsConfigurator(control.serverTls()) {
             @Override
@@ -64,7 +70,7 @@ public final class ApiServer implements Closeable {
                 connection.setSSLParameters(parameters);
             }
         };
-        var handler = new ApiHandler(backend, authenticator, control);
+        var handler = new ApiHandler(backend, authenticator, control, spoolFolder);
         HttpsServer server;
         try {
             server = HttpsServer.create(address, BACKLOG, "/", handler);

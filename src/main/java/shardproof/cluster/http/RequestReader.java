@@ -12,6 +12,7 @@ import com.sun.net.httpserver.HttpExchange;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -35,8 +36,11 @@ import tools.jackson.databind.json.JsonMapper;
  * stored formats: a misspelt {@code liveRows} would switch a guard off, and an absent {@code shard} would mean shard 0.
  */
 final class RequestReader {
-    /** Room for a shard map of 7 million UUIDs, in Base64. */
-    static final int MAX_BODY_BYTES = 256 << 20;
+    /** Room for the largest shard map, of 1 GiB, in Base64, beside the largest job. */
+    private static final int MAX_FILE_BODY_BYTES = 1536 << 20;
+
+    /** An export costs most: it holds a map in Base64, and its reply holds that in Base64 again, twice over. */
+    private static final int HEAP_PER_BODY_BYTE = 6;
 
     /** Room for the certificates of ten thousand shards. */
     private static final int MAX_CHANGE_BODY_BYTES = 64 << 20;
@@ -49,7 +53,7 @@ final class RequestReader {
 
     private static final JsonMapper STRICT = JsonMapper.builder(JsonFactory.builder()
                     .streamReadConstraints(StreamReadConstraints.builder()
-                            .maxStringLength(MAX_BODY_BYTES)
+                            .maxStringLength(MAX_FILE_BODY_BYTES)
                             .maxTokenCount(MAX_JSON_TOKENS)
                             .build())
                     .build())
@@ -68,13 +72,26 @@ final class RequestReader {
 
     private final BodyBudget ofOthers = new BodyBudget();
 
-    private final Bulkhead bulkhead;
+    /** For bodies that exceed a budget. They take turns until they are answered, since their bytes stay on the heap. */
+    private final BodyBudget ofGiants = new BodyBudget();
 
-    RequestReader(Bulkhead bulkhead) {
-        this.bulkhead = bulkhead;
+    private final Bulkhead bulkhead;
+    private final BodySpool spool;
+
+    /** A request, which keeps its room on the heap until it is closed. */
+    record Received(Request<?> request, Runnable giveBack) implements AutoCloseable {
+        @Override
+        public void close() {
+            giveBack.run();
+        }
     }
 
-    Request<?> read(HttpExchange exchange, Class<?> type, Role caller) throws IOException {
+    RequestReader(Bulkhead bulkhead, Path spoolFolder) {
+        this.bulkhead = bulkhead;
+        spool = new BodySpool(spoolFolder);
+    }
+
+    Received read(HttpExchange exchange, Class<?> type, Role caller) throws IOException {
         Long length = Longs.tryParse(
                 Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Content-Length"), ""));
         if (length == null) {
@@ -85,17 +102,46 @@ final class RequestReader {
             throw new HttpFailure(HTTP_ENTITY_TOO_LARGE, excess);
         }
         InputStream in = CallerStreams.body(exchange.getRequestBody());
-        BodyBudget budget = caller == Role.WORKER ? ofWorkers : ofOthers;
-        if (!budget.take(length.intValue())) {
+        String shortage = heapShortage(length, Runtime.getRuntime().maxMemory());
+        if (shortage != null) {
             ByteStreams.exhaust(in);
-            throw new HttpFailure(
-                    HTTP_UNAVAILABLE, "other large requests are still being sent to this node; try again");
+            throw new HttpFailure(HTTP_ENTITY_TOO_LARGE, shortage);
         }
+        if (caller == Role.WORKER) {
+            return read(in, length.intValue(), type, caller, ofWorkers);
+        }
+        try (InputStream spooled = spool.receive(in, length)) {
+            InputStream body = Objects.requireNonNullElse(spooled, in);
+            return read(body, length.intValue(), type, caller, length > BodyBudget.BYTES ? ofGiants : ofOthers);
+        }
+    }
+
+    private Received read(InputStream body, int lengthBytes, Class<?> type, Role caller, BodyBudget budget)
+            throws IOException {
+        if (!budget.take(lengthBytes)) {
+            ByteStreams.exhaust(body);
+            throw new HttpFailure(HTTP_UNAVAILABLE, "this node is still busy with other large requests; try again");
+        }
+        int keptBytes = 0;
         try {
-            return parse(in, length.intValue(), type, caller);
+            Request<?> request = parse(body, lengthBytes, type, caller);
+            keptBytes = budget == ofGiants ? lengthBytes : 0;
+            int kept = keptBytes;
+            return new Received(request, () -> budget.giveBack(kept));
         } finally {
-            budget.giveBack(length.intValue());
+            budget.giveBack(lengthBytes - keptBytes);
         }
+    }
+
+    /** Why a node with this heap takes no body of this length; null if it does. */
+    static @Nullable String heapShortage(long lengthBytes, long heapBytes) {
+        long neededBytes = HEAP_PER_BODY_BYTE * lengthBytes;
+        if (lengthBytes <= BodyBudget.BYTES || neededBytes <= heapBytes) {
+            return null;
+        }
+        return ("there is no memory for a request of %d MiB: it needs a heap of %d MiB, and this node has %d MiB."
+                        + " Raise -Xmx in SHARDPROOF_JAVA_OPTS on every control node")
+                .formatted(lengthBytes >> 20, Math.ceilDiv(neededBytes, 1 << 20), heapBytes >> 20);
     }
 
     /** Why a body of this length is refused; null if it is not. */
@@ -108,9 +154,12 @@ final class RequestReader {
         if (caller == Role.READER || Request.Read.class.isAssignableFrom(type)) {
             return MAX_READ_BODY_BYTES;
         }
+        if (caller == Role.WORKER) {
+            return BodyBudget.BYTES;
+        }
         boolean carriesFile =
                 Arrays.stream(type.getRecordComponents()).anyMatch(part -> part.getType() == byte[].class);
-        return carriesFile || caller == Role.WORKER ? MAX_BODY_BYTES : MAX_CHANGE_BODY_BYTES;
+        return carriesFile ? MAX_FILE_BODY_BYTES : MAX_CHANGE_BODY_BYTES;
     }
 
     private Request<?> parse(InputStream in, int lengthBytes, Class<?> type, Role caller) throws IOException {

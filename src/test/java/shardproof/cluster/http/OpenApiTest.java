@@ -60,10 +60,11 @@ class OpenApiTest {
             json(responses.putObject("200").put("description", "The reply."), schemas.schema(request.replyType()));
             responses.putObject("default").put("$ref", "#/components/responses/Problem");
         }
-        for (String path : new String[] {Routes.HEALTH, Routes.NODE, Routes.METRICS}) {
+        for (String path : new String[] {Routes.HEALTH, Routes.NODE, Routes.EXCHANGE, Routes.METRICS}) {
             paths.set(path, written.get("paths").get(path));
         }
         schemas.schema(NodeHealth.class);
+        schemas.schema(Exchange.State.class);
         schemas.schema(Problem.class);
         document.withObjectProperty("components").set("schemas", schemas.byName);
         return document;

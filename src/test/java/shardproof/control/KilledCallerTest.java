@@ -12,18 +12,25 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import shardproof.api.Api;
+import shardproof.api.Caller;
 import shardproof.api.Event;
+import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.Role;
 import shardproof.api.Service;
+import shardproof.api.UnavailableException;
 import shardproof.cluster.CredentialSet;
 import shardproof.cluster.Member;
 import shardproof.cluster.access.Authenticator;
@@ -32,6 +39,7 @@ import shardproof.cluster.access.Token;
 import shardproof.cluster.http.ApiServer;
 import shardproof.cluster.http.Backend;
 import shardproof.cluster.http.ControlTransport;
+import shardproof.cluster.http.Exchange;
 import shardproof.cluster.http.NodeHealth;
 import shardproof.cluster.http.Routes;
 import shardproof.common.KnownBug;
@@ -40,11 +48,14 @@ import shardproof.worker.Worker;
 
 /** A leader behind its HTTPS port, and a caller whose connection ends while the gate lists the source. */
 @Tag("slow")
-class OpenKilledCallerTest extends OnSite {
+@Timeout(300)
+class KilledCallerTest extends OnSite {
     private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
 
     private final Closer parts = Closer.create();
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
+    private final CompletableFuture<Caller> asking = new CompletableFuture<>();
+    private Service control;
     private Credential operator;
     private int port;
 
@@ -52,6 +63,7 @@ class OpenKilledCallerTest extends OnSite {
     void leadAndVerify() throws IOException {
         LoneLeader leader = new LoneLeader(site);
         parts.register(leader::close);
+        control = leader.control;
         Api api = new DirectApi(leader.control, request -> request);
         site.use(api);
         parts.register(Worker.start("worker", api, site.store, site.path("spool"), 2)::close);
@@ -63,7 +75,11 @@ class OpenKilledCallerTest extends OnSite {
         operator = credentials.of(Role.OPERATOR);
         Credential own = credentials.of(members.getFirst());
         port = parts.register(ApiServer.start(
-                        new InetSocketAddress(LOOPBACK, 0), own, new Authenticator(own), new Leading(leader.control)))
+                        new InetSocketAddress(LOOPBACK, 0),
+                        own,
+                        new Authenticator(own),
+                        new Leading(),
+                        site.path("credentials")))
                 .port();
     }
 
@@ -72,18 +88,34 @@ class OpenKilledCallerTest extends OnSite {
         parts.close();
     }
 
-    @Test
     @KnownBug("a release whose caller is killed still ends on the cluster, and is recorded")
+    @Test
     void aReleaseEndsWithItsCaller() throws IOException, InterruptedException {
+        assertAbandonedCheckRecordsNothing(true);
+    }
+
+    @KnownBug("a release whose caller is killed still ends on the cluster, and is recorded")
+    @Test
+    void soDoesACheck() throws IOException, InterruptedException {
+        assertAbandonedCheckRecordsNothing(false);
+    }
+
+    private void assertAbandonedCheckRecordsNothing(boolean release) throws IOException, InterruptedException {
         var listing = new CountDownLatch(1);
         var killed = new CountDownLatch(1);
         site.store.always(Moment.BEFORE_LISTING, "/source/", () -> {
             listing.countDown();
             Uninterruptibles.awaitUninterruptibly(killed);
         });
-        try (var connection = new Socket(LOOPBACK, port)) {
-            send(connection, new Request.Check(site.job(), List.of(new Request.Claim(0, null, null)), true));
-            listing.await();
+        try {
+            try (var connection = new Socket(LOOPBACK, port)) {
+                send(connection, check(release));
+                listing.await();
+            }
+            // The end of the stream is still on its way, perhaps.
+            while (!asking.join().left().getAsBoolean()) {
+                Thread.sleep(5);
+            }
         } finally {
             killed.countDown();
         }
@@ -91,6 +123,50 @@ class OpenKilledCallerTest extends OnSite {
         ended.join();
 
         assertThat(site.history(0)).map(Event::what).containsExactly("VERIFIED");
+        // This check's listing comes after that of the abandoned one. A job that had passed could not be forgotten.
+        assertThat(control.handle("test", new Request.Check(site.job(), List.of(), false))
+                        .join()
+                        .outcomes())
+                .isEmpty();
+        assertThat(control.handle("test", new Request.Forget(site.job().name())))
+                .succeedsWithin(Duration.ofMinutes(2));
+    }
+
+    @Test
+    void aCallerThatWaitsGetsItsRelease() throws IOException {
+        var transport = new ControlTransport(operator);
+
+        Reply.Checked reply = transport
+                .post(
+                        URI.create("https://127.0.0.1:" + port),
+                        Routes.path(Request.Check.class),
+                        transport.body(check(true)),
+                        true,
+                        null,
+                        new Exchange())
+                .parse(Reply.Checked.class);
+
+        assertThat(reply.outcomes())
+                .singleElement()
+                .extracting(Reply.Outcome::refusal)
+                .isNull();
+        assertThat(site.history(0)).map(Event::what).containsExactly("VERIFIED", "RELEASED");
+    }
+
+    @Test
+    void aChangeThatHasOutwaitedItsCallerIsNotBegun() {
+        assertThat(control.handle(
+                        new Caller("gone", () -> true),
+                        new Request.Forget(site.job().name())))
+                .failsWithin(Duration.ofMinutes(1))
+                .withThrowableOfType(ExecutionException.class)
+                .withCauseInstanceOf(UnavailableException.class);
+
+        assertThat(site.history(0)).map(Event::what).containsExactly("VERIFIED");
+    }
+
+    private Request.Check check(boolean release) {
+        return new Request.Check(site.job(), List.of(new Request.Claim(0, null, null)), release);
     }
 
     private void send(Socket connection, Request<?> request) throws IOException {
@@ -106,14 +182,9 @@ class OpenKilledCallerTest extends OnSite {
     }
 
     private final class Leading implements Backend, Service {
-        private final Service control;
-
-        Leading(Service control) {
-            this.control = control;
-        }
-
         @Override
-        public <R> CompletableFuture<R> handle(String caller, Request<R> request) {
+        public <R> CompletableFuture<R> handle(Caller caller, Request<R> request) {
+            asking.complete(caller);
             CompletableFuture<R> reply = control.handle(caller, request);
             var _ = reply.whenComplete((_, _) -> ended.complete(null));
             return reply;
