@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,9 @@ final class ServedTwins {
 
     /** By shard and by their times, the first twins of the first few folders. */
     private final SortedMap<Integer, Map<TwinRule.Times, Map<String, Twins>>> found = new TreeMap<>();
+
+    /** To ask a store may cost a request. */
+    private final Map<String, Boolean> ownObjectsByBucket = new HashMap<>();
 
     private record Original(int shard, StoredFile file) {}
 
@@ -113,7 +117,7 @@ final class ServedTwins {
         Twins twins = Stores.isRemote(archived.path())
                 ? new Twins(original.file(), archived, archived.path())
                 : new Twins(archived, original.file(), archived.path());
-        boolean objectStore = context.store.keepsOwnObjects(twins.object().path());
+        boolean objectStore = keepsOwnObjects(twins.object().path());
         TwinRule.Times times = LocalVersion.of(twins.local())
                 .map(version ->
                         TwinRule.compare(version, ObjectTime.of(twins.object()).orElse(null), objectStore))
@@ -123,6 +127,16 @@ final class ServedTwins {
         if (byFolder.size() < WATCHED_FOLDERS) {
             byFolder.putIfAbsent(Layout.folderOf(twins.local().path()), twins);
         }
+    }
+
+    private boolean keepsOwnObjects(String object) throws IOException {
+        String bucket = object.substring(0, object.indexOf('/', "s3://".length()));
+        Boolean keeps = ownObjectsByBucket.get(bucket);
+        if (keeps == null) {
+            keeps = context.store.keepsOwnObjects(object);
+            ownObjectsByBucket.put(bucket, keeps);
+        }
+        return keeps;
     }
 
     /** An archive file that is one of the shard's source files. */

@@ -15,6 +15,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -39,6 +41,7 @@ class ServedFolderTest extends OnSite {
 
     private List<Integer> asked = List.of(0);
     private boolean objectStore;
+    private final AtomicInteger questions = new AtomicInteger();
 
     @Test
     void aNetworkMountShowsTheSameVersions() throws IOException {
@@ -87,6 +90,15 @@ class ServedFolderTest extends OnSite {
                         .of(file);
 
         assertThat(release(BUCKET, onlyOneIsServed)).isEqualTo(first == 1 ? Code.SIDES_OVERLAP : null);
+    }
+
+    /** Each search reads the archive's manifest, and asks the store once what it is. */
+    @Test
+    void oneSearchServesAllShards() throws IOException {
+        asked = List.of(0, 1, 2);
+
+        assertThat(release(BUCKET, timed(time -> time.plusSeconds(5)))).isNull();
+        assertThat(questions).hasValue(1);
     }
 
     @Test
@@ -200,7 +212,10 @@ class ServedFolderTest extends OnSite {
         site.write("job.yaml", Site.JOB.replace("archive/workspace={workspace}/", top));
         try (LocalService service = LocalService.open(
                 site.path("state"),
-                new Served(site.store, top, site.path("source"), bytes, versions, objectStore),
+                new Served(site.store, top, site.path("source"), bytes, versions, () -> {
+                    questions.incrementAndGet();
+                    return objectStore;
+                }),
                 2)) {
             site.use(service);
             assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
@@ -215,11 +230,12 @@ class ServedFolderTest extends OnSite {
     }
 
     /** Shows the files of {@code folder} below {@code top} too, and reads them from {@code bytes}. */
-    private record Served(Store local, String top, Path folder, Path bytes, Versions versions, boolean objectStore)
+    private record Served(
+            Store local, String top, Path folder, Path bytes, Versions versions, BooleanSupplier objectStore)
             implements Store {
         @Override
         public boolean keepsOwnObjects(String path) {
-            return objectStore;
+            return objectStore.getAsBoolean();
         }
 
         @Override
