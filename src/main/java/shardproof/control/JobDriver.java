@@ -69,7 +69,7 @@ final class JobDriver {
     }
 
     CompletableFuture<Reply.Checked> check(Caller caller, Request.Check request) {
-        return ReleaseCheck.run(session, detector, request, caller.name());
+        return ReleaseCheck.run(session, detector, request, caller);
     }
 
     /** Returns the progress of the run under way, if there is one. */

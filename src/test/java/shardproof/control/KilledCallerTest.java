@@ -42,7 +42,6 @@ import shardproof.cluster.http.ControlTransport;
 import shardproof.cluster.http.Exchange;
 import shardproof.cluster.http.NodeHealth;
 import shardproof.cluster.http.Routes;
-import shardproof.common.KnownBug;
 import shardproof.control.WatchedStore.Moment;
 import shardproof.worker.Worker;
 
@@ -88,13 +87,11 @@ class KilledCallerTest extends OnSite {
         parts.close();
     }
 
-    @KnownBug("a release whose caller is killed still ends on the cluster, and is recorded")
     @Test
     void aReleaseEndsWithItsCaller() throws IOException, InterruptedException {
         assertAbandonedCheckRecordsNothing(true);
     }
 
-    @KnownBug("a release whose caller is killed still ends on the cluster, and is recorded")
     @Test
     void soDoesACheck() throws IOException, InterruptedException {
         assertAbandonedCheckRecordsNothing(false);
