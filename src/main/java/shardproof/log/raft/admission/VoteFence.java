@@ -1,5 +1,6 @@
 package shardproof.log.raft.admission;
 
+import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.util.Optional;
@@ -36,6 +37,7 @@ public final class VoteFence implements ServerInterceptor {
     private final Cache<Attributes, Floor> candidateFloors =
             CacheBuilder.newBuilder().weakKeys().build();
 
+    private final PreVoteWatch preVotes = new PreVoteWatch(Ticker.systemTicker());
     private volatile @Nullable Floor floor;
 
     public VoteFence(Peers peers, HighWaterMarkStore marks, Epoch epoch, LongSupplier currentTerm) {
@@ -51,6 +53,19 @@ public final class VoteFence implements ServerInterceptor {
 
     public void set(@Nullable Floor floor) {
         this.floor = floor;
+    }
+
+    /** It hears what this fence lets through. */
+    public PreVoteWatch preVotes() {
+        return preVotes;
+    }
+
+    private void note(Object message) {
+        if (message instanceof RequestVoteRequestProto vote && vote.getPreVote()) {
+            preVotes.hearPreVote();
+        } else if (!(message instanceof PeerStateRequest)) {
+            preVotes.hearProgress();
+        }
     }
 
     private boolean allows(Object message, Attributes connection) {
@@ -112,6 +127,7 @@ public final class VoteFence implements ServerInterceptor {
                     return;
                 }
                 if (allows(message, call.getAttributes())) {
+                    note(message);
                     super.onMessage(message);
                 } else {
                     refused = true;

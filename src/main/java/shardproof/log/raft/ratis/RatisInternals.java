@@ -33,6 +33,16 @@ final class RatisInternals {
         }
     }
 
+    static void call(Object owner, String name, boolean argument) {
+        try {
+            Method method = owner.getClass().getDeclaredMethod(name, boolean.class);
+            method.setAccessible(true);
+            method.invoke(owner, argument);
+        } catch (ReflectiveOperationException e) {
+            throw changed(e);
+        }
+    }
+
     private static Field field(Object owner, String name) throws NoSuchFieldException {
         Field field = owner.getClass().getDeclaredField(name);
         field.setAccessible(true);

@@ -165,6 +165,15 @@ public final class RatisServer implements AutoCloseable {
         timeouts.standOnlyIf(condition);
     }
 
+    /** Does what the end of a follower's election timer does. Ratis's public way skips the pre-vote, and could depose a leader. */
+    public void stand() {
+        synchronized (division) {
+            if (info().isAlive() && info().isFollower()) {
+                RatisInternals.call(division, "changeToCandidate", false);
+            }
+        }
+    }
+
     /** Gives elections, commits and a leader's followers that much more time than the settings do. */
     public void extendTimeouts(Duration extra) {
         timeouts.extendBy(extra);

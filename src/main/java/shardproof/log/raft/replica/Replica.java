@@ -1,6 +1,7 @@
 package shardproof.log.raft.replica;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -97,6 +98,13 @@ final class Replica implements AutoCloseable {
     void found() throws IOException {
         admit(new Floor(ratis.info().getCurrentTerm(), ratis.last()));
         founder = true;
+    }
+
+    /** Stands for election if the others' pre-votes have kept this node from it for long enough. */
+    void standIfHeldBack(Duration extra) {
+        if (logReachesFloor && fence.preVotes().takeTurn(extra)) {
+            ratis.stand();
+        }
     }
 
     void handOver(String successor, String cause) {

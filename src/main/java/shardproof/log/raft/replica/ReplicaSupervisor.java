@@ -229,6 +229,7 @@ final class ReplicaSupervisor {
         PeerState own = current.state();
         Duration extra = backOff.next(hasLeader(ratis, own), couldElect(own, states), peers.roundTrip());
         ratis.extendTimeouts(extra);
+        current.standIfHeldBack(extra);
         Optional<Epoch> newer = Admission.superseding(config.majority(), own, states);
         if (newer.isPresent()) {
             say("This node joins the recovery \"" + newer.get().cause() + "\", and sets its own log aside.");
