@@ -49,6 +49,16 @@ class RewrittenCopyTest extends OnSite {
         assertThat(offenders(site.verifyAs(NEXT), 1)).containsExactly("extra 4/1", "extra 4/2", "extra 4/3");
     }
 
+    /** Its counts are those of the known bug below: only the released rows themselves could tell the two apart. */
+    @Test
+    void soDoesOneWithMoreRows() throws IOException {
+        site.write("copy/workspace=4/part", Row.altered(4));
+        site.write("export/shard=1/part", List.of(Row.of(1, 1), Row.of(1, 9)));
+        site.write("copy/workspace=1/later", List.of(Row.of(1, 9)));
+
+        assertThat(offenders(site.verifyAs(NEXT), 1)).contains("extra 4/1", "extra 4/2", "extra 4/3");
+    }
+
     @Test
     void andUnderAnyExportOnceTheOriginalHasLostAFile() throws IOException {
         site.write("export/shard=1/part", List.of(Row.of(1, 1), Row.of(1, 9)));
