@@ -8,6 +8,6 @@
 
 **Fix.** A bad file that refuses any shard of the job counts too. If no shard has a source left, no run reads the archive, and rot stays unknown.
 
-**Cost.** A bad source file of the earlier job also stops a second job that leaves a column out, until it is mended.
+**Cost.** At first [a bad source file counted too](bad-export-taken-for-bad-archive.md).
 
 **Test.** `ReleasedCopyTest`.

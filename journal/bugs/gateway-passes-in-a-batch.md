@@ -6,8 +6,8 @@
 
 **Cause.** The gate pooled all shards' files. Not all of them had their objects' times, and only the pool's first file was watched.
 
-**Fix.** Each shard is asked about by itself. A gateway that serves only some of one shard's files is still missed.
+**Fix.** Each shard is judged by its own files.
 
-**Cost.** With one side local and the other on S3, a check reads the archive's manifest twice for each shard, in place of twice in all. That was not timed.
+**Cost.** The first fix searched the manifest for each shard, which [stalled the gate](gate-time-grows-with-shards.md).
 
 **Test.** `ServedFolderTest.eachShardOfABatchIsJudgedByItself`.

@@ -12,6 +12,8 @@
 
 **Still open.** A copy that is also damaged or sharded otherwise, or whose new source has only some of the released rows beside new ones, fits no equation. A sum shows nothing of a subset, so such a copy looks like another table. Its keys are listed, with the advice to keep them, but only while the released archive is whole.
 
+**A failed attempt.** Every archive of the same columns with more rows than the release was refused, unless a digest showed other rows. That mended the open case, but `soDoesOneWithMoreRows` failed: a sound second table lost its list of keys for good. Nothing in the ledger separates the two, since it has only a count and a sum. An exact fix would read the other job's archive, with that job's layout and keys, and look each `extra` row up there. It has not been built.
+
 **Cost.** One more read of the shard, only where the counts fit, and one listing of the other archive for a MISMATCH. A table of the same columns gets no list of `extra` keys between a compaction of the released archive and its next `verify`.
 
 **Test.** `RewrittenCopyTest`, whose last case is expected to fail
