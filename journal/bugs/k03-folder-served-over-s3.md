@@ -10,7 +10,7 @@
 
 **Wrong turns.** At first all files of a shard had to show the millisecond, and only its first file was watched, which missed a gateway that serves a part. To compare whole seconds on an own disk too would refuse every small export that is uploaded to Amazon at once. To refuse every byte copy would refuse each migration by `aws s3 sync`.
 
-**Still open, with no fix.** A gateway that shows times of its own, and that the worker does not see open the file, answers each request as a later upload would. `anUploadOfTheSameFilesIsLater` and the known bug differ in nothing that shardproof can read. Only a write into the source, which it never makes, could tell them apart.
+**Still open, with no fix.** A gateway that shows times of its own, and that the worker does not see open the file, answers each request as a later upload would. `aLaterUploadFromANetworkMountIsACopy` and the known bug differ in nothing that shardproof can read. Only a write into the source, which it never makes, could tell them apart.
 
 **Still open, by choice.** A gateway with whole seconds is missed if the files lie on the worker's own disk and it answers from a cache, or reaches them by other means than the kernel's NFS server.
 

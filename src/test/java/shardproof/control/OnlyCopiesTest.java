@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Request;
 import shardproof.common.Code;
+import shardproof.common.KnownBug;
 import shardproof.format.TestColumn;
 import shardproof.format.TestFile;
 
@@ -178,6 +179,38 @@ class OnlyCopiesTest extends OnSite {
         compact();
 
         assertThat(release(lossy("compact/"))).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @Test
+    @KnownBug("a new job of a forgotten one's name and columns is taken for the repeat of a trial")
+    void andItsNameIsGivenToAnotherExport() throws IOException {
+        clear(Way.CERTIFICATE);
+        site.call(new Request.Forget("notes"));
+        compact();
+        site.write("next/all", List.of(Row.of(0, 7)));
+        site.write("kept/all", List.of(Row.of(0, 7)));
+        site.verifyAs(job("notes", FAITHFUL, "path: next/", "path: kept/"));
+
+        assertThat(release(lossy("compact/"))).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @Test
+    @KnownBug("an archive that was partitioned into another folder, and given a new column, is taken for another table")
+    void aColumnInFoldersIsKeptThoughAnotherWasAdded() throws IOException {
+        site.verifyAndRelease();
+        site.delete("source");
+        site.delete("archive");
+        byte[] file = new TestFile(
+                        TestColumn.longs("workspace", 0L),
+                        TestColumn.longs("id", 1L),
+                        TestColumn.text("title", "title 1"),
+                        TestColumn.longs("added", 1L))
+                .bytes();
+        site.write("parted/text/all", file);
+        site.write("cold/all", file);
+
+        assertThat(release(job("wider", COLUMNS + ", added: int", "path: 'parted/{*}/'", "path: cold/")))
+                .isEqualTo(Code.RELEASED_ROWS_AT_RISK);
     }
 
     @Test
