@@ -392,14 +392,7 @@ public final class Ledger implements Machine {
                         .forEach(name -> job(name).endRuns(command.note()));
             case Command.Part _ -> throw new IllegalArgumentException("a part is no command by itself");
             case Command.DiscardParts _ -> deliveries.discardUnfinished();
-            case Command.DoubtHistory command -> {
-                restored = true;
-                evidenceLists = evidenceLists.doubted(version);
-                for (JobLedger job : jobs.values()) {
-                    job.doubtHistory(version);
-                    job.adviseKeeping("the ledger may lack a release, since " + command.cause());
-                }
-            }
+            case Command.DoubtHistory command -> doubtHistory(command.cause(), version);
             case Command.Recover command -> {
                 jobs.values().forEach(job -> job.recover(command));
                 if (current) {
@@ -555,12 +548,33 @@ public final class Ledger implements Machine {
                 job(name).inherit(kept);
             }
         } else {
-            restoration = Restoration.joining(kept, command, version);
+            restoration = join(kept, command, version);
         }
         job(name).restore(restoration, command.stamp(), version);
         if (!command.temporary()) {
             markRestored(command.stamp(), version);
             voidArchivesInReleasedSources(name, command.stamp());
+        }
+    }
+
+    /** A bundle that is refused still proves that rows were released which this ledger does not know. */
+    private Restoration join(JobState kept, Command.Restore command, int version) {
+        try {
+            return Restoration.joining(kept, command, version);
+        } catch (BadInputException e) {
+            if (version >= Entry.WITNESSED && !command.temporary() && Restoration.lacksRelease(kept, command)) {
+                doubtHistory("a bundle of the job " + kept.job().name() + " could not be restored", version);
+            }
+            throw e;
+        }
+    }
+
+    private void doubtHistory(String cause, int version) {
+        restored = true;
+        evidenceLists = evidenceLists.doubted(version);
+        for (JobLedger job : jobs.values()) {
+            job.doubtHistory(version);
+            job.adviseKeeping("the ledger may lack a release, since " + cause);
         }
     }
 

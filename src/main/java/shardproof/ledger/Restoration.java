@@ -39,7 +39,7 @@ record Restoration(Job job, SortedMap<Integer, List<Release>> releases) {
         Ledger.refuseIf(
                 kept.context().hashKey().equals(context.hashKey()) && !command.temporary()
                         ? null
-                        : "the job " + name + " has releases here under another hash key than the bundle's");
+                        : "the job " + name + " has releases here under another hash key than the bundle's. Nothing was restored. Keep the bundle and every row of the archive. Test the archive with audit --bundle, or restore into another state");
         SortedMap<Integer, List<Release>> releases = merged(command, kept.shards(), version);
         // Whichever knows all releases has the job as it was at the last one.
         boolean bundleIsNewer =
@@ -54,6 +54,13 @@ record Restoration(Job job, SortedMap<Integer, List<Release>> releases) {
                         ? EditRule.restoreRefusal(job, kept.lastReleases().values(), given)
                         : "the job " + name + " has fewer shards here than in the bundle");
         return new Restoration(job, releases);
+    }
+
+    /** Whether the bundle has a release that the kept job lacks. */
+    static boolean lacksRelease(JobState kept, Command.Restore command) {
+        return command.releases().entrySet().stream()
+                .anyMatch(shard -> shard.getValue().stream()
+                        .anyMatch(release -> ReleaseOrder.twin(release, releasesOf(kept.shards(), shard.getKey())) == null));
     }
 
     /** The id names a scratch folder that will be emptied, so it must be a plain name, and nobody else's. */

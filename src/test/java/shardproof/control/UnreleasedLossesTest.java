@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
@@ -203,6 +204,28 @@ class UnreleasedLossesTest extends OnSite {
 
         site.delete("source/shard=2");
         assertThat(audit(null, detached).shards()).map(ShardStatus::code).containsExactly(null, Code.UNACCOUNTED);
+    }
+
+    @Test
+    void aBundleThatIsRefusedStillShowsThatAReleaseIsMissing() throws IOException {
+        requireVerified(site.verify());
+        requirePassed(site.release(0, null));
+        byte[] export = site.call(new Request.Export("notes")).bytes();
+        site.delete("source/shard=0");
+
+        try (var next = LocalService.open(site.path("next"), site.store, 2)) {
+            site.use(next);
+            site.verify(1, 2);
+            requirePassed(site.release(1, null));
+            assertThat(verdicts(audit(null))).containsExactly(VERIFIED);
+
+            assertThatThrownBy(() -> site.call(new Request.Import(export))).hasMessageContaining("audit --bundle");
+
+            assertThat(verdicts(site.status())).endsWith(VERIFIED, VERIFIED);
+            assertThat(audit(null).shards()).map(ShardStatus::code).containsExactly(null, Code.UNACCOUNTED);
+            site.write(source(0), Row.all(0));
+            assertThat(Site.reason(site.verify(0), 0)).contains("extra row", "keep it");
+        }
     }
 
     private int exportFormat() {
