@@ -13,4 +13,4 @@ deployment, which its bundle left out.
 **Cost.** A refused bundle gives none of its releases, and stays the means to audit them. Two forks of one 0.3.0 deployment are still taken for one
 history.
 
-**Test.** `ReleaseOrderTest` and `FencedEntriesTest.aBundleThatContradictsAReleaseChangesNothing`.
+**Test.** `ReleaseOrderTest` and `FencedEntriesTest.aBundleThatContradictsAReleaseChangesNothingButIsRemembered`.

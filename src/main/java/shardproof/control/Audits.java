@@ -21,10 +21,13 @@ import shardproof.control.session.Futures;
 import shardproof.job.Job;
 import shardproof.job.Locations;
 import shardproof.job.ShardSet;
+import shardproof.job.SideSettings;
 import shardproof.ledger.Command;
+import shardproof.ledger.FormerOrders;
 import shardproof.ledger.JobState;
 import shardproof.ledger.Ledger;
 import shardproof.ledger.Run;
+import shardproof.row.Column;
 import shardproof.rules.AuditRule;
 import shardproof.rules.Placing;
 import shardproof.rules.Release;
@@ -157,9 +160,12 @@ final class Audits {
         return environment.onLoop(CompletableFuture.runAsync(
                 () -> {
                     List<Placing.Move> moves = MapEdits.moves(kept, asked, request.map(), intake.evidence());
+                    // The copy's restore finds the same terms for the releases of 0.3.0 that lack them.
+                    Map<Integer, List<Release>> releases =
+                            FormerOrders.withTerms(asked, Maps.transformValues(kept.lastReleases(), List::of));
                     for (int shard : shards) {
                         Release release =
-                                Objects.requireNonNull(kept.shard(shard).release());
+                                Objects.requireNonNull(releases.get(shard)).getLast();
                         String difference = AuditRule.difference(shard, release, kept.job(), asked, moves);
                         if (difference != null) {
                             throw new BadInputException(
@@ -180,7 +186,7 @@ final class Audits {
         Job asked = request.job();
         List<Job.Source> sources = asked.shards().stream()
                 .map(shard -> request.shards() == null && hasUnreleasedSource(kept, shard, asked)
-                        ? kept.job().sources().get(shard)
+                        ? toList(kept.job().sources().get(shard), asked)
                         : new Job.Source(null, null, null))
                 .toList();
         String content = Json.sha256(
@@ -197,6 +203,14 @@ final class Audits {
                 && kept.shard(shard).release() == null
                 && AuditRule.mustBeSeen(kept.shard(shard), kept.trails().of(shard))
                 && !Locations.overlap(Locations.topFolder(path), Locations.topFolder(asked.archivePath()));
+    }
+
+    /** An older job file may lack a column that the kept source's settings name. */
+    private static Job.Source toList(Job.Source kept, Job asked) {
+        SideSettings own = kept.settings();
+        Map<String, String> names = Maps.filterKeys(own.names(), Column.names(asked.columns())::contains);
+        return new Job.Source(
+                kept.path(), null, null, new SideSettings(own.profile(), names, own.uncompared(), own.skip()));
     }
 
     private CompletableFuture<?> keepCopy(JobState kept, Job copy, byte @Nullable [] map, Command.Stamp stamp) {

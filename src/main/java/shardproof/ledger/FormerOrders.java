@@ -20,7 +20,7 @@ import shardproof.rules.Release;
  * Finds the order that a job's columns had at a release of 0.3.0, which kept only a hash of it. The ledger's state depends
  * on which orders are tried, so they may change only with its format.
  */
-final class FormerOrders {
+public final class FormerOrders {
     /** Every order of up to so many columns is tried. */
     private static final int FEW_COLUMNS = 8;
 
@@ -39,16 +39,24 @@ final class FormerOrders {
 
     /** The same restore, with the terms of the releases whose order is found. */
     static Command.Restore withTerms(Command.Restore command) {
-        Job job = command.context().job();
+        return new Command.Restore(
+                command.context(),
+                withTerms(command.context().job(), command.releases()),
+                command.temporary(),
+                command.stamp());
+    }
+
+    /** A job's releases, by shard, with the terms of those whose order is found. */
+    public static Map<Integer, List<Release>> withTerms(Job job, Map<Integer, List<Release>> given) {
         Map<String, Job> byEncoding = new HashMap<>();
         Function<Release, Job> then = release -> byEncoding.computeIfAbsent(
                 release.source().encoding(), encoding -> find(job, encoding).orElse(job));
-        Map<Integer, List<Release>> releases = new TreeMap<>(command.releases());
+        Map<Integer, List<Release>> releases = new TreeMap<>(given);
         releases.replaceAll((shard, all) -> all.stream()
                 .map(release ->
                         release.terms() != null ? release : Migration.withTerms(release, shard, then.apply(release)))
                 .toList());
-        return new Command.Restore(command.context(), releases, command.temporary(), command.stamp());
+        return releases;
     }
 
     private static Stream<List<Column>> orders(List<Column> columns) {

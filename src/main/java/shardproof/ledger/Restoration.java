@@ -39,7 +39,8 @@ record Restoration(Job job, SortedMap<Integer, List<Release>> releases) {
         Ledger.refuseIf(
                 kept.context().hashKey().equals(context.hashKey()) && !command.temporary()
                         ? null
-                        : "the job " + name + " has releases here under another hash key than the bundle's. Nothing was restored. Keep the bundle and every row of the archive. Test the archive with audit --bundle, or restore into another state");
+                        : "the job " + name
+                                + " has releases here under another hash key than the bundle's. Nothing was restored. Keep the bundle and every row of the archive. Test the archive with audit --bundle, or restore into another state");
         SortedMap<Integer, List<Release>> releases = merged(command, kept.shards(), version);
         // Whichever knows all releases has the job as it was at the last one.
         boolean bundleIsNewer =
@@ -60,7 +61,8 @@ record Restoration(Job job, SortedMap<Integer, List<Release>> releases) {
     static boolean lacksRelease(JobState kept, Command.Restore command) {
         return command.releases().entrySet().stream()
                 .anyMatch(shard -> shard.getValue().stream()
-                        .anyMatch(release -> ReleaseOrder.twin(release, releasesOf(kept.shards(), shard.getKey())) == null));
+                        .anyMatch(release ->
+                                ReleaseOrder.twin(release, releasesOf(kept.shards(), shard.getKey())) == null));
     }
 
     /** The id names a scratch folder that will be emptied, so it must be a plain name, and nobody else's. */

@@ -2,7 +2,6 @@ package shardproof.control;
 
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static shardproof.control.Site.verdicts;
 import static shardproof.reconcile.Verdict.VERIFIED;
 
@@ -17,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import shardproof.api.JobStatus;
 import shardproof.api.Reply;
 import shardproof.api.Request;
-import shardproof.common.BadInputException;
 import shardproof.common.Code;
 import shardproof.common.KnownBug;
 import shardproof.workstore.MemoryStore;
@@ -55,7 +53,6 @@ class OpenOldReleasesTest extends OnSite {
     }
 
     @Test
-    @KnownBug("a release of 0.3.0 under another column order needs an ordinary run before a detached audit")
     void aDetachedAuditFindsAFormerColumnOrder() throws IOException {
         try (FileSystem zip = FileSystems.newFileSystem(KEPT.resolve("releases-of-0.3.0.zip"))) {
             Path state = zip.getPath("column-order");
@@ -66,12 +63,11 @@ class OpenOldReleasesTest extends OnSite {
         }
         try (var service = LocalService.open(site.path("state"), store, 2)) {
             site.use(service);
-            var detached = new Request.Audit(site.job(), null, null, true);
+            Reply.Auditing audit = site.call(new Request.Audit(site.job(), null, null, true));
 
-            Throwable refusal = catchThrowable(() -> site.call(detached));
-
-            checkState(refusal == null || refusal instanceof BadInputException, refusal);
-            assertThat(refusal).isNull();
+            var result = new Request.Status(audit.job().name(), null, audit.shards(), false);
+            Site.await(() -> site.call(result).finishedRun() >= audit.run());
+            assertThat(verdicts(site.call(result))).contains(VERIFIED).hasSameElementsAs(verdicts(site.audit()));
         }
     }
 

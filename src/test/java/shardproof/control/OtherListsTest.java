@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import shardproof.api.JobStatus;
 import shardproof.api.Request;
 import shardproof.common.Code;
+import shardproof.common.KnownBug;
 
 /** The job {@code other} has a MISMATCH in shard 0, and then {@code notes}, which has the same key, releases. */
 class OtherListsTest extends OnSite {
@@ -77,6 +78,15 @@ class OtherListsTest extends OnSite {
 
         assertThat(verdicts(afterReleasing(job, 1, 2)).getFirst()).isEqualTo(MISMATCH);
         assertThat(verdicts(afterReleasing(job, 0)).getFirst()).isEqualTo(VOID);
+    }
+
+    @Test
+    @KnownBug("a release voids another table's list if that shard has as many archive rows as a copy would")
+    void theListOfAnotherTableWithAsManyRowsStands() throws IOException {
+        site.write("export/0/a", Row.range(6, 1, 5));
+        site.write("cold/a", Row.range(6, 1, 6));
+
+        assertThat(verdicts(afterReleasing(OTHER, 0)).getFirst()).isEqualTo(MISMATCH);
     }
 
     private JobStatus afterReleasing(String other, Integer... shards) throws IOException {

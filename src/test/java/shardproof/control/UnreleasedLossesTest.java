@@ -1,8 +1,8 @@
 package shardproof.control;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static shardproof.control.Site.archive;
 import static shardproof.control.Site.source;
 import static shardproof.control.Site.verdicts;
@@ -226,6 +226,18 @@ class UnreleasedLossesTest extends OnSite {
             site.write(source(0), Row.all(0));
             assertThat(Site.reason(site.verify(0), 0)).contains("extra row", "keep it");
         }
+    }
+
+    @Test
+    void anOlderJobFileAuditsAMovedArchiveThoughTheKeptSourceNamesALaterColumn() throws IOException {
+        requireVerified(site.verify());
+        requirePassed(site.release(0, null));
+        String wider = Site.JOB.replace("body: string", "body: string, tag: string");
+        site.verifyAs(wider + "  names: {tag: label}\noptional: [tag]\n");
+        site.move("archive", "moved");
+        site.write("job.yaml", Site.JOB.replace("archive/", "moved/"));
+
+        assertThat(verdicts(audit(null))).containsExactly(VERIFIED);
     }
 
     private int exportFormat() {

@@ -211,7 +211,7 @@ class FencedEntriesTest {
     }
 
     @Test
-    void aBundleThatContradictsAReleaseChangesNothing() {
+    void aBundleThatContradictsAReleaseChangesNothingButIsRemembered() {
         test.decide(NAME, 0, VERIFIED);
         release(new Command.Receipted(0, 0, "receipt"));
         JobState before = state();
@@ -225,7 +225,11 @@ class FencedEntriesTest {
         assertThatThrownBy(() -> test.apply(
                         new Command.Restore(test.context(before.job()), Map.of(0, List.of(other)), false, STAMP)))
                 .hasMessageContaining("other rows");
-        assertThat(state()).isEqualTo(before);
+        assertThat(state())
+                .usingRecursiveComparison()
+                .ignoringFields("restored", "accounted")
+                .isEqualTo(before);
+        assertThat(state().restored()).isTrue();
     }
 
     @Test

@@ -26,6 +26,7 @@ class OpenOldVerdictsTest {
         var verified = new Command.Decide(name, List.of(test.decision(name, 0, VERIFIED)), STAMP);
         test.apply(new Entry(format, verified, null, null));
         checkState(test.verdict(name, 0) == VERIFIED);
-        return test.apply(new Command.Remove(name)).applied();
+        test.ledger.apply(Ledger.encode(new Command.Remove(name)));
+        return test.ledger.find(name) == null;
     }
 }
