@@ -7,7 +7,7 @@
 **Cause.** Version 4.18 passes over both names at any depth, and reads only as many entries of a folder as the page has room for.
 
 **Fix.** A source is refused if a listing that starts inside `.uploads/` shows a file. In a versioned bucket the versions are listed too, and a side is
-refused if they show a file that the listing lacks, in or below a folder with 1,000 deleted keys. A lower number would refuse files that are merely new.
+refused if they show a file that the listing lacks twice.
 
 Folders without a live file use up a page too. With a delimiter each of them is an entry of the answer, so `FolderWalk` lists every folder of a range by itself.
 A file that it shows and the listing lacks refuses the side, if a second listing lacks it again and it still exists. The walk also finds a `.uploads` in a folder that has nothing else.

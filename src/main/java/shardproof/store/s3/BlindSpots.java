@@ -1,10 +1,7 @@
 package shardproof.store.s3;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -42,9 +39,6 @@ final class BlindSpots {
                     + "|csv|txt|md|log|tmp|temp|part|partial|inprogress|_copying_|bak|old|lock)(?:[^a-z/][^/]*)?|.*"
                     + UUID + "[^/]*");
 
-    /** It takes more than ten times as many to cut a folder short. With fewer, an unlisted key is merely new. */
-    private static final int MANY_DELETED = 1000;
-
     private final S3Client client;
     private final S3Versions versions;
     private final S3Path top;
@@ -71,8 +65,7 @@ final class BlindSpots {
             case SEAWEEDFS -> {
                 FolderWalk.Tree tree = new FolderWalk(client, range).below(top, matters);
                 List<BlindSpot> found = new ArrayList<>(uploadFolders(tree.folders()));
-                found.addAll(behindDeletedKeys());
-                found.addAll(behindEmptyFolders(tree.files()));
+                found.addAll(behindUnseenEntries(tree.files()));
                 yield found;
             }
             case AMAZON, UNKNOWN -> List.of();
@@ -153,40 +146,22 @@ final class BlindSpots {
                                         folder, "SeaweedFS lists no folder of this name; move its files")));
     }
 
-    /** SeaweedFS 4.18 leaves a folder once deleted keys have used up a page, but lists its versions to the end. */
-    private List<BlindSpot> behindDeletedKeys() throws IOException {
-        if (!versions.mayBeKept(top)) {
-            return List.of();
-        }
-        Set<String> listed = new HashSet<>(shown);
-        Multiset<String> deleted = HashMultiset.create();
-        List<String> unlisted = new ArrayList<>();
-        versions.visit(top, range, key -> {
-            if (key.deleted()) {
-                deleted.add(folderOf(key.path()));
-            } else if (range.surelyHolds(key.path()) && !listed.contains(key.path())) {
-                unlisted.add(key.path());
-            }
-        });
-        return deleted.elementSet().stream()
-                .filter(folder -> deleted.count(folder) >= MANY_DELETED && matters.test(folder))
-                .flatMap(folder -> unlisted.stream()
-                        .filter(path -> path.startsWith(folder))
-                        .limit(1)
-                        .map(path -> new BlindSpot(
-                                folder,
-                                "SeaweedFS does not list " + path + " behind this folder's many deleted files;"
-                                        + " remove their versions")))
-                .toList();
-    }
-
     /**
-     * Folders without a live file use up a page of SeaweedFS 4.18 too. A file that only the walk shows may be merely new,
-     * so it counts only if it outlasts a second listing that lacks it again.
+     * SeaweedFS 4.18 leaves a folder once deleted keys and empty folders have used up a page. The walk gets past the
+     * folders, and the listing of versions past the keys. A file that only they show may be merely new, so it counts only if
+     * it outlasts a second listing that lacks it again.
      */
-    private List<BlindSpot> behindEmptyFolders(List<String> walked) throws IOException {
+    private List<BlindSpot> behindUnseenEntries(List<String> walked) throws IOException {
         Set<String> unlisted = new TreeSet<>(walked);
+        if (versions.mayBeKept(top)) {
+            versions.visit(top, range, key -> {
+                if (!key.deleted() && !key.path().endsWith("/") && range.holdsInFolderOrder(key.path())) {
+                    unlisted.add(key.path());
+                }
+            });
+        }
         shown.forEach(unlisted::remove);
+        unlisted.removeIf(path -> !matters.test(folderOf(path)));
         if (!unlisted.isEmpty()) {
             new S3Listing(client).visit(top.toString(), range, file -> {
                 unlisted.remove(file.path());
@@ -198,8 +173,8 @@ final class BlindSpots {
                 path -> client.exists(S3Path.parse(path))
                         ? Optional.of(new BlindSpot(
                                 folderOf(path),
-                                "SeaweedFS does not list " + path + " behind many folders without a file; remove those"
-                                        + " folders, and any old versions in them"))
+                                "SeaweedFS does not list " + path + " behind many deleted files or empty folders; remove"
+ + " their old versions, and those folders"))
                         : Optional.empty());
     }
 

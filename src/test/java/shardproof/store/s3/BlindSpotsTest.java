@@ -137,32 +137,37 @@ class BlindSpotsTest {
             String files = bucket + "arc/ws=0/";
             write(store, files + "a");
             write(store, files + "z");
-            deleteMany(store, files + "m%d", 0, 1100);
+            deleteMany(store, files, 0, 1100);
             assertThat(refusals(store, bucket)).isEmpty();
-            deleteMany(store, files + "m%d", 1100, 20_100);
+            deleteMany(store, files, 1100, 20_100);
             assertThat(refusals(store, bucket).get(-1).reason()).contains(files + "z");
         }
     }
 
-    /** Each folder keeps a deleted key, since SeaweedFS removes a wholly empty one after a while. */
+    /** Each folder keeps an entry that no listing shows, since SeaweedFS removes a wholly empty one after a while. */
     @Test
     void seaweedFsHidesTheKeysBehindManyEmptyFolders() throws IOException {
         try (Store store = Stores.open(seaweedFs.environment())) {
-            String bucket = bucket(seaweedFs, true);
+            String bucket = bucket(seaweedFs, false);
             String files = bucket + "arc/ws=0/a b+c=é/";
             write(store, bucket + "arc/ws=0/a");
             write(store, bucket + "arc/ws=1/a");
             String hidden = write(store, files + "z/x+y");
-            deleteMany(store, files + "m%d/x", 0, 20_100);
+            Parallel.map(
+                    IntStream.range(0, 20_100).boxed().toList(),
+                    8,
+                    number -> write(store, files + "m" + number + "/.uploads/"));
 
             assertThat(refusals(store, bucket).get(-1).reason()).contains(hidden);
         }
     }
 
-    @Test
-    void aFileThatIsMerelyNewIsNotHidden() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"false, 0", "true, 1100"})
+    void aFileThatIsMerelyNewIsNotHidden(boolean versioned, int deleted) throws IOException {
         try (Store store = Stores.open(seaweedFs.environment())) {
-            String bucket = bucket(seaweedFs, false);
+            String bucket = bucket(seaweedFs, versioned);
+            deleteMany(store, bucket, 0, deleted);
             List<String> shown = List.of(write(store, bucket + "a/x"));
             write(store, bucket + "b/x");
 
@@ -180,9 +185,9 @@ class BlindSpotsTest {
     }
 
     /** The deletion of an absent key leaves a marker too. */
-    private static void deleteMany(Store store, String format, int from, int to) throws IOException {
+    private static void deleteMany(Store store, String files, int from, int to) throws IOException {
         Parallel.map(IntStream.range(from, to).boxed().toList(), 8, number -> {
-            store.delete(format.formatted(number));
+            store.delete(files + "m" + number);
             return number;
         });
     }
