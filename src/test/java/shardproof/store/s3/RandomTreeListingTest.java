@@ -150,8 +150,8 @@ class RandomTreeListingTest {
     private static List<String> withoutBlindSpots(Listing listing, String top, PathRange range) throws IOException {
         List<String> paths = new ArrayList<>();
         listing.visit(top, range, file -> paths.add(file.path()));
-        // MinIO could hide a folder behind the keys a0 and a00.
-        assertThat(listing.blindSpots(top, range, paths, folder -> !folder.startsWith(top + "a0")))
+        // MinIO could hide a folder behind the keys a0, a00, x and y, and takes a request to clear each data file.
+        assertThat(listing.blindSpots(top, range, paths, folder -> !folder.matches(".*/(a00?|x|y|1-[^/]*)/")))
                 .isEmpty();
         return paths;
     }
