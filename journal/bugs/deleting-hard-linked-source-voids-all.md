@@ -11,7 +11,8 @@ are read again. With the same SHA-256, the listing counts as the verified one. T
 
 **Wrong turns.** Leaving the change time out would miss a write whose modification time was set back.
 
-**Still open.** Under `archive.live`, such a deletion still voids the released shard itself, and any other whose rows that file holds.
+Under `archive.live` the same is done for each shard's own files, against its own releases. A MISMATCH that cites all files counts such a shard by its verified
+digest too, or the ledger would drop it at every listing.
 
 **Cost.** One more read of each such file, and a pass over the changed pages at each later listing.
 

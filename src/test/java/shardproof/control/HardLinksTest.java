@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
 import static shardproof.control.Site.source;
 import static shardproof.control.Site.verdicts;
+import static shardproof.reconcile.Verdict.MISMATCH;
 import static shardproof.reconcile.Verdict.VERIFIED;
 
 import java.io.IOException;
@@ -13,7 +14,6 @@ import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import shardproof.common.Code;
-import shardproof.common.KnownBug;
 
 /** A local archive whose files are hard links of the source's. Shard 0 is released, and one of its files deleted. */
 class HardLinksTest extends OnSite {
@@ -44,13 +44,45 @@ class HardLinksTest extends OnSite {
     }
 
     @Test
-    @KnownBug("in a live archive, deleting a hard-linked source file voids its own shard")
     void norItsOwnInALiveArchive() throws IOException {
+        String own = goLiveAndDeleteTheRest();
+
+        assertThat(site.check(0, own).refusal()).isNull();
+        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+        assertThat(verdicts(site.audit())).containsOnly(VERIFIED);
+        assertThat(site.check(0, own).refusal()).isNull();
+    }
+
+    @Test
+    void whereAMismatchThatCitesAllFilesStandsBesideIt() throws IOException {
+        String own = goLiveAndDeleteTheRest();
+        site.delete(archive(2));
+        site.write(archive(2), Row.altered(2));
+
+        assertThat(verdicts(site.verify())).containsExactly(VERIFIED, VERIFIED, MISMATCH);
+        assertThat(site.check(0, own).refusal()).isNull();
+        assertThat(verdicts(site.status())).containsExactly(VERIFIED, VERIFIED, MISMATCH);
+    }
+
+    @Test
+    void andAWriteWhoseTimeIsSetBackStillVoidsIt() throws IOException {
+        String own = goLiveAndDeleteTheRest();
+        FileTime written = Files.getLastModifiedTime(site.path(archive(3)));
+        byte[] content = Files.readAllBytes(site.path(archive(3)));
+        byte[] other = Row.file(Row.all(3).reversed()).bytes();
+        assertThat(other).hasSameSizeAs(content).isNotEqualTo(content);
+        Files.write(site.path(archive(3)), other);
+        Files.setLastModifiedTime(site.path(archive(3)), written);
+
+        assertThat(site.check(0, own).code()).isEqualTo(Code.CERTIFICATE_VOID);
+    }
+
+    /** Returns shard 0's certificate. */
+    private String goLiveAndDeleteTheRest() throws IOException {
         site.verifyAs(Site.JOB.replace("archive:\n", "archive:\n  live: true\n"));
         String own = site.certificate(0);
         site.delete(source(3));
-
-        assertThat(site.check(0, own).refusal()).isNull();
+        return own;
     }
 
     @Test

@@ -16,7 +16,6 @@ import shardproof.control.session.TaskFailedException;
 import shardproof.control.session.TaskFailures;
 import shardproof.control.verify.ScanStage;
 import shardproof.job.FileRole;
-import shardproof.job.Job;
 import shardproof.ledger.Command;
 import shardproof.ledger.JobState;
 import shardproof.manifest.Page;
@@ -43,9 +42,9 @@ public final class LiveArchive {
         return read.handle((archive, failure) -> null)
                 .thenCompose(ended -> OtherJobs.crossCheck(session))
                 .thenCompose(checked -> read)
-                .thenCompose(archive -> explain(sides, archive, causes)
-                        .thenApply(explained ->
-                                new Command.LiveArchive(filesByShard(session.job, archive), noTable(archive))))
+                .thenCompose(archive -> filesByShard(sides, archive)
+                        .thenCompose(files -> explain(sides, archive, files, causes)
+                                .thenApply(explained -> new Command.LiveArchive(files, noTable(archive)))))
                 .exceptionally(failure -> {
                     Result.Trouble trouble = TaskFailedException.of(failure);
                     if (trouble instanceof Result.Refused refused && !fileVanished(refused)) {
@@ -83,22 +82,26 @@ public final class LiveArchive {
     }
 
     /** The shards whose verdicts stand on other files than now hold their rows. */
-    public static List<Integer> changed(JobState state, ScanStage.Archive archive) {
-        List<Digest> files = filesByShard(state.job(), archive);
+    public static List<Integer> changed(JobState state, List<Digest> files) {
         return state.job().shards().stream()
                 .filter(shard -> InvalidationRule.byListing(state.shard(shard), shard, null, false, true, files)
                         != InvalidationRule.Change.NONE)
                 .toList();
     }
 
-    public static List<Digest> filesByShard(Job job, ScanStage.Archive archive) {
-        return job.shards().stream().map(archive::filesOf).toList();
+    /** The digests by which each shard's files count. */
+    public static CompletableFuture<List<Digest>> filesByShard(ScanStage sides, ScanStage.Archive archive) {
+        LinkedArchive links = new LinkedArchive(sides.session(), sides.listing());
+        return Futures.each(
+                sides.session().job.shards(),
+                shard -> links.digestOf(
+                        shard, archive.filesOf(shard), () -> sides.pagesOf(shard, archive).thenApply(LiveArchive::files)));
     }
 
     public static CompletableFuture<?> explain(
-            ScanStage sides, ScanStage.Archive archive, Map<Integer, String> causes) {
+            ScanStage sides, ScanStage.Archive archive, List<Digest> files, Map<Integer, String> causes) {
         JobState state = sides.listing().state();
-        return Futures.each(changed(state, archive), shard -> {
+        return Futures.each(changed(state, files), shard -> {
             String node = Objects.requireNonNull(state.shard(shard).standing()).archiveNode();
             CompletableFuture<List<String>> names = sides.pagesOf(shard, archive)
                     .thenCompose(pages -> ChangeDetector.changes(sides.session(), node, files(pages)));

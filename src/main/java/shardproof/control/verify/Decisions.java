@@ -12,7 +12,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import shardproof.common.Json;
-import shardproof.control.listing.LiveArchive;
 import shardproof.control.release.Statements;
 import shardproof.control.session.Session;
 import shardproof.ledger.Command;
@@ -100,9 +99,18 @@ record Decisions(Session session, JobState job) {
                 outcome.exact(),
                 byColumn.isEmpty() ? null : byColumn,
                 session.job.live() && listed.stream().anyMatch(offender -> offender.archiveCopy() != null)
-                        ? LiveArchive.filesByShard(session.job, archive).stream()
+                        ? session.job.shards().stream().map(shard -> filesOf(shard, archive))
                                 .reduce(Digest.EMPTY, Digest::plus)
                         : null);
+    }
+
+    /** A verdict that the round's review has left standing counts by its own digest, since its files may have lost a hard link. */
+    private Digest filesOf(int shard, ScanStage.Archive archive) {
+        Decision.Basis standing = job.shard(shard).standing();
+        Digest verified = standing == null ? null : standing.archiveFiles();
+        return verified != null && session.state().shard(shard).generation() == job.shard(shard).generation()
+                ? verified
+                : archive.filesOf(shard);
     }
 
     /** Groups decisions into entries of the log. */
