@@ -6,11 +6,13 @@
 
 **Cause.** The old file is gone, so a scan can subtract it from its chunk only by digests that were kept for that file. `Summary` kept them for 64 buckets, or one for each 20 KB of the file.
 
-**Fixed in part.** A file with up to 1,024 buckets, which are 64 workspaces, now keeps its digests until its chunk has 4 MB of them. That covers the case found.
+**Fix.** A file with up to 1,024 buckets keeps its digests in its record, until its chunk has 4 MB of them. Any other file's go to blocks of their own in the scan's summary,
+which only a later scan of that chunk reads (`SpareDigests`). Summaries of earlier builds lack those blocks, and stay valid.
 
-**Open.** Past either bound the chunk is still read again. Keeping every file's digests takes 19 bytes for each bucket that it touches: 78 KB for a source file of 3 MB in random order, and
-156 MB for a chunk of 2,000 such files, in memory and in scratch. That was reckoned, and not built.
+**Open.** The chunk is still read again after the repair of a file with more than 131,072 buckets, which are all those of 32 shards, or of one that came after the chunk's first 256 MB of digests.
+Subtracting a file takes 19 bytes for each bucket that it touches, and 48 bytes of memory while it is read, so without a bound a scan would pass a worker's memory.
 
-**Cost.** Up to 4 MB more scratch for each chunk, which a second read also fetches.
+**Cost.** Only files that mix many values of the first key column pay. For 1,200 files of 20,000 narrow rows in random order, on one core of a busy machine, the state grew from 108 MB to 150 MB,
+the CPU time from 24 s to 27 s, and resident memory from 220 MB to 418 MB. That was measured once.
 
-**Tests.** `MixedFileRepairTest`. The story `repair_rescans_unchanged_files` in `tools/known_bugs`, now with 100 workspaces a file, is expected to fail.
+**Tests.** `MixedFileRepairTest` and `SpareDigestsTest`, in which the case past the first bound is expected to fail.

@@ -12,10 +12,9 @@ from itertools import repeat
 from multiprocessing import get_context
 
 import evidence
-import resources
 from story import LAUNCHER, Bug
 
-STORIES = {story.__name__: story for story in evidence.STORIES + resources.STORIES}
+STORIES = {story.__name__: story for story in evidence.STORIES}
 CORES_A_STORY = 4
 
 

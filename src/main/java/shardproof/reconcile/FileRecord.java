@@ -31,13 +31,13 @@ public record FileRecord(
         List<MisplacedKey> misplaced,
         @Nullable Refusal deferredFault) {
     /** The id of the block, which lies before those of the shards. */
-    private static final int BLOCK = -1;
+    static final int BLOCK = -1;
 
     public static FileRecord withoutRows(int serial, boolean sound) {
         return new FileRecord(serial, sound, List.of(), FileCells.EMPTY, BlockChecksums.NONE, List.of(), null);
     }
 
-    public boolean canBeSubtracted() {
+    boolean holdsItsDigests() {
         return cells.detail() == FileCells.Detail.DIGESTS;
     }
 

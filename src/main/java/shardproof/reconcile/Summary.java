@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Refusal;
 import shardproof.job.Job;
@@ -26,7 +27,7 @@ import shardproof.workstore.Scratch;
  * and, for a live archive, the files themselves. Stored, it is one block a shard, whose id is the shard.
  */
 public final class Summary {
-    /** A file with no more cells than this always keeps its own digests. */
+    /** A file with no more cells than this always keeps its digests in its record. See also {@link SpareDigests}. */
     private static final int FEW_CELLS = 64;
 
     /** A larger file keeps them for one cell in this many of its bytes, which adds a thousandth to what is stored. */
@@ -59,11 +60,13 @@ public final class Summary {
     private final DigestTable digests;
     private final @Nullable Shard[] shards;
     private final long budgetBytes;
+    private final @Nullable SpareDigests spare;
     private final BitSet fileShards = new BitSet();
     private final Set<MisplacedKey> fileMisplaced = new LinkedHashSet<>();
     private int misplacedRoom = MOST_MISPLACED_KEYS;
     private long digestRoomBytes = CHUNK_DIGEST_BYTES;
     private int fileDigests;
+    private int failedFileDigests;
     private int tableBits;
     private int occupiedShards;
     private long addedRows;
@@ -90,7 +93,7 @@ public final class Summary {
 
     /** The tables that rows are added to shrink as far as is needed to stay within {@code budgetBytes}. */
     public Summary(int shardCount, int offenderCap, long budgetBytes) {
-        this(shardCount, offenderCap, budgetBytes, new DigestTable(shardCount));
+        this(shardCount, offenderCap, budgetBytes, new DigestTable(shardCount), null);
     }
 
     /** For a scan, which cannot know how many cells it will meet. Digests past {@code digestBytes} wait in {@code own}. */
@@ -99,10 +102,12 @@ public final class Summary {
                 shardCount,
                 offenderCap,
                 budgetBytes,
-                new DigestTable(shardCount, digestBytes, new DigestOverflow(own, shardCount, digestBytes / 4)));
+                new DigestTable(shardCount, digestBytes, new DigestOverflow(own, shardCount, digestBytes / 4)),
+new SpareDigests(own));
     }
 
-    private Summary(int shardCount, int offenderCap, long budgetBytes, DigestTable digests) {
+    private Summary(int shardCount, int offenderCap, long budgetBytes, DigestTable digests, @Nullable SpareDigests spare) {
+        this.spare = spare;
         this.budgetBytes = budgetBytes;
         this.digests = digests;
         shards = new Shard[shardCount];
@@ -124,7 +129,8 @@ public final class Summary {
     public void beginFile(long bytes, boolean mayFail) {
         fileDigests = Math.clamp(
                 bytes / FILE_BYTES_PER_DIGEST, digestRoomBytes > 0 ? MANY_CELLS : FEW_CELLS, Integer.MAX_VALUE);
-        digests.beginFile(mayFail ? Integer.MAX_VALUE : Math.max(fileDigests, MANY_CELLS));
+        failedFileDigests = mayFail ? Integer.MAX_VALUE : Math.max(fileDigests, MANY_CELLS);
+        digests.beginFile(Math.max(failedFileDigests, spare != null && spare.hasRoom() ? SpareDigests.MOST_FILE_CELLS : 0));
         fileShards.clear();
         fileMisplaced.clear();
     }
@@ -158,7 +164,13 @@ public final class Summary {
     }
 
     public FileRecord endFile(int serial, boolean sound, BlockChecksums checksums, @Nullable Refusal deferredFault) {
-        FileCells cells = digests.endFile(sound ? fileDigests : Integer.MAX_VALUE, MANY_CELLS);
+        FileCells cells = digests.endFile(sound ? fileDigests : failedFileDigests, MANY_CELLS);
+        if (spare != null && cells.detail() != FileCells.Detail.DIGESTS) {
+            FileCells all = digests.endFile(SpareDigests.MOST_FILE_CELLS, 0);
+            if (all.detail() == FileCells.Detail.DIGESTS) {
+                spare.add(serial, all.stored());
+            }
+        }
         digestRoomBytes -= cells.stored().remaining();
         fileMisplaced.forEach(key -> shard(key.shard()).note(key));
         return new FileRecord(
@@ -175,10 +187,11 @@ public final class Summary {
      * Whether a scan can start from an earlier one. If that ran out of room for misplaced keys, the files that are kept may
      * lack theirs, which matters once others have gone.
      */
-    public static boolean canInherit(List<FileRecord> kept, List<FileRecord> removed) {
+    public static boolean canInherit(Scratch.Index earlier, List<FileRecord> kept, List<FileRecord> removed) throws IOException {
+        Set<Integer> spared = SpareDigests.serialsIn(earlier);
         int gone = misplacedKeys(removed);
         return !kept.isEmpty()
-                && removed.stream().allMatch(FileRecord::canBeSubtracted)
+                && removed.stream().allMatch(file -> file.holdsItsDigests() || spared.contains(file.serial()))
                 && (gone == 0 || gone + misplacedKeys(kept) < MOST_MISPLACED_KEYS);
     }
 
@@ -208,8 +221,18 @@ public final class Summary {
             misplacedRoom -= file.misplaced().size();
             digestRoomBytes -= file.cells().stored().remaining();
         }
+        Set<Integer> gone = removed.stream().map(FileRecord::serial).collect(Collectors.toSet());
+        SpareDigests.forEach(earlier, (cells, serial) -> {
+            if (gone.contains(serial)) {
+                digests.add(cells, true);
+            } else if (spare != null) {
+                spare.add(serial, cells);
+            }
+        });
         for (FileRecord file : removed) {
-            digests.add(file.cells().stored(), true);
+            if (file.holdsItsDigests()) {
+                digests.add(file.cells().stored(), true);
+            }
             for (int number : file.shards()) {
                 Shard shard = shard(number);
                 shard.frozen = remaining.get(number);
@@ -235,6 +258,14 @@ public final class Summary {
         shard.pages.addAll(
                 FileRecord.readList(stored, () -> ByteBuffer.wrap(Packer.toArray(Packer.readSized(stored)))));
         shard.files = shard.files.plus(new Digest(Packer.readCount(stored), stored.getLong(), stored.getLong()));
+    }
+
+    /** Hands over what a scan keeps of each file. Those blocks precede the shards'. */
+    public void writeFiles(List<FileRecord> records, Sink sink) throws IOException {
+        if (spare != null) {
+            spare.write(sink);
+        }
+        sink.accept(FileRecord.block(records));
     }
 
     /** Hands over the stored shards, with tables that are folded until together they take {@code tableBytes} at most. */

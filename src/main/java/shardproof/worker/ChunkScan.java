@@ -92,7 +92,7 @@ final class ChunkScan {
             }
         }
         List<FileRecord> records = kept.stream().map(ScannedFile::record).toList();
-        if (!Summary.canInherit(records, removed)) {
+        if (!Summary.canInherit(stored, records, removed)) {
             return Map.of();
         }
         summary.inherit(stored, records, removed);
@@ -130,7 +130,7 @@ final class ChunkScan {
 
     private Ref storeSummary(List<ScannedFile> all) throws IOException {
         try (Draft draft = context.newDraft(stores.scratch())) {
-            draft.add(FileRecord.block(all.stream().map(ScannedFile::record).toList()));
+            summary.writeFiles(all.stream().map(ScannedFile::record).toList(), draft::add);
             summary.write(Math.max(TABLE_BYTES, summary.rows()), draft::add);
             return draft.store();
         }

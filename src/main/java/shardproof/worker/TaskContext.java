@@ -24,6 +24,7 @@ import shardproof.manifest.FileFingerprints;
 import shardproof.reconcile.Leads;
 import shardproof.reconcile.ListingDigest;
 import shardproof.reconcile.Side;
+import shardproof.reconcile.SpareDigests;
 import shardproof.reconcile.Summary;
 import shardproof.reconcile.Wanted;
 import shardproof.scan.RowScanner;
@@ -185,9 +186,9 @@ public final class TaskContext {
         return new Summary(job.shardCount(), job.offenderCap(), budgetBytes / 2, digestBytes, own.scratch);
     }
 
-    /** For a summary, which has a block for each shard and one for its files. */
+    /** For a summary, which has a block for each shard and some for its files. */
     Draft newDraft(Scratch scratch) {
-        return new Draft(scratch, job.shardCount() + 1, Math.min(MOST_DRAFT_BYTES, budgetBytes / 2), folder);
+        return new Draft(scratch, job.shardCount() + 1 + SpareDigests.MOST_BLOCKS, Math.min(MOST_DRAFT_BYTES, budgetBytes / 2), folder);
     }
 
     Wanted wanted(Scratch scratch, Ref leads, Side side) throws IOException {
