@@ -35,7 +35,7 @@ that takes a write to the input. Refusing every file without an extension would 
 `a.parquet.tmp`. A sound file `2024-01` is still refused: every request gets the same answer for it as for the `a` that hides files, and it is just the name
 that a folder would have.
 
-**Cost.** On MinIO, data files with neither a usual extension nor a writer's name are refused. Each listing sends one HEAD for each file that no writer
+**Cost.** On MinIO, data files with neither a usual extension nor a writer's name are refused. Each listing sends one GET for each file that no writer
 named, and lists a versioned bucket twice.
 
 **Test.** `BlindSpotsTest`. What is open is `listsOrNamesAFolderThatHasADataFilesName` in `MinioStoreTest`, and `OpenMinioNamesTest`, both marked as expected to fail.

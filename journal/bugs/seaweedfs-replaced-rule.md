@@ -13,6 +13,6 @@ when the gate refuses. The gate passed. After the move the server's record of th
 covers the file fails on the lengthened rule.
 
 **Cost.** A sound archive on SeaweedFS is not released from a bucket with any lifecycle rule, even one for another prefix, since that looks just like a rule that was moved.
-It must be copied to a bucket of its own. Verdicts and audits are not affected. Behind a proxy that replaces the `Server` header and also drops the files' `Seaweed-` headers, the present rules are still believed.
+It must be copied to a bucket of its own. Verdicts and audits are not affected. Behind a proxy that drops [all of the server's headers](proxied-seaweedfs.md), the present rules are still believed.
 
 **Test.** `SeaweedFsStoreTest.aFileThatWasWrittenUnderARuleIsNeverKnownToLast`, and `RetentionTest.seaweedFsBehindAProxyIsKnownByItsFilesHeaders`.

@@ -1,6 +1,7 @@
 package shardproof.store.s3;
 
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -111,7 +112,17 @@ final class BlindSpots {
                                 .isEmpty())
                 || (mayNameAFolder(object)
                         && (!FILES_NAME.matcher(object).matches()
-                                || client.exists(S3Path.parse(object + "/_SUCCESS"))));
+                                || hasSuccessMarker(object)));
+    }
+
+    /** Asks by GET, since the 404 of a HEAD would take a second request to explain. */
+    private boolean hasSuccessMarker(String object) throws IOException {
+        try {
+            client.call(S3Request.of("GET", S3Path.parse(object + "/_SUCCESS"), Map.of()));
+            return true;
+        } catch (NoSuchFileException e) {
+            return false;
+        }
     }
 
     /** MinIO still lists the folder's marker, and those of its files that lie on another set of drives than the object. */

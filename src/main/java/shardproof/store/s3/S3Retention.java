@@ -62,11 +62,8 @@ final class S3Retention implements Retention {
      * is removed, disabled, moved or lengthened. It also counts the days from a key's first write. No answer shows either,
      * so only a bucket that has never had a configuration is taken to keep its files.
      */
-    private void refuseRulesOfSeaweedFs(S3Path path, Response head) throws IOException {
-        // A file's own headers pass a proxy that replaces the server's name.
-        if (configured
-                && (client.vendor(path) == Vendor.SEAWEEDFS
-                        || head.headers().keySet().stream().anyMatch(name -> name.startsWith("seaweed-")))) {
+    private void refuseRulesOfSeaweedFs(S3Path path) throws IOException {
+        if (configured && client.vendor(path) == Vendor.SEAWEEDFS) {
             throw new UnknownExpiryException(path.root()
                     + ": has or had a lifecycle rule. SeaweedFS goes on deleting files under every earlier rule of a"
                     + " bucket, and does not say when. Copy the archive to a bucket that never had one");
@@ -86,7 +83,7 @@ final class S3Retention implements Retention {
             return null;
         }
         Response head = new ListedObject(client, file).head(Map.of(), Map.of());
-        refuseRulesOfSeaweedFs(path, head);
+        refuseRulesOfSeaweedFs(path);
         Instant announced = announced(file, head);
         if (announced != null && announces(path)) {
             return announced;

@@ -9,7 +9,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import javax.net.ServerSocketFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -30,6 +32,10 @@ import shardproof.store.PathRange;
 import shardproof.store.S3Server;
 import shardproof.store.Store;
 import shardproof.store.Stores;
+import shardproof.store.server.Bucket;
+import shardproof.store.server.LoopbackS3;
+import shardproof.store.server.LoopbackS3.Answer;
+import shardproof.store.server.ServedObject;
 
 /** Where a real server keeps files from every listing, the side is refused. Ordinary names and leftovers are not. */
 @Tag("slow")
@@ -101,6 +107,27 @@ class BlindSpotsTest {
             store.delete(write(store, bucket + "arc/ws=0/z"));
             assertThat(refusals(store, bucket)).containsOnlyKeys(-1);
         }
+    }
+
+    @Test
+    void aPlainlyNamedFileOnMinioCostsOneRequest() throws IOException {
+        List<String> methods = new CopyOnWriteArrayList<>();
+        var files = new Bucket();
+        List.of("a/2024-01.parquet", "a/part-00000.parquet")
+                .forEach(key -> files.objects().put(key, ServedObject.of(new byte[1])));
+        try (var server = new LoopbackS3(ServerSocketFactory.getDefault(), 1, request -> {
+                    if (request.toString().contains("_SUCCESS")) {
+                        methods.add(request.method());
+                    }
+                    return (request.query().containsKey("versioning")
+                                    ? Answer.text(200, "<VersioningConfiguration/>")
+                                    : files.answer(request))
+                            .withHeader("server", "MinIO");
+                });
+                Store store = Stores.open(server.environment("http://127.0.0.1"))) {
+            assertThat(blindSpots(store, "s3://data/", PathRange.ALL)).isEmpty();
+        }
+        assertThat(methods).containsExactly("GET");
     }
 
     @Test

@@ -82,6 +82,19 @@ abstract class S3Contract extends StoreContract {
     }
 
     @Test
+    void isKnownWithoutItsServerHeader() throws IOException {
+        try (var client = new S3Client(
+                S3Settings.fromVariables(server.environment()).resolve(), RetryPolicy.STANDARD, Addresses.Resolver.system())) {
+            var direct = client.call(S3Request.listing(S3Path.parse(folder), 1, Map.of(), Map.of()));
+            Map<String, String> headers = new HashMap<>(direct.headers());
+            headers.put("server", "nginx");
+            var proxied = new HttpTransport.Response(direct.status(), headers, direct.body(), direct.waited());
+
+            assertThat(Vendor.of(proxied)).isEqualTo(Vendor.of(direct)).isNotEqualTo(Vendor.UNKNOWN);
+        }
+    }
+
+    @Test
     void absentBucketIsNoEmptyFolder() throws IOException {
         assertThat(store.lacks("s3://absent/a/")).isTrue();
         assertThatThrownBy(() -> store.listing().visit("s3://absent/a/", PathRange.ALL, _ -> true))
