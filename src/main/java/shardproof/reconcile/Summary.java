@@ -103,10 +103,11 @@ public final class Summary {
                 offenderCap,
                 budgetBytes,
                 new DigestTable(shardCount, digestBytes, new DigestOverflow(own, shardCount, digestBytes / 4)),
-new SpareDigests(own));
+                new SpareDigests(own));
     }
 
-    private Summary(int shardCount, int offenderCap, long budgetBytes, DigestTable digests, @Nullable SpareDigests spare) {
+    private Summary(
+            int shardCount, int offenderCap, long budgetBytes, DigestTable digests, @Nullable SpareDigests spare) {
         this.spare = spare;
         this.budgetBytes = budgetBytes;
         this.digests = digests;
@@ -130,7 +131,8 @@ new SpareDigests(own));
         fileDigests = Math.clamp(
                 bytes / FILE_BYTES_PER_DIGEST, digestRoomBytes > 0 ? MANY_CELLS : FEW_CELLS, Integer.MAX_VALUE);
         failedFileDigests = mayFail ? Integer.MAX_VALUE : Math.max(fileDigests, MANY_CELLS);
-        digests.beginFile(Math.max(failedFileDigests, spare != null && spare.hasRoom() ? SpareDigests.MOST_FILE_CELLS : 0));
+        digests.beginFile(
+                Math.max(failedFileDigests, spare != null && spare.hasRoom() ? SpareDigests.MOST_FILE_CELLS : 0));
         fileShards.clear();
         fileMisplaced.clear();
     }
@@ -187,7 +189,8 @@ new SpareDigests(own));
      * Whether a scan can start from an earlier one. If that ran out of room for misplaced keys, the files that are kept may
      * lack theirs, which matters once others have gone.
      */
-    public static boolean canInherit(Scratch.Index earlier, List<FileRecord> kept, List<FileRecord> removed) throws IOException {
+    public static boolean canInherit(Scratch.Index earlier, List<FileRecord> kept, List<FileRecord> removed)
+            throws IOException {
         Set<Integer> spared = SpareDigests.serialsIn(earlier);
         int gone = misplacedKeys(removed);
         return !kept.isEmpty()

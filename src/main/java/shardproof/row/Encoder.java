@@ -37,7 +37,8 @@ public final class Encoder extends ValueWriter {
         return bytes;
     }
 
-    void beforeGrowth(@Nullable IntConsumer listener) {
+    /** Tells the listener how many bytes are needed, before more memory is taken for them. It may throw. */
+    public void beforeGrowth(@Nullable IntConsumer listener) {
         beforeGrowth = listener;
     }
 

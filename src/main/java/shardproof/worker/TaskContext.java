@@ -188,7 +188,11 @@ public final class TaskContext {
 
     /** For a summary, which has a block for each shard and some for its files. */
     Draft newDraft(Scratch scratch) {
-        return new Draft(scratch, job.shardCount() + 1 + SpareDigests.MOST_BLOCKS, Math.min(MOST_DRAFT_BYTES, budgetBytes / 2), folder);
+        return new Draft(
+                scratch,
+                job.shardCount() + 1 + SpareDigests.MOST_BLOCKS,
+                Math.min(MOST_DRAFT_BYTES, budgetBytes / 2),
+                folder);
     }
 
     Wanted wanted(Scratch scratch, Ref leads, Side side) throws IOException {

@@ -44,7 +44,8 @@ class SpareDigestsTest {
             Summary afresh = newSummary();
             scan(afresh, files);
             for (int shard = 0; shard < SHARDS; shard++) {
-                assertThat(summary.digests().stored(shard)).isEqualTo(afresh.digests().stored(shard));
+                assertThat(summary.digests().stored(shard))
+                        .isEqualTo(afresh.digests().stored(shard));
             }
         }
     }
@@ -54,8 +55,10 @@ class SpareDigestsTest {
         List<FileRecord> records = scan(newSummary(), List.of(rows(5000), rows(9)));
         Scratch.Index earlier = scratch.open(scratch.put(List.of(FileRecord.block(records))));
 
-        assertThat(Summary.canInherit(earlier, records.subList(1, 2), records.subList(0, 1))).isFalse();
-        assertThat(Summary.canInherit(earlier, records.subList(0, 1), records.subList(1, 2))).isTrue();
+        assertThat(Summary.canInherit(earlier, records.subList(1, 2), records.subList(0, 1)))
+                .isFalse();
+        assertThat(Summary.canInherit(earlier, records.subList(0, 1), records.subList(1, 2)))
+                .isTrue();
     }
 
     @Test
@@ -64,7 +67,8 @@ class SpareDigestsTest {
         Summary summary = newSummary();
         List<FileRecord> records = scan(summary, List.of(rows(SHARDS * BUCKETS), rows(9)));
 
-        assertThat(Summary.canInherit(store(summary, records), records.subList(1, 2), records.subList(0, 1))).isTrue();
+        assertThat(Summary.canInherit(store(summary, records), records.subList(1, 2), records.subList(0, 1)))
+                .isTrue();
     }
 
     private Summary newSummary() {

@@ -10,7 +10,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -20,6 +23,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
 import shardproof.store.Store.Durability;
 
 /** What every store must do. */
@@ -41,6 +47,30 @@ public abstract class StoreContract {
     void start() {
         store = store();
         folder = newFolder();
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aMappedFileThatIsStoredDoesNotStayResident(@TempDir Path own) throws IOException {
+        byte[] content = new byte[33 << 20];
+        new Random(1).nextBytes(content);
+        Path file = Files.write(own.resolve("draft"), content).toRealPath();
+        try (FileChannel channel = FileChannel.open(file);
+                Arena arena = Arena.ofShared()) {
+            MemorySegment mapped = channel.map(FileChannel.MapMode.READ_ONLY, 0, content.length, arena);
+
+            store.write(folder + "large", mapped, Durability.CACHED);
+
+            String resident = Files.readAllLines(Path.of("/proc/self/smaps")).stream()
+                    .dropWhile(line -> !line.endsWith(file.toString()))
+                    .filter(line -> line.startsWith("Rss:"))
+                    .findFirst()
+                    .orElseThrow();
+            assertThat(Long.parseLong(resident.replaceAll("[^0-9]", "")))
+                    .as("kB")
+                    .isLessThan(16 << 10);
+        }
+        assertThat(store.read(folder + "large")).isEqualTo(content);
     }
 
     @Test

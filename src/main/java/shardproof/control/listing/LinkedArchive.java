@@ -26,7 +26,10 @@ record LinkedArchive(Session session, ListingSnapshot listing) {
         JobState state = listing.state();
         Digest listed = listing.digest(FileRole.ARCHIVE);
         Digest verified = state.archiveFiles();
-        if (verified == null || !mayBeUnlinked(verified, listed) || state.standing().isEmpty() || session.job.live()) {
+        if (verified == null
+                || !mayBeUnlinked(verified, listed)
+                || state.standing().isEmpty()
+                || session.job.live()) {
             return completedFuture(listed);
         }
         List<Page> released = localSources(state.shards());
@@ -58,7 +61,9 @@ record LinkedArchive(Session session, ListingSnapshot listing) {
     }
 
     private boolean mayBeUnlinked(Digest verified, Digest listed) {
-        return !verified.equals(listed) && verified.count() == listed.count() && !Stores.isRemote(session.job.archivePath());
+        return !verified.equals(listed)
+                && verified.count() == listed.count()
+                && !Stores.isRemote(session.job.archivePath());
     }
 
     private static List<Page> localSources(List<ShardState> shards) {
@@ -71,11 +76,15 @@ record LinkedArchive(Session session, ListingSnapshot listing) {
 
     /** @param read gives the same files with their checksums */
     private CompletableFuture<Boolean> isUnchanged(
-            String node, List<Task.Files> now, List<Page> released, Supplier<CompletableFuture<List<Task.Files>>> read) {
+            String node,
+            List<Task.Files> now,
+            List<Page> released,
+            Supplier<CompletableFuture<List<Task.Files>>> read) {
         CompletableFuture<Boolean> unchanged = session.run(new Task.Unlinked(node, now, released))
                 .thenCompose(found -> found.all()
                         ? read.get()
-                                .thenCompose(files -> session.run(Task.Diff.ofNode(node, files, null, Task.Diff.Scope.LOSSES)))
+                                .thenCompose(files ->
+                                        session.run(Task.Diff.ofNode(node, files, null, Task.Diff.Scope.LOSSES)))
                                 .thenApply(differences -> !differences.anyLoss())
                         : completedFuture(false));
         return TaskFailures.ignore(unchanged, false);
@@ -86,7 +95,7 @@ record LinkedArchive(Session session, ListingSnapshot listing) {
         return Housekeeping.planArchive(session, listing)
                 .thenCompose(planned -> Futures.each(
                         now,
-                        files ->
-                                session.scan(files).thenApply(scan -> new Task.Files(scan.chunk(), scan.page(), null))));
+                        files -> session.scan(files)
+                                .thenApply(scan -> new Task.Files(scan.chunk(), scan.page(), null))));
     }
 }

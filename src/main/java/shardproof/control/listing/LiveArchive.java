@@ -95,7 +95,9 @@ public final class LiveArchive {
         return Futures.each(
                 sides.session().job.shards(),
                 shard -> links.digestOf(
-                        shard, archive.filesOf(shard), () -> sides.pagesOf(shard, archive).thenApply(LiveArchive::files)));
+                        shard,
+                        archive.filesOf(shard),
+                        () -> sides.pagesOf(shard, archive).thenApply(LiveArchive::files)));
     }
 
     public static CompletableFuture<?> explain(

@@ -99,7 +99,8 @@ record Decisions(Session session, JobState job) {
                 outcome.exact(),
                 byColumn.isEmpty() ? null : byColumn,
                 session.job.live() && listed.stream().anyMatch(offender -> offender.archiveCopy() != null)
-                        ? session.job.shards().stream().map(shard -> filesOf(shard, archive))
+                        ? session.job.shards().stream()
+                                .map(shard -> filesOf(shard, archive))
                                 .reduce(Digest.EMPTY, Digest::plus)
                         : null);
     }
@@ -108,7 +109,9 @@ record Decisions(Session session, JobState job) {
     private Digest filesOf(int shard, ScanStage.Archive archive) {
         Decision.Basis standing = job.shard(shard).standing();
         Digest verified = standing == null ? null : standing.archiveFiles();
-        return verified != null && session.state().shard(shard).generation() == job.shard(shard).generation()
+        return verified != null
+                        && session.state().shard(shard).generation()
+                                == job.shard(shard).generation()
                 ? verified
                 : archive.filesOf(shard);
     }

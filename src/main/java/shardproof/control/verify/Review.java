@@ -101,10 +101,12 @@ final class Review {
 
     private CompletableFuture<Void> ownFiles(ScanStage.Archive archive) {
         Map<Integer, String> causes = new HashMap<>();
-        return LiveArchive.filesByShard(sides, archive).thenCompose(files -> LiveArchive.explain(sides, archive, files, causes)
-                .thenCompose(explained -> Futures.inTurn(
-                        LiveArchive.changed(listing.state(), files),
-                        shard -> raise(List.of(shard), causes.getOrDefault(shard, "the archive's files changed")))));
+        return LiveArchive.filesByShard(sides, archive)
+                .thenCompose(files -> LiveArchive.explain(sides, archive, files, causes)
+                        .thenCompose(explained -> Futures.inTurn(
+                                LiveArchive.changed(listing.state(), files),
+                                shard -> raise(
+                                        List.of(shard), causes.getOrDefault(shard, "the archive's files changed")))));
     }
 
     /**

@@ -117,11 +117,7 @@ record Footer(
         if (schema == null) {
             throw in.cursor.damaged();
         }
-        List<RowGroup> groups = new ArrayList<>();
-        for (int left = in.list(Thrift.STRUCT); left > 0; left--) {
-            groups.add(rowGroup(in, schema, pagesEnd));
-        }
-        return groups;
+        return new RowGroupList(in, each -> rowGroup(each, schema, pagesEnd));
     }
 
     private static RowGroup rowGroup(Thrift in, Schema schema, long pagesEnd) throws FileFault {

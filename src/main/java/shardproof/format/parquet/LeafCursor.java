@@ -15,7 +15,7 @@ import shardproof.row.Scatter;
 /** A window on the entries of one leaf of a nested column, which it hands out one or many at a time. */
 final class LeafCursor {
     private final ChunkReader chunk;
-    private final Memory.Share copies;
+    private final Memory.Copies copies;
     private final ReadContext context;
     private @Nullable Conversion conversion;
     private @Nullable Conversion lenient;
@@ -49,7 +49,7 @@ final class LeafCursor {
     LeafCursor(ReadContext context) {
         this.context = context;
         chunk = new ChunkReader(context);
-        copies = context.memory.new Share();
+        copies = context.memory.new Copies();
     }
 
     void open(StoredChunk pages, ColumnPlan.Flat plan, boolean totalOrder) throws FileFault {
@@ -239,12 +239,11 @@ final class LeafCursor {
             converted.clear();
             try {
                 if (values > 0) {
-                    used.convert(window, values, converted);
+                    copies.convert(used, window, values, converted);
                 }
             } catch (InvalidValueException e) {
                 converted.clear();
             }
-            copies.resize(2L * converted.copiedBytes());
         }
         return converted.size() == values;
     }

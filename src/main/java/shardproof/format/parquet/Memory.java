@@ -95,6 +95,15 @@ final class Memory implements AutoCloseable {
             }
         }
 
+        /** For a listener to a buffer's growth, whose owner catches {@link NoRoom}. */
+        final void beforeGrowth(long bytes) {
+            try {
+                resize(bytes);
+            } catch (FileFault fault) {
+                throw new NoRoom(fault);
+            }
+        }
+
         final void request(long bytes) throws FileFault {
             Limits.check(
                     "a row's set of pages and dictionaries", requestedBytes - requested + bytes, Limits.OPEN_BYTES);
@@ -143,7 +152,7 @@ final class Memory implements AutoCloseable {
     /** The values that a conversion has copied. They are counted as they grow, since parsed text can take many times its size. */
     final class Copies extends Share {
         void convert(Conversion conversion, StoredValues values, int rows, ColumnVector out) throws FileFault {
-            out.beforeGrowth(this::count);
+            out.beforeGrowth(bytes -> beforeGrowth(2L * bytes));
             try {
                 conversion.convert(values, rows, out);
             } catch (NoRoom e) {
@@ -153,17 +162,9 @@ final class Memory implements AutoCloseable {
             }
             resize(2L * out.copiedBytes());
         }
-
-        private void count(int bytes) {
-            try {
-                resize(2L * bytes);
-            } catch (FileFault fault) {
-                throw new NoRoom(fault);
-            }
-        }
     }
 
-    private static final class NoRoom extends RuntimeException {
+    static final class NoRoom extends RuntimeException {
         final transient FileFault fault;
 
         NoRoom(FileFault fault) {

@@ -108,6 +108,8 @@ final class NestedColumnReader implements ColumnReader {
                         .inColumn(nested.name(), nextRow);
             } catch (FileFault e) {
                 throw e.inColumn(nested.name());
+            } catch (Memory.NoRoom e) {
+                throw e.fault.inColumn(nested.name());
             }
         }
         return assembled - handedOut;
@@ -194,6 +196,7 @@ final class NestedColumnReader implements ColumnReader {
             usualBytes = 0;
         }
         out.clear();
+        out.beforeGrowth(this::countAhead);
         unfit.clear();
         assembled = 0;
         handedOut = 0;
@@ -326,6 +329,13 @@ final class NestedColumnReader implements ColumnReader {
                 throw LeafCursor.disagreement();
             }
             leaves[leaf].skip();
+        }
+    }
+
+    /** One value of parsed text can take many times its size before {@link #count} sees it. */
+    private void countAhead(int bytes) {
+        if (bytes > countedBytes) {
+            share.beforeGrowth(2L * bytes);
         }
     }
 

@@ -18,6 +18,8 @@ final class UnlistedPages {
     /** Thrift's header for the next field of the type i32. A page header starts with two such fields. */
     private static final int NEXT_I32 = 0x15;
 
+    private record Extent(long start, long end) {}
+
     private UnlistedPages() {}
 
     /** Looks at the bytes outside all chunks. Writers also put indexes, padding and copies of metadata there. */
@@ -42,8 +44,10 @@ final class UnlistedPages {
     }
 
     private static @Nullable FileFault search(FileWindow file, Footer footer) throws FileFault {
-        List<StoredChunk> chunks = new ArrayList<>();
-        footer.rowGroups().forEach(group -> chunks.addAll(group.chunks()));
+        List<Extent> chunks = new ArrayList<>();
+        for (Footer.RowGroup group : footer.rowGroups()) {
+            group.chunks().forEach(chunk -> chunks.add(new Extent(chunk.start, chunk.end)));
+        }
         chunks.sort(Comparator.comparingLong(chunk -> chunk.start));
         FileFault fault = null;
         long from = MAGIC_BYTES;

@@ -7,6 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import shardproof.store.Mappings;
 
 /** Whole reads, writes and syncs through channels. */
 final class FileChannels {
@@ -28,8 +29,9 @@ final class FileChannels {
     }
 
     static void write(FileChannel channel, MemorySegment content) throws IOException {
-        for (long done = 0; done < content.byteSize(); ) {
-            done += channel.write(window(content, done));
+        for (long done = 0, count; done < content.byteSize(); done += count) {
+            count = channel.write(window(content, done));
+            Mappings.passed(content, done, count);
         }
     }
 

@@ -110,9 +110,7 @@ final class BlindSpots {
                         && !new S3Pager(client, Map.of())
                                 .probe(S3Path.parse(object + "/"), null)
                                 .isEmpty())
-                || (mayNameAFolder(object)
-                        && (!FILES_NAME.matcher(object).matches()
-                                || hasSuccessMarker(object)));
+                || (mayNameAFolder(object) && (!FILES_NAME.matcher(object).matches() || hasSuccessMarker(object)));
     }
 
     /** Asks by GET, since the 404 of a HEAD would take a second request to explain. */
@@ -184,8 +182,9 @@ final class BlindSpots {
                 path -> client.exists(S3Path.parse(path))
                         ? Optional.of(new BlindSpot(
                                 folderOf(path),
-                                "SeaweedFS does not list " + path + " behind many deleted files or empty folders; remove"
- + " their old versions, and those folders"))
+                                "SeaweedFS does not list " + path
+                                        + " behind many deleted files or empty folders; remove"
+                                        + " their old versions, and those folders"))
                         : Optional.empty());
     }
 

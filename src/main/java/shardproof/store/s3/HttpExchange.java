@@ -31,10 +31,12 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
+import shardproof.store.Mappings;
 import shardproof.store.s3.HttpTransport.Call;
 import shardproof.store.s3.HttpTransport.Response;
 import shardproof.store.s3.HttpTransport.Sink;
@@ -160,6 +162,7 @@ final class HttpExchange {
         int count = (int) Math.min(UPLOAD_PIECE_BYTES, upload.byteSize() - offset);
         ByteBuf piece = channel.alloc().directBuffer(count).writerIndex(count);
         MemorySegment.copy(upload, offset, MemorySegment.ofBuffer(piece.nioBuffer()), 0, count);
+        Mappings.passed(Objects.requireNonNull(call.body()), offset, count);
         var _ = channel.writeAndFlush(new DefaultHttpContent(piece)).addListener(written -> {
             if (written.isSuccess() && !hasEnded()) {
                 sendFrom(offset + count);

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import shardproof.store.Mappings;
 import shardproof.store.s3.HttpTransport.Response;
 import software.amazon.awssdk.checksums.DefaultChecksumAlgorithm;
 import software.amazon.awssdk.checksums.SdkChecksum;
@@ -71,9 +72,13 @@ record ObjectChecksum(ChecksumAlgorithm algorithm, String value, int parts) {
     /** The header with which the store checks an upload, and which it then keeps. */
     static Map<String, String> forUpload(MemorySegment content) {
         ChecksumAlgorithm algorithm = DefaultChecksumAlgorithm.CRC32C;
+        Content slices = (offset, bytes) -> {
+            Mappings.passed(content, offset, bytes);
+            return content.asSlice(offset, bytes);
+        };
         return Map.of(
                 headerOf(algorithm),
-                Base64.getEncoder().encodeToString(compute(algorithm, content::asSlice, 0, content.byteSize())));
+                Base64.getEncoder().encodeToString(compute(algorithm, slices, 0, content.byteSize())));
     }
 
     /** The whole object's SHA-256 in hexadecimal, if this is that sum. */

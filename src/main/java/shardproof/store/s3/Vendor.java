@@ -34,7 +34,9 @@ enum Vendor {
         }
         String id = response.header("x-amz-request-id").orElse("");
         if (server.startsWith("MinIO")
-                || MINIO_IDS.matcher(id + " " + response.header("x-amz-id-2").orElse("")).matches()) {
+                || MINIO_IDS
+                        .matcher(id + " " + response.header("x-amz-id-2").orElse(""))
+                        .matches()) {
             return MINIO;
         }
         boolean seaweedFs = server.startsWith("SeaweedFS")

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.common.Code;
 import shardproof.common.Jvm;
 import shardproof.format.FileContent;
@@ -126,6 +127,29 @@ class MemoryTest {
                     file,
                     batch -> assertThat(batch.column(0).copiedBytes()).isGreaterThan(HEAP_BYTES));
         }
+        assertRefusedBeforeItTakesTheMemory(file, columns);
+    }
+
+    /** A list's first element is read by itself, and the others many at a time. */
+    @ParameterizedTest
+    @ValueSource(strings = {"[huge]", "['1', '2', huge]"})
+    void soIsOneInAList(String list, @TempDir Path folder) throws Exception {
+        Path path = folder.resolve("list.parquet");
+        try (Connection duckDb = Tables.duckDb();
+                Statement statement = duckDb.createStatement()) {
+            statement.execute("COPY (SELECT %s AS v FROM (SELECT '[' || repeat('1,', 2000000) || '1]' AS huge)) TO '%s'"
+                    .formatted(list, path));
+        }
+        MemorySegment file = Tables.load(path);
+        List<Column> columns = List.of(Column.listOf("v", new Column("v", ColumnType.JSONB)));
+        try (RowReader ample = new ParquetReader(columns, new MemoryBudget(64L * HEAP_BYTES))) {
+            Tables.batches(
+                    ample, file, batch -> assertThat(batch.column(0).size()).isOne());
+        }
+        assertRefusedBeforeItTakesTheMemory(file, columns);
+    }
+
+    private static void assertRefusedBeforeItTakesTheMemory(MemorySegment file, List<Column> columns) {
         var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         try (RowReader reader = new ParquetReader(columns, new MemoryBudget(HEAP_BYTES))) {
             long before = threads.getCurrentThreadAllocatedBytes();
@@ -155,7 +179,24 @@ class MemoryTest {
                 chunks.getLast().meta_data.setPath_in_schema(List.of("c" + column));
             }
         });
-        Path path = Files.write(folder.resolve("wide.parquet"), file.bytes());
+        assertReadWithin(heap, threads, Files.write(folder.resolve("wide.parquet"), file.bytes()), ROWS);
+    }
+
+    /** Parsed whole, the footer's 7 MB would take 40 MB for each reader. */
+    @Test
+    void aLargeFooterTakesLittleMoreThanItsSize(@TempDir Path folder) throws Exception {
+        int rows = 2000;
+        Object[] values = IntStream.range(0, rows).boxed().toArray();
+        TestFile file = new TestFile(IntStream.range(0, 100)
+                        .mapToObj(index -> TestColumn.ints("c" + index, values))
+                        .toArray(TestColumn[]::new))
+                .rowGroups(Collections.nCopies(rows, 1).toArray(Integer[]::new));
+
+        assertReadWithin("48m", 2, Files.write(folder.resolve("long.parquet"), file.bytes()), rows);
+        assertThat(Tables.read(file.segment())).doesNotHaveDuplicates().hasSize(rows);
+    }
+
+    private static void assertReadWithin(String heap, int threads, Path path, int rows) throws Exception {
         Process process = Jvm.process(
                         List.of("-Xmx" + heap, "-XX:+UseG1GC", "-XX:+ExitOnOutOfMemoryError"),
                         Readers.class,
@@ -164,7 +205,7 @@ class MemoryTest {
                 .start();
         try {
             assertThat(process.inputReader().lines())
-                    .containsExactlyElementsOf(Collections.nCopies(threads, "rows: " + ROWS));
+                    .containsExactlyElementsOf(Collections.nCopies(threads, "rows: " + rows));
         } finally {
             process.destroyForcibly();
         }

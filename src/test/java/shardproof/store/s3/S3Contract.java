@@ -84,7 +84,9 @@ abstract class S3Contract extends StoreContract {
     @Test
     void isKnownWithoutItsServerHeader() throws IOException {
         try (var client = new S3Client(
-                S3Settings.fromVariables(server.environment()).resolve(), RetryPolicy.STANDARD, Addresses.Resolver.system())) {
+                S3Settings.fromVariables(server.environment()).resolve(),
+                RetryPolicy.STANDARD,
+                Addresses.Resolver.system())) {
             var direct = client.call(S3Request.listing(S3Path.parse(folder), 1, Map.of(), Map.of()));
             Map<String, String> headers = new HashMap<>(direct.headers());
             headers.put("server", "nginx");
