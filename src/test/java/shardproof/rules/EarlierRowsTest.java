@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import shardproof.job.Job;
 import shardproof.job.SideSettings;
+import shardproof.reconcile.Digest;
 import shardproof.reconcile.Offender;
 import shardproof.reconcile.Verdict;
 import shardproof.row.Column;
@@ -24,6 +25,24 @@ import shardproof.row.ColumnType;
 
 class EarlierRowsTest {
     private static final ShardState VERIFIED = pending().withVerified("root", ROWS);
+
+    @Test
+    void aReleaseOutdatesOnlyTheListsThatCouldHoldItsKeys() {
+        assertThat(mayList(JOB, 0, 5, true)).isTrue();
+        assertThat(mayList(JOB, 0, 5, false)).isFalse();
+        assertThat(mayList(JOB, 1, 5, true)).isFalse();
+        assertThat(mayList(years("5", null), 0, 5, true)).isFalse();
+        // The release has 6 rows, and the list's source 2.
+        assertThat(mayList(JOB, 0, 6, false)).isTrue();
+        assertThat(mayList(JOB, 0, 8, false)).isTrue();
+        assertThat(mayList(JOB, 1, 6, false)).isFalse();
+    }
+
+    private static boolean mayList(Job job, int shard, long archiveRows, boolean sameArchive) {
+        Decision.Source source = Samples.source(Samples.EXPORT, new Digest(2, 0, 0));
+        var listed = new Decision.Basis("root", "node", 1, archiveRows, source, null);
+        return EarlierRows.mayListReleasedKeys(job, shard, listed, 0, Samples.release(years("2", "5")), sameArchive);
+    }
 
     @Test
     void aRestoredLedgerMayLackTheReleaseOfAnAlteredRow() {

@@ -90,6 +90,19 @@ class PermitRuleTest {
                 .isNull();
     }
 
+    @Test
+    void permitsAreSearchedUnlessEveryVerdictHadTheReleasedRows() {
+        Digest more = new Digest(9, 7, 8);
+        List<Permit> later = List.of(new Permit(0, Samples.basis(more), "statement", Samples.terms(JOB), ROWS));
+        List<Permit> same = List.of(new Permit(0, Samples.basis(ROWS), "statement", Samples.terms(JOB), ROWS));
+        ShardState neverVerified = ShardState.initial(0);
+
+        assertThat(new PermitRule(0, neverVerified, later).certifiedSince(ROWS)).isEqualTo(more);
+        assertThat(new PermitRule(0, neverVerified, same).certifiedSince(ROWS)).isNull();
+        assertThat(new PermitRule(0, neverVerified.withVerified("root", ROWS), later).certifiedSince(ROWS))
+                .isNull();
+    }
+
     private static PermitRule after(ShardState state, Digest releasedThen, Digest certified) {
         var permit = new Permit(0, Samples.basis(certified), "statement", Samples.terms(JOB), releasedThen);
         return new PermitRule(0, state.withVerified("root", certified), List.of(permit));
