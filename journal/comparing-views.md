@@ -8,8 +8,9 @@ sign that some node saw both before and after the worker's own look, so a deleti
 gives a job's tasks only to admitted workers, which covers scans and the gate's probes as well as listings. A worker keeps the mounts of
 its last look, and reports no listing, identity or fault once one of them is gone.
 
-**An older copy** of a store differs from it in any file at all, so no sample finds it. `RangeLister` has a second worker list each range, and the two compare
-64 sums of names and versions. The leader stands in for a missing second worker, and also lists each top folder's first range. Where the sums differ, both name
+**An older copy** of a store differs from it in any file at all, so no sample finds it. One rule covers that: **an answer counts once the leader's own view agrees with it, or failing that, every worker's.**
+It holds for each range of a listing (`RangeLister`) and for the archive's expiry (`SecondOpinion`). Beside the leader one more worker is asked, since the leader may share the first one's machine.
+Nodes compare 64 sums of a range's names and versions. Where the sums of two differ, both name
 the files of those parts, twice by turns. What one saw before and after the other missed it becomes a sign for a look by all nodes, eight at a time. If there is none, or all agree by now, the files have just changed, and the first worker lists
 the range again, since it may only just have caught up. Otherwise the signs stay in every later look, or the stale worker would be admitted again.
 
@@ -17,23 +18,25 @@ the range again, since it may only just have caught up. Otherwise the signs stay
 
 | Outcome | If |
 |---|---|
-| It is there | More nodes see it than miss it, and the leader does not miss it |
-| It is gone | The leader does not see it, and at least two workers, more than see it, see the same tree without it |
-| Nobody is believed | Otherwise, and also if most nodes see that top folder empty |
+| It is there | No node misses it, or the leader sees it, and more nodes see it than miss it |
+| It is gone | The leader misses it, and at least two workers, more than see it, see the same tree without it |
+| Nobody is believed | Otherwise, and also if most nodes see that top folder empty, or if S3 shows it to the leader empty |
 
-A look counts only with a [quorum](bugs/stall-readmits-stale-worker.md). The leader is never outvoted, since all workers may share one wrong setting. It has no vote against a file, since it may share a machine, and so a failed mount, with a worker.
+A look counts only with a [quorum](bugs/stall-readmits-stale-worker.md). No side wins without the leader, since most workers may share one wrong setting. It cannot vote a file away, since it may share a machine, and so a failed mount, with a worker.
 
 **Options that lost.**
+- A second worker for each range, and the leader only for a top folder's first: [two workers on one copy](bugs/workers-share-an-older-copy.md) confirm each other.
+- Requiring the leader of any number of workers, once it has seen the input: one hung mount or expired key on one control node would stop a sound cluster for good.
 - Comparing endpoints: one server has many names, and `localhost` names many servers.
 - Giving only a run's second listing to another worker: one listing is enough to void, and two workers can lack the same mount.
-- Asking only the leader: it may lack the mount too, or have no access to the input at all.
+- Asking the leader alone: it may lack the mount too, or have no access to the input at all.
 - Comparing mount tables: a file server, an NFS client and an automounter have different tables for the same files.
 - Comparing first files once: they change all the time while released files are deleted.
 
 **Costs.** One more round trip to every worker before each listing, and up to four while a worker's view differs. On S3
-each costs every node one listing request for each top folder. Every range is listed twice, one time after the other. A listing waits up to
+each costs every node one listing request for each top folder. Every range is listed three times, one after the other, and once by the leader, 16 ranges at a time, so more workers no longer speed a listing up beyond that. If the leader has no view, every worker lists every range. A listing waits up to
 5 s for a worker that has just died or hangs. If a failed mount uncovers other files, no view can be preferred, and the job is refused
 until that worker is mended or stopped.
 
-**What it cannot see.** Files that every node lacks. A lone worker on an older copy, while the real store has not yet answered this leader once. An older copy that most nodes share, the leader among them. Two workers on one older copy, if they
-draw both listings of every range in which it differs, and none of those is a top folder's first. A copy that lists the very same files, but whose bytes have rotted only in the original. Its lifecycle rules, unless one of the two workers that are asked sees the original.
+**What it cannot see.** Files that no answering node sees, as when [every worker that answers is on an older copy](bugs/no-node-answers-from-the-real-store.md). An older copy that most nodes share, the leader among them.
+[Rot in the original](bugs/copy-with-the-same-listing.md) of a copy that lists the very same files.

@@ -1,13 +1,13 @@
-# A leader that sees only the local side slows a lone worker
+# A leader that saw the source but could not reach the archive stalled a lone worker
 
 **Found by** the fourth tester of the record (a model).
 
-**How it showed.** The archive's store rejected the leader's connections. The third `verify` had not ended after 150 s. 0.5.0 passes.
+**How it showed.** The source was local, and S3 rejected the control node's connections. The third `verify` had not ended after 150 s. 0.5.0 passes.
 
-**Cause.** One look covers all top folders, and its limit of 15 s is off once the leader has seen any of them.
+**Cause.** The leader's look covered all top folders, and its limit of 15 s was off once it had seen any of them.
 
-**Fix.** Open, and not attempted. Each top folder needs a look of its own.
+**Fix.** `LeaderView` looks apart at the archive, at the local sources and at each bucket of sources, and applies the limit to each.
 
-**Cost.** None.
+**Cost.** Such a job waits up to 15 s each time that the leader tries the store anew.
 
-**Test.** None yet.
+**Test.** `WorkerViewsTest.aLeaderThatNeverReachesTheArchiveStillConfirmsTheSource`.

@@ -4,8 +4,8 @@
 
 **Cause.** A replica can list the very same files and lack the original's lifecycle rules. No comparison of views shows that, and one worker answered for the expiry.
 
-**Fix.** Two workers are asked, and the earlier date counts. A lone worker, or two on the same replica, still answer alone.
+**Fix.** The leader and a second worker are asked too, or every worker if the leader cannot say, and the earliest date counts. A first fix asked two workers, which could both be on the replica.
 
-**Cost.** In a cluster, the gate asks the store about expiry twice.
+**Cost.** In a cluster, the gate asks the store about expiry three times, or once for each worker. The leader reads the archive's manifest for that.
 
-**Test.** `WorkerViewsTest.aReplicaWithoutTheExpiryRuleDoesNotAnswerAlone`.
+**Test.** `WorkerViewsTest.aReplicaWithoutTheExpiryRuleDoesNotAnswerAlone`, `anExpiryThatOnlyTheLeaderSeesStopsARelease` and `everyWorkerIsAskedAboutExpiryIfTheLeaderMayNotAsk`.

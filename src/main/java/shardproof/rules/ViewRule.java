@@ -2,7 +2,6 @@ package shardproof.rules;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,7 +20,7 @@ import shardproof.task.Signs;
 /**
  * Decides which workers may be believed about a job's input. To a worker with a failed mount or a wrong endpoint, files
  * are simply absent, so an absence counts only while no other node sees the file. An older copy shows files that are
- * gone, so where nodes see one folder differently for no visible reason, only a clear majority is believed.
+ * gone, so where nodes see one folder differently for no visible reason, only a majority with the leader in it is believed.
  */
 public final class ViewRule {
     /** Two for each of two nodes. */
@@ -72,6 +71,22 @@ public final class ViewRule {
                     .filter(sign -> all().anyMatch(seen -> !seen.found().contains(sign)));
         }
 
+        /** Whether no worker could look for a sign. */
+        public boolean failedEveryWorker(String sign) {
+            return workers.values().stream().noneMatch(seen -> isAnswered(seen, sign));
+        }
+
+        /** The folders in which the leader finds no file, though one of the {@code believed} workers does. */
+        public List<String> lackedByLeader(Set<String> believed) {
+            return Maps.filterKeys(workers, believed::contains).values().stream()
+                    .flatMap(seen -> seen.found().stream())
+                    .filter(sign -> sign.endsWith("/")
+                            && leaderIs(seen ->
+                                    isAnswered(seen, sign) && !seen.found().contains(sign)))
+                    .distinct()
+                    .toList();
+        }
+
         private boolean leaderSeesAnything() {
             return leaderIs(seen -> !seen.found().isEmpty());
         }
@@ -97,14 +112,16 @@ public final class ViewRule {
         Set<String> present = before.found();
         present.retainAll(after.found());
         Map<String, String> blind = new TreeMap<>();
+        // A worker that fails where others see files has a fault of its own, so its other failures raise no doubt.
+        List<Seen> sound = now.workers().values().stream()
+                .filter(seen -> seen.failed().keySet().stream()
+                        .noneMatch(sign -> present.contains(sign) && !now.failedEveryWorker(sign)))
+                .toList();
         for (String sign : now.asked()) {
-            Collection<Seen> workers = now.workers().values();
-            long failures = workers.stream()
-                    .filter(seen -> seen.failed().containsKey(sign))
-                    .count();
             // What no worker can list, the listing itself reports.
-            if (failures < workers.size()) {
-                boolean unknown = failures > 0 && !isAnswered(now.leader(), sign);
+            if (!now.failedEveryWorker(sign)) {
+                boolean unknown =
+                        !isAnswered(now.leader(), sign) && sound.stream().anyMatch(seen -> !isAnswered(seen, sign));
                 Vote vote = present.contains(sign) ? vote(now, sign) : Vote.NOT_SEEN;
                 now.workers().forEach((worker, seen) -> {
                     String cause = fault(seen, sign, vote == Vote.PRESENT || vote == Vote.UNDECIDED, unknown);
@@ -131,13 +148,7 @@ public final class ViewRule {
      */
     public static boolean isQuorum(Views now, int silent, Set<String> suspects, Set<String> seenByLeader) {
         return !now.workers().isEmpty()
-                && now.asked().stream()
-                        .allMatch(sign -> isQuorum(
-                                now,
-                                sign,
-                                silent,
-                                suspects,
-                                seenByLeader.stream().anyMatch(Signs.path(sign)::startsWith)));
+                && now.asked().stream().allMatch(sign -> isQuorum(now, sign, silent, suspects, seenByLeader));
     }
 
     /** An empty local folder may be a mount that the node lacks, but a store that answers shows what it holds. */
@@ -145,8 +156,14 @@ public final class ViewRule {
         return seen.found().contains(root) || (Stores.isRemote(root) && isAnswered(seen, root));
     }
 
-    private static boolean isQuorum(Views now, String sign, int silent, Set<String> suspects, boolean leaderHasSeen) {
-        Seen leader = now.leader();
+    private static boolean isQuorum(
+            Views now, String sign, int silent, Set<String> suspects, Set<String> seenByLeader) {
+        boolean leaderHasSeen = seenByLeader.stream().anyMatch(Signs.path(sign)::startsWith);
+        // Either the leader's mount has failed, or the files are gone and a worker sees an older copy.
+        boolean leaderHasLost = seenByLeader.contains(sign)
+                && now.leaderIs(seen -> !hasView(seen, sign) && isAnswered(seen, sign))
+                && now.workers().values().stream().anyMatch(seen -> seen.found().contains(sign));
+        Seen leader = leaderHasLost ? null : now.leader();
         Map<String, Seen> answers = Maps.filterValues(now.workers(), seen -> isAnswered(seen, sign));
         boolean leaderAnswered = isAnswered(leader, sign);
         if (answers.isEmpty() || (leaderAnswered && now.leaderSeesAnything())) {
@@ -159,14 +176,17 @@ public final class ViewRule {
                                 || (answers.size() == 1 && !seen.found().contains(sign)))) {
             return false;
         }
-        int missing = silent + now.workers().size() - answers.size();
-        if (!leaderAnswered && (leaderHasSeen || missing > 0)) {
-            missing++;
-        }
         long credible = answers.entrySet().stream()
                 .filter(worker -> !suspects.contains(worker.getKey())
                         && !worker.getValue().found().isEmpty())
                 .count();
+        // To be denied is no sign of an outage, unless it happens to a leader that was let in before.
+        Predicate<Seen> fails = seen -> !isAnswered(seen, sign)
+                && (leaderHasSeen || credible == 0 || !seen.denied().contains(sign));
+        long missing = silent + now.workers().values().stream().filter(fails).count();
+        if ((leader == null || fails.test(leader)) && (leaderHasSeen || missing > 0)) {
+            missing++;
+        }
         return missing == 0 || credible > missing || (credible == 1 && missing == 1 && leaderAnswered);
     }
 
@@ -201,8 +221,8 @@ public final class ViewRule {
     }
 
     /**
-     * Weighs the nodes that see a sign against those that miss it although they lack no mount. The leader is never
-     * outvoted, since all workers may share one wrong setting. It may also share a failed mount with one worker, so only
+     * Weighs the nodes that see a sign against those that miss it although they lack no mount. No side wins
+     * without the leader, since most workers may share one wrong setting. It may also share a failed mount with one worker, so only
      * workers can vote a file away.
      */
     private static Vote vote(Views now, String sign) {
@@ -222,19 +242,19 @@ public final class ViewRule {
         long against = now.workers().values().stream()
                 .filter(misses.and(seen -> sharesAFile(seen, seeing, path)))
                 .count();
-        if (!leaderSees && against > Math.max(1, seeing.size())) {
+        if (now.leaderIs(denies) && against > Math.max(1, seeing.size())) {
             return Vote.GONE;
         }
         // An empty top folder looks just like a failed mount, so it can raise a doubt, but settle nothing.
         long empty = now.workers().values().stream().filter(misses).count();
-        boolean leaderSeesOthers = now.leaderSeesAnything();
-        boolean remote = Stores.isRemote(path);
         // A leader need not mount the input, but a store that answers it has shown it all that is there.
-        boolean doubted = (now.leaderIs(misses) && (remote || leaderSeesOthers))
-                ? empty >= seeing.size() || (remote && leaderSeesOthers)
-                : !leaderSees && empty > seeing.size();
+        boolean remote = Stores.isRemote(path);
+        boolean leaderMisses = now.leaderIs(misses) && (remote || now.leaderSeesAnything());
+        boolean doubted = leaderMisses ? (remote || empty >= seeing.size()) : (!leaderSees && empty > seeing.size());
         long denials = now.all().filter(denies).count();
-        return now.leaderIs(denies) || doubted || denials >= Math.max(1, seeing.size()) ? Vote.UNDECIDED : Vote.PRESENT;
+        return now.leaderIs(denies) || doubted || denials >= (leaderSees ? seeing.size() : 1)
+                ? Vote.UNDECIDED
+                : Vote.PRESENT;
     }
 
     /** Whether a node sees another copy of the same tree around a path, and not what a failed mount has uncovered. */

@@ -2,6 +2,7 @@ package shardproof.worker;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,7 +17,9 @@ import shardproof.store.Listing;
 import shardproof.store.NoSuchBucketException;
 import shardproof.store.PathRange;
 import shardproof.store.Store;
+import shardproof.store.StoreAccessException;
 import shardproof.store.StoredFile;
+import shardproof.store.Stores;
 import shardproof.store.WorkerFaultException;
 import shardproof.task.Result;
 import shardproof.task.Signs;
@@ -47,18 +50,28 @@ public final class Sight {
     }
 
     public Result.Seen look(Task.Look task) throws IOException {
+        List<Result.Seen> parts = new ArrayList<>();
+        ReadAhead.forPath(Signs.path(task.signs().getLast()))
+                .forEach(task.signs(), _ -> 0, this::look, (_, seen) -> parts.add(seen));
+        return merge(parts);
+    }
+
+    /** One node's answers about different signs, as one. */
+    public static Result.Seen merge(Collection<Result.Seen> parts) {
         Set<String> found = new TreeSet<>();
         Set<String> points = new TreeSet<>();
         Map<String, String> failed = new TreeMap<>();
-        ReadAhead.forPath(Signs.path(task.signs().getLast())).forEach(task.signs(), _ -> 0, this::look, (_, seen) -> {
+        Set<String> denied = new TreeSet<>();
+        for (Result.Seen seen : parts) {
             found.addAll(seen.found());
             points.addAll(seen.mounts());
             failed.putAll(seen.failed());
-        });
-        return new Result.Seen(found, points, failed);
+            denied.addAll(seen.denied());
+        }
+        return new Result.Seen(found, points, failed, denied);
     }
 
-    public static Result.Surveyed survey(Listing listing, Task.Survey task) throws IOException {
+    public static Result.Surveyed survey(Listing listing, Task.Survey task, Runnable afterFile) throws IOException {
         RangeSums sums = new RangeSums();
         List<String> signs = new ArrayList<>();
         try {
@@ -66,6 +79,7 @@ public final class Sight {
                 if (task.named().contains(sums.add(file)) && signs.size() < MOST_SIGNS) {
                     signs.add(Signs.ofVersion(file));
                 }
+                afterFile.run();
                 return true;
             });
         } catch (NoSuchBucketException e) {
@@ -76,7 +90,7 @@ public final class Sight {
 
     /** A worker's survey, which fails as its listing would. */
     Result.Surveyed confirm(Listing listing, Task.Survey task) throws IOException {
-        Result.Surveyed surveyed = Lister.refusing(() -> survey(listing, task));
+        Result.Surveyed surveyed = Lister.refusing(() -> survey(listing, task, () -> {}));
         requireMounted(List.of(task.folder()));
         return surveyed;
     }
@@ -137,7 +151,10 @@ public final class Sight {
             return new Result.Seen(Set.of(), Set.of(), Map.of());
         } catch (IOException e) {
             mounts.remove(sign);
-            return new Result.Seen(Set.of(), Set.of(), Map.of(sign, String.valueOf(e.getMessage())));
+            boolean denied = Stores.isOffLimits(e)
+                    || (e instanceof StoreAccessException access && access.code() == Code.CREDENTIALS);
+            return new Result.Seen(
+                    Set.of(), Set.of(), Map.of(sign, String.valueOf(e.getMessage())), denied ? Set.of(sign) : Set.of());
         }
     }
 

@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static shardproof.control.Site.code;
@@ -12,8 +13,11 @@ import static shardproof.reconcile.Verdict.VERIFIED;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,6 +29,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,15 +40,20 @@ import shardproof.api.Request;
 import shardproof.api.UnavailableException;
 import shardproof.common.Code;
 import shardproof.control.WatchedStore.Moment;
+import shardproof.store.WorkerFaultException;
 import shardproof.task.Task;
 import shardproof.worker.TaskRunner;
 import shardproof.worker.Worker;
 import shardproof.workstore.MemoryStore;
 
 /** Nodes on different machines, of which one may lack a mount. Each has a store of its own. */
+@Tag("slow")
 class WorkerViewsTest extends OnSite {
     private static final String VOLUME = "source/shard=1/volume/";
     private static final String LATE = "source/shard=1/z-late";
+
+    /** More than the first range of any listing holds. */
+    private static final int EARLIER_FILES = 8100;
 
     private final WatchedStore sound = new WatchedStore();
     private final WatchedStore odd = new WatchedStore();
@@ -103,14 +113,7 @@ class WorkerViewsTest extends OnSite {
 
     @Test
     void aWorkerWhoseEndpointLosesTheObjectsLaterVoidsNothing() throws IOException {
-        MemoryStore objects = new MemoryStore();
-        for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
-            byte[] content = Row.file(Row.all(workspace)).bytes();
-            objects.objects.put("s3://input/" + Site.source(workspace), content);
-            objects.objects.put("s3://input/" + Site.archive(workspace), content);
-        }
-        site.write("job.yaml", Site.JOB.replace("path: ", "path: s3://input/"));
-        leader.close();
+        MemoryStore objects = putInputInBucket();
         lead(new LoneLeader(site, objects, "s3://work/"));
         WatchedStore failing = new WatchedStore(objects);
         join("odd", failing);
@@ -134,6 +137,19 @@ class WorkerViewsTest extends OnSite {
 
         assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
         assertThat(worked).containsExactly("sound");
+    }
+
+    @Test
+    void aWorkerThatIsDeniedOnlyAfterItsLookRefusesNothing() {
+        beforeTask = (worker, task) -> {
+            if (worker.equals("odd") && !(task instanceof Task.Look)) {
+                odd.always(Moment.BEFORE_LISTING, "/source/", WorkerViewsTest::deny);
+            }
+        };
+        join("odd", odd);
+        join("sound", sound);
+
+        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
     }
 
     @Test
@@ -236,6 +252,10 @@ class WorkerViewsTest extends OnSite {
 
         assertThat(offenders(site.verify(), 1)).containsExactly("missing 1/9");
         Site.await(() -> setAside().equals(List.of("odd")));
+
+        worked.clear();
+        site.verify();
+        assertThat(worked).containsExactly("sound");
     }
 
     @ParameterizedTest
@@ -436,6 +456,26 @@ class WorkerViewsTest extends OnSite {
     }
 
     @Test
+    void aLoneWorkerIsNotBelievedIfTheLeaderCanLookButNotList() {
+        // A look ends at a top folder's first file.
+        site.store.hides = path -> {
+            if (path.endsWith(Site.archive(4))) {
+                throw new UncheckedIOException(new IOException("Input/output error"));
+            }
+            return false;
+        };
+        join("odd", odd);
+
+        JobStatus status = site.verify();
+
+        assertThat(verdicts(status)).containsOnly(REFUSED);
+        assertThat(reason(status, 1)).contains("the leader can list only a part");
+
+        join("second", sound);
+        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+    }
+
+    @Test
     void aLeaderThatNeverReachesTheInputStallsNoLoneWorker() {
         CountDownLatch mended = new CountDownLatch(1);
         site.store.always(Moment.BEFORE_LISTING, "/archive/", () -> Uninterruptibles.awaitUninterruptibly(mended));
@@ -447,6 +487,251 @@ class WorkerViewsTest extends OnSite {
             assertThat(verdicts(site.audit())).containsOnly(VERIFIED);
         } finally {
             mended.countDown();
+        }
+    }
+
+    @Test
+    void workersOnOneOlderCopyDoNotConfirmEachOtherBehindManyFiles() throws IOException {
+        for (int file = 0; file < EARLIER_FILES; file++) {
+            site.write("source/shard=0/.part-" + file + ".crc", "");
+        }
+        site.write(LATE, List.of(Row.of(1, 9)));
+        odd.hides = path -> path.endsWith(LATE);
+        joinMany("odd", 4, odd);
+
+        JobStatus status = site.verify();
+
+        assertThat(verdicts(status)).containsOnly(REFUSED);
+        assertThat(reason(status, 1)).contains(LATE);
+
+        odd.hides = _ -> false;
+        assertThat(verdicts(site.verify())).containsExactly(VERIFIED, MISMATCH, VERIFIED);
+    }
+
+    @Test
+    void withoutTheLeaderEveryWorkerConfirmsAListing() throws IOException {
+        site.store.hides = path -> path.contains("/source/") || path.contains("/archive/");
+        // Whoever is the last to list the source has the real store, so no smaller number of them would do.
+        site.write(LATE, List.of(Row.of(1, 9)));
+        Map<String, WatchedStore> onCopy = new ConcurrentHashMap<>();
+        Map<String, Set<String>> listers = new ConcurrentHashMap<>();
+        beforeTask = (worker, task) -> {
+            if (task instanceof Task.Survey survey && survey.folder().contains("/source/")) {
+                Set<String> same = listers.computeIfAbsent(survey.pass(), _ -> new HashSet<>());
+                synchronized (same) {
+                    if (same.add(worker) && same.size() == 3) {
+                        requireNonNull(onCopy.get(worker)).hides = _ -> false;
+                    }
+                }
+            }
+        };
+        for (String name : List.of("a", "b", "c", "d")) {
+            WatchedStore store = new WatchedStore();
+            store.hides = path -> path.endsWith(LATE);
+            onCopy.put(name, store);
+            join(name, store);
+        }
+
+        assertThat(verdicts(site.verify()).get(1)).isNotEqualTo(VERIFIED);
+    }
+
+    @Test
+    void aLeaderThatLacksAMountIsNotAskedAboutItsFiles() throws IOException {
+        for (int file = 0; file < 500; file++) {
+            site.write(VOLUME + ".part-" + file + ".crc", "");
+        }
+        sound.volumes.put(site.path(VOLUME) + "/", "disk");
+        site.store.hides = path -> path.contains(VOLUME);
+        joinMany("sound", 2, sound);
+
+        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void anExpiryThatOnlyTheLeaderSeesStopsARelease(int count) {
+        joinMany("odd", count, odd);
+        site.verify();
+        site.store.expiries.put(site.path(Site.archive(0)).toString(), Instant.EPOCH);
+
+        assertThat(site.release(0, null).code()).isEqualTo(Code.ARCHIVE_EXPIRES);
+
+        site.store.expiries.clear();
+        assertThat(site.release(0, null).refusal()).isNull();
+    }
+
+    @Test
+    void everyWorkerIsAskedAboutExpiryIfTheLeaderMayNotAsk() {
+        joinMany("sound", 4, sound);
+        site.verify();
+        site.store.always(Moment.BEFORE_STATUS, "/archive/", WorkerViewsTest::deny);
+        Set<String> asked = ConcurrentHashMap.newKeySet();
+        beforeTask = (worker, task) -> {
+            if (task instanceof Task.Expiry) {
+                asked.add(worker);
+            }
+        };
+
+        assertThat(site.release(0, null).refusal()).isNull();
+        assertThat(asked).hasSize(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aLookThatFailsOnEveryNodeClearsNoWorker(int count) {
+        joinMany("odd", count, odd);
+        site.verify();
+        site.store.hides = path -> path.endsWith(Site.archive(4));
+        assertThatThrownBy(() -> site.release(1, null)).hasMessageContaining("older copy");
+        site.store.always(Moment.BEFORE_LISTING, "/archive/", WorkerViewsTest::refuseConnection);
+        // The copy is down too, until a worker is asked to list it.
+        odd.always(Moment.BEFORE_LISTING, "/archive/", WorkerViewsTest::refuseConnection);
+        beforeTask = (_, task) -> {
+            if (task instanceof Task.ListFiles) {
+                odd.behave();
+            }
+        };
+
+        assertThatThrownBy(() -> site.release(1, null))
+                .isInstanceOf(UnavailableException.class)
+                .hasMessageContaining("Connection refused");
+
+        site.store.behave();
+        site.store.hides = _ -> false;
+        assertThat(site.release(1, null).refusal()).isNull();
+    }
+
+    @Test
+    void newWorkersOnACopyThatTheLeaderHasContradictedWaitOutAnOutage() {
+        joinMany("odd", 2, odd);
+        site.verify();
+        site.store.hides = path -> path.endsWith(Site.archive(4));
+        assertThatThrownBy(() -> site.release(1, null)).hasMessageContaining("older copy");
+        workers.forEach(Worker::close);
+        workers.clear();
+        joinMany("again", 2, odd);
+        site.store.always(Moment.BEFORE_LISTING, "/archive/", WorkerViewsTest::refuseConnection);
+
+        assertThatThrownBy(() -> site.release(1, null))
+                .isInstanceOf(UnavailableException.class)
+                .hasMessageContaining("Connection refused");
+
+        site.store.behave();
+        site.store.hides = _ -> false;
+        assertThat(site.release(1, null).refusal()).isNull();
+
+        // Once it has agreed with them, they go on without it.
+        site.store.always(Moment.BEFORE_LISTING, "/archive/", WorkerViewsTest::refuseConnection);
+        assertThat(site.release(0, null).refusal()).isNull();
+    }
+
+    @Test
+    void aLeaderThatNeverReachesTheArchiveStillConfirmsTheSource() throws IOException {
+        CountDownLatch mended = new CountDownLatch(1);
+        site.store.always(Moment.BEFORE_LISTING, "/archive/", WorkerViewsTest::refuseConnection);
+        join("odd", odd);
+        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+        site.store.behave();
+        site.store.always(Moment.BEFORE_LISTING, "/archive/", () -> Uninterruptibles.awaitUninterruptibly(mended));
+        try {
+            assertThat(site.release(0, null).refusal()).isNull();
+
+            site.write(LATE, List.of(Row.of(1, 9)));
+            odd.hides = path -> path.endsWith(LATE);
+            assertThatThrownBy(() -> site.release(1, null)).hasMessageContaining(LATE);
+        } finally {
+            mended.countDown();
+        }
+    }
+
+    @Test
+    void aWorkerWithoutRightsStopsNoOtherThoughTheLeaderHasNoneEither() {
+        for (WatchedStore store : List.of(odd, site.store)) {
+            store.always(Moment.BEFORE_LISTING, "/source/", WorkerViewsTest::deny);
+            store.always(Moment.BEFORE_LISTING, "/archive/", () -> {
+                throw new WorkerFaultException(Code.CREDENTIALS, "the keys are not accepted");
+            });
+        }
+        join("odd", odd);
+        join("sound", sound);
+
+        assertThat(verdicts(site.verifyAndRelease())).containsOnly(VERIFIED);
+        sound.hides = path -> path.contains("/source/");
+        assertThat(verdicts(site.audit())).containsOnly(VERIFIED);
+        assertThat(worked).containsExactly("sound");
+    }
+
+    @Test
+    void aBucketThatTheLeaderFindsEmptyIsEmpty() throws IOException {
+        MemoryStore objects = putInputInBucket();
+        WatchedStore real = new WatchedStore(objects);
+        real.hides = path -> path.startsWith("s3://input/");
+        lead(new LoneLeader(site, real, "s3://work/"));
+        join("odd", new WatchedStore(objects));
+
+        JobStatus status = site.verify();
+
+        assertThat(verdicts(status)).containsOnly(REFUSED);
+        assertThat(reason(status, 1)).contains("older copy");
+
+        real.hides = _ -> false;
+        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+    }
+
+    @Test
+    void anOutageThatEndedWhileTheLeaderStillLookedFailsNoLaterCheck() {
+        site.store.hides = path -> path.contains("/source/") || path.contains("/archive/");
+        join("sound", sound);
+        site.verify();
+        CountDownLatch givenUp = new CountDownLatch(1);
+        CountDownLatch mended = new CountDownLatch(1);
+        sound.once(Moment.BEFORE_LISTING, "/archive/", 1, () -> {
+            Uninterruptibles.awaitUninterruptibly(givenUp);
+            refuseConnection();
+        });
+        site.store.always(Moment.BEFORE_LISTING, "/archive/", () -> Uninterruptibles.awaitUninterruptibly(mended));
+        try {
+            site.start(false, false);
+            Site.await(() -> site.status().toString().contains("does not answer the worker sound"));
+            long before = finishedTasks();
+            givenUp.countDown();
+            Site.await(() -> finishedTasks() > before);
+
+            assertThat(site.release(0, null).refusal()).isNull();
+        } finally {
+            givenUp.countDown();
+            mended.countDown();
+        }
+    }
+
+    private long finishedTasks() {
+        return api.call(new Request.Overview()).workers().getFirst().finishedTasks();
+    }
+
+    /** Ends the leader, which has no way there. */
+    private MemoryStore putInputInBucket() throws IOException {
+        MemoryStore objects = new MemoryStore();
+        for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
+            byte[] content = Row.file(Row.all(workspace)).bytes();
+            objects.objects.put("s3://input/" + Site.source(workspace), content);
+            objects.objects.put("s3://input/" + Site.archive(workspace), content);
+        }
+        site.write("job.yaml", Site.JOB.replace("path: ", "path: s3://input/"));
+        leader.close();
+        return objects;
+    }
+
+    private static void deny() throws IOException {
+        throw new IOException("permission denied", new AccessDeniedException(null));
+    }
+
+    private static void refuseConnection() throws IOException {
+        throw new IOException("Connection refused");
+    }
+
+    private void joinMany(String prefix, int count, WatchedStore store) {
+        for (int worker = 0; worker < count; worker++) {
+            join(prefix + worker, store);
         }
     }
 

@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import shardproof.common.KnownBug;
 import shardproof.rules.ViewRule.Views;
 import shardproof.task.Result.Seen;
 
@@ -20,17 +19,55 @@ class ViewRuleTest {
     private static final Seen OLD = new Seen(Set.of(TOP, FILE, "/data/b", ELSEWHERE), Set.of(), Map.of());
     private static final Seen NEW = new Seen(Set.of(TOP, "/data/b", ELSEWHERE), Set.of(), Map.of());
     private static final Seen EMPTY = new Seen(Set.of(), Set.of(), Map.of());
-    private static final Seen DENIED = new Seen(Set.of(), Set.of(), Map.of(TOP, "denied"));
+    private static final Seen FAILING = new Seen(Set.of(), Set.of(), Map.of(TOP, "no answer"));
+    private static final Seen KEYLESS = new Seen(Set.of(), Set.of(), Map.of(TOP, "wrong keys"), Set.of(TOP));
 
     @Test
-    @KnownBug("one worker with wrong keys stalls two sound ones, if the leader may not read the input either")
     void twoSoundWorkersGoOnBesideOneThatIsDeniedLikeTheLeader() {
-        String bucket = "s3://history/archive/";
-        Seen sound = new Seen(Set.of(bucket), Set.of(), Map.of());
-        Seen denied = new Seen(Set.of(), Set.of(), Map.of(bucket, "denied"));
-        var views = new ViewRule.Views(List.of(bucket), Map.of("a", sound, "b", sound, "c", denied), denied);
+        assertThat(isQuorumUnseen(KEYLESS, FULL, FULL, KEYLESS)).isTrue();
+    }
 
-        assertThat(ViewRule.isQuorum(views, 0, Set.of(), Set.of())).isTrue();
+    @Test
+    void onlyNodesThatGetNoAnswerSuggestAnOutageOfAStoreThatTheLeaderHasNeverSeen() {
+        assertThat(isQuorumUnseen(KEYLESS, FULL, KEYLESS, KEYLESS)).isTrue();
+        assertThat(isQuorumUnseen(KEYLESS, FULL, FULL, FAILING)).isTrue();
+        assertThat(isQuorumUnseen(FAILING, FULL, FULL, KEYLESS)).isTrue();
+
+        assertThat(isQuorumUnseen(FAILING, FULL, FULL, FAILING)).isFalse();
+        assertThat(isQuorumUnseen(KEYLESS, FULL, FAILING)).isFalse();
+        assertThat(isQuorumUnseen(KEYLESS, EMPTY, KEYLESS)).isFalse();
+    }
+
+    @Test
+    void aDenialFreesNoSuspectAndExcusesNoLeaderThatWasLetIn() {
+        Views views = new Views(List.of(TOP), numbered(FULL, KEYLESS), KEYLESS);
+
+        assertThat(ViewRule.isQuorum(views, 0, Set.of("0"), Set.of())).isFalse();
+        assertThat(isQuorum(KEYLESS, 0, FULL)).isFalse();
+    }
+
+    @Test
+    void aWorkerThatFailsWhereOthersSeeFilesRaisesNoDoubtAboutAnEmptyFolder() {
+        String emptied = "/source/";
+        String closed = "/closed/";
+        Seen broken = new Seen(Set.of(), Set.of(), Map.of(TOP, "down", emptied, "down"));
+        Views views = new Views(List.of(TOP, emptied), numbered(FULL, broken), null);
+        Seen partly = new Seen(FULL.found(), Set.of(), Map.of(emptied, "down", closed, "denied"));
+        Seen sound = new Seen(FULL.found(), Set.of(), Map.of(closed, "denied"));
+        Seen leader = new Seen(Set.of(TOP, closed), Set.of(), Map.of(emptied, "down"));
+        Views doubtful = new Views(List.of(TOP, emptied, closed), numbered(sound, partly), leader);
+
+        assertThat(ViewRule.blind(views, views, views)).containsOnlyKeys("1");
+        assertThat(ViewRule.blind(doubtful, doubtful, doubtful)).containsOnlyKeys("0");
+    }
+
+    @Test
+    void theLeaderLacksOnlyFoldersThatItFindsEmptyAndABelievedWorkerDoesNot() {
+        assertThat(views(FULL, FULL, EMPTY).lackedByLeader(Set.of("first", "second")))
+                .containsExactly(TOP);
+        assertThat(views(FULL, EMPTY, EMPTY).lackedByLeader(Set.of("second"))).isEmpty();
+        assertThat(views(FULL, FULL, NEW).lackedByLeader(Set.of("first"))).isEmpty();
+        assertThat(views(FULL, FULL, FAILING).lackedByLeader(Set.of("first"))).isEmpty();
     }
 
     @Test
@@ -54,7 +91,7 @@ class ViewRuleTest {
         assertThat(views(EMPTY, EMPTY, EMPTY).agree()).isTrue();
         assertThat(views(FULL, EMPTY, FULL).agree()).isFalse();
         assertThat(views(EMPTY, EMPTY, FULL).agree()).isFalse();
-        assertThat(views(EMPTY, DENIED, null).agree()).isFalse();
+        assertThat(views(EMPTY, FAILING, null).agree()).isFalse();
         assertThat(views(FULL, nested, FULL).agree()).isFalse();
         assertThat(views(EMPTY, EMPTY, nested).signs()).containsExactly(TOP, FILE, "/data/disk/");
         assertThat(views(EMPTY, EMPTY, null).signs()).containsExactly(TOP);
@@ -65,7 +102,7 @@ class ViewRuleTest {
         assertThat(blind(FULL, EMPTY, EMPTY)).containsOnlyKeys("second");
         assertThat(blind(EMPTY, EMPTY, FULL)).containsOnlyKeys("first", "second");
         assertThat(blind(EMPTY, FULL, null).get("first")).contains(TOP, "another node sees");
-        assertThat(blind(FULL, DENIED, null)).containsExactly(Map.entry("second", "denied"));
+        assertThat(blind(FULL, FAILING, null)).containsExactly(Map.entry("second", "no answer"));
         assertThat(blind(FULL, FULL, EMPTY)).isEmpty();
     }
 
@@ -88,7 +125,7 @@ class ViewRuleTest {
     @Test
     void aWorkerThatStillSeesADeletedFileIsOutvotedByMoreWorkers() {
         assertThat(vote(NEW, OLD, NEW, NEW)).containsOnlyKeys("0");
-        assertThat(vote(null, OLD, NEW, NEW).get("0")).contains(FILE, "older copy");
+        assertThat(vote(NEW, OLD, NEW, NEW).get("0")).contains(FILE, "older copy");
         assertThat(vote(NEW, OLD, OLD, NEW, NEW, NEW)).containsOnlyKeys("0", "1");
 
         assertThat(vote(NEW, OLD, NEW)).hasSize(2);
@@ -97,12 +134,20 @@ class ViewRuleTest {
     }
 
     @Test
-    void aWorkerThatMissesAFileIsOutvotedOnlyByAMajorityThatTheLeaderDoesNotContradict() {
+    void aWorkerThatMissesAFileIsOutvotedOnlyByAMajorityWithTheLeader() {
         assertThat(vote(OLD, OLD, NEW)).containsOnlyKeys("1");
-        assertThat(vote(null, OLD, OLD, NEW)).containsOnlyKeys("2");
+        assertThat(vote(OLD, OLD, OLD, NEW, NEW)).containsOnlyKeys("2", "3");
 
         assertThat(vote(OLD, OLD, NEW, NEW)).hasSize(3);
         assertThat(vote(NEW, OLD, OLD, OLD)).hasSize(3);
+    }
+
+    @Test
+    void noMajorityWinsWithoutTheLeader() {
+        assertThat(vote(null, OLD, NEW, NEW)).hasSize(3);
+        assertThat(vote(EMPTY, OLD, NEW, NEW)).hasSize(3);
+        assertThat(vote(null, OLD, OLD, NEW)).hasSize(3);
+        assertThat(vote(EMPTY, OLD, OLD, OLD, NEW)).hasSize(4);
     }
 
     @Test
@@ -136,28 +181,41 @@ class ViewRuleTest {
         Seen emptied = new Seen(Set.of(ELSEWHERE), Set.of(), Map.of());
         Views lone = new Views(List.of(top), Map.of("old", old), emptied);
         Views allLost = new Views(List.of(top), Map.of("old", old, "new", EMPTY), EMPTY);
-        Views otherLeader = new Views(List.of(top), Map.of("old", old), EMPTY);
+        Views leaderSeesNothing = new Views(List.of(top), Map.of("old", old), EMPTY);
 
         assertThat(ViewRule.blind(lone, lone, lone)).containsOnlyKeys("old");
         assertThat(ViewRule.blind(allLost, allLost, allLost)).hasSize(2);
-        assertThat(ViewRule.blind(otherLeader, otherLeader, otherLeader)).isEmpty();
+        assertThat(ViewRule.blind(leaderSeesNothing, leaderSeesNothing, leaderSeesNothing))
+                .containsOnlyKeys("old");
+    }
+
+    @Test
+    void aLocalFolderThatTheLeaderNoLongerSeesNeedsMoreThanOneWorker() {
+        Seen emptied = new Seen(Set.of(ELSEWHERE), Set.of(), Map.of());
+
+        assertThat(isQuorum(EMPTY, 0, FULL)).isFalse();
+        assertThat(isQuorum(emptied, 0, FULL)).isFalse();
+
+        assertThat(isQuorum(EMPTY, 0, FULL, FULL)).isTrue();
+        assertThat(isQuorum(emptied, 0, emptied)).isTrue();
+        assertThat(isQuorumUnseen(EMPTY, FULL)).isTrue();
     }
 
     @Test
     void theWorkersThatAnswerDecideOnlyWithTheLeaderOrAsAMajority() {
         assertThat(isQuorum(FULL, 9, FULL)).isTrue();
-        assertThat(isQuorum(EMPTY, 1, FULL)).isTrue();
+        assertThat(isQuorumUnseen(EMPTY, FULL, FAILING)).isTrue();
         assertThat(isQuorum(null, 0, FULL, FULL)).isTrue();
         assertThat(isQuorum(EMPTY, 0, EMPTY)).isTrue();
         assertThat(isQuorum(null, 1, FULL, FULL, FULL)).isTrue();
 
         assertThat(isQuorum(FULL, 1)).isFalse();
         assertThat(isQuorum(null, 0, FULL)).isFalse();
-        assertThat(isQuorum(DENIED, 0, FULL)).isFalse();
+        assertThat(isQuorum(FAILING, 0, FULL)).isFalse();
         assertThat(isQuorum(EMPTY, 2, FULL)).isFalse();
         assertThat(isQuorum(null, 1, FULL, FULL)).isFalse();
         assertThat(isQuorum(null, 1, EMPTY, EMPTY, EMPTY)).isFalse();
-        assertThat(isQuorum(DENIED, 0, FULL, DENIED)).isFalse();
+        assertThat(isQuorum(FAILING, 0, FULL, FAILING)).isFalse();
     }
 
     @Test
@@ -169,18 +227,18 @@ class ViewRuleTest {
                 .isFalse();
         assertThat(isQuorum(null, 0, elsewhere, elsewhere)).isTrue();
         assertThat(ViewRule.isQuorum(
-                        new Views(List.of(TOP), numbered(elsewhere), DENIED), 0, Set.of(), Set.of("/other/")))
+                        new Views(List.of(TOP), numbered(elsewhere), FAILING), 0, Set.of(), Set.of("/other/")))
                 .isTrue();
     }
 
     @Test
     void whatNoWorkerCanListNeedsNoQuorum() {
-        assertThat(isQuorum(null, 5, DENIED)).isTrue();
+        assertThat(isQuorum(null, 5, FAILING)).isTrue();
     }
 
     @Test
     void aWorkerThatWasNotBelievedReturnsOnlyBesideThoseThatKnewBetter() {
-        Views alone = new Views(List.of(TOP), Map.of("odd", FULL), DENIED);
+        Views alone = new Views(List.of(TOP), Map.of("odd", FULL), FAILING);
 
         assertThat(ViewRule.isQuorum(alone, 0, Set.of("odd"), Set.of(TOP))).isFalse();
         assertThat(ViewRule.isQuorum(alone, 0, Set.of("odd"), Set.of("/other/")))
@@ -219,7 +277,7 @@ class ViewRuleTest {
 
     @Test
     void aWorkerThatWasNotBelievedMakesNoMajority() {
-        Views pair = new Views(List.of(TOP), numbered(FULL, FULL), DENIED);
+        Views pair = new Views(List.of(TOP), numbered(FULL, FULL), FAILING);
 
         assertThat(ViewRule.isQuorum(pair, 0, Set.of("0"), Set.of(TOP))).isFalse();
         assertThat(isQuorum(EMPTY, 1, EMPTY)).isFalse();
@@ -267,19 +325,23 @@ class ViewRuleTest {
 
     @Test
     void whatNoWorkerCanListIsLeftToTheListing() {
-        assertThat(blind(DENIED, DENIED, FULL)).isEmpty();
+        assertThat(blind(FAILING, FAILING, FULL)).isEmpty();
     }
 
     @Test
     void emptinessOutweighsAFailureOnlyIfTheLeaderConfirmsIt() {
-        assertThat(blind(EMPTY, DENIED, EMPTY)).containsExactly(Map.entry("second", "denied"));
-        assertThat(blind(EMPTY, DENIED, DENIED)).containsOnlyKeys("first");
-        assertThat(blind(EMPTY, DENIED, null).get("first")).contains("no other node can confirm");
-        assertThat(blind(EMPTY, EMPTY, DENIED)).isEmpty();
+        assertThat(blind(EMPTY, FAILING, EMPTY)).containsExactly(Map.entry("second", "no answer"));
+        assertThat(blind(EMPTY, FAILING, FAILING)).containsOnlyKeys("first");
+        assertThat(blind(EMPTY, FAILING, null).get("first")).contains("no other node can confirm");
+        assertThat(blind(EMPTY, EMPTY, FAILING)).isEmpty();
     }
 
     private static boolean isQuorum(@Nullable Seen leader, int silent, Seen... workers) {
         return ViewRule.isQuorum(new Views(List.of(TOP), numbered(workers), leader), silent, Set.of(), Set.of(TOP));
+    }
+
+    private static boolean isQuorumUnseen(Seen leader, Seen... workers) {
+        return ViewRule.isQuorum(new Views(List.of(TOP), numbered(workers), leader), 0, Set.of(), Set.of());
     }
 
     private static Map<String, String> vote(@Nullable Seen leader, Seen... workers) {

@@ -53,6 +53,7 @@ public final class Scheduler {
 
     private final Map<String, Activity> activity = new HashMap<>();
     private final Set<String> seenByLeader = new HashSet<>();
+    private final Set<String> overruled = new HashSet<>();
     private final Stalls stalls = new Stalls();
     private final WorkerFaults faults = new WorkerFaults(() -> (int) present().count());
 
@@ -100,6 +101,14 @@ public final class Scheduler {
 
     public boolean canPlace(String job, Placement placement) {
         return present().anyMatch(worker -> faults.mayRun(worker, job, placement));
+    }
+
+    /** The ids of the workers that may run the job's tasks. */
+    public List<String> workersFor(String job) {
+        return present()
+                .filter(worker -> faults.mayRun(worker, job, Placement.anywhere()))
+                .map(worker -> worker.poll.worker())
+                .toList();
     }
 
     /** From now on, a worker takes a job's tasks only once {@link #admit} has named it. */
@@ -327,6 +336,11 @@ public final class Scheduler {
     /** The top folders of which this leader has ever had a view. It outlasts a job's sessions. */
     public Set<String> seenByLeader() {
         return seenByLeader;
+    }
+
+    /** The jobs for which no worker was believed against this leader's view. That outlasts sessions and workers. */
+    public Set<String> overruled() {
+        return overruled;
     }
 
     /** By id, the names of the workers that have yet to answer the job's last question. */

@@ -43,6 +43,7 @@ final class Look {
     private Result.@Nullable Seen leader;
     private int ticks;
     private int ticksWaited;
+    private int lastAnswerAt;
 
     interface Quorum {
         boolean isMet(Views views, int silentWorkers);
@@ -91,6 +92,7 @@ final class Look {
                             ended.completeExceptionally(failure);
                         }
                         open.remove(worker);
+                        lastAnswerAt = ticks;
                         endIfAllHaveAnswered();
                     });
         });
@@ -158,7 +160,7 @@ final class Look {
                     .flatMap(sign ->
                             workers.values().stream().map(seen -> seen.failed().get(sign)))
                     .findFirst()
-                    .ifPresent(cause -> session.scheduler.noteOutage(job, cause, 0));
+                    .ifPresent(cause -> session.scheduler.noteOutage(job, cause, ticks - lastAnswerAt));
         }
         ended.complete(Optional.of(views()));
     }

@@ -1,7 +1,5 @@
 package shardproof.control.session;
 
-import static shardproof.control.session.Environment.TICKS_PER_SECOND;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -33,13 +31,9 @@ public final class RangeLister {
     private static final int FIRST_NAMED_PARTS = 4;
     private static final int MOST_SIGNS = 8;
 
-    /** The leader's mount may hang, and then no other node takes its work over. */
-    private static final int LEADER_TICKS = 60 * TICKS_PER_SECOND;
-
     private final Session session;
     private final ViewCheck views;
     private final Listing leaderListing;
-    private boolean leaderFailed;
 
     /** What a second node saw of a range, and how to ask that node again. {@code worker} is null for the leader. */
     private record Witness(
@@ -50,7 +44,7 @@ public final class RangeLister {
     public RangeLister(Session session, ViewCheck views) {
         this.session = session;
         this.views = views;
-        leaderListing = views.store().listing();
+        leaderListing = views.leader.store.listing();
     }
 
     public CompletableFuture<Result.Listed> list(Task.ListFiles task) {
@@ -78,6 +72,9 @@ public final class RangeLister {
     /** The result is empty if the range must be listed anew. */
     private CompletableFuture<Optional<Result.Listed>> confirm(
             Task.ListFiles task, Result.Listed listed, String lister) {
+        if (!views.hasCompared(task.folder())) {
+            return views.compare().thenApply(compared -> Optional.empty());
+        }
         PathRange covered = listed.rest().isEmpty()
                 ? task.range()
                 : new PathRange(task.range().after(), listed.rest().getFirst().after());
@@ -87,11 +84,8 @@ public final class RangeLister {
                             .filter(witness -> !witness.sums().equals(listed.sums()))
                             .toList();
                     // A store that fails only the leader may be the real one.
-                    if (witnesses.isEmpty() && views.leaderSees(task.folder())) {
-                        return views.compare().thenApply(compared -> {
-                            leaderFailed = false;
-                            return Optional.empty();
-                        });
+                    if (witnesses.isEmpty() && views.leader.isExpected(task.folder())) {
+                        return views.compare().thenApply(compared -> Optional.empty());
                     }
                     if (differing.isEmpty()) {
                         boolean believed = session.scheduler.canPlace(session.job.name(), Placement.on(lister));
@@ -108,26 +102,23 @@ public final class RangeLister {
                 });
     }
 
-    /**
-     * The leader cannot list as much as all workers do. So it confirms only a lone worker's ranges, and the first of each
-     * top folder, in case two workers share an older copy.
-     */
     private CompletableFuture<List<Witness>> witnesses(Task.Survey survey, String lister) {
-        Placement second = Placement.notOn(lister);
-        return views.watch(run(survey, second)).thenCompose(answer -> {
-            Optional<Witness> worker = answer.map(surveyed -> new Witness(
-                    second.finisher(), surveyed.sums(), again -> run(again, Placement.on(second.finisher()))));
-            if (worker.isPresent() && survey.range().after() != null) {
-                return CompletableFuture.completedFuture(List.of(worker.get()));
-            }
-            return askLeader(survey, leaderListing)
-                    .thenApply(own -> own.map(surveyed -> new Witness(
-                            null,
-                            surveyed.sums(),
-                            again -> askLeader(again, views.store().listing()))))
-                    .thenApply(leader ->
-                            Stream.concat(worker.stream(), leader.stream()).toList());
+        return askLeader(survey, leaderListing).thenCompose(own -> {
+            Optional<Witness> leader = own.map(surveyed ->
+                    new Witness(null, surveyed.sums(), again -> askLeader(again, views.leader.store.listing())));
+            return views.askOthers(lister, leader.isPresent(), placement -> askWorker(survey, placement))
+                    .thenApply(workers ->
+                            Stream.concat(workers.stream(), leader.stream()).toList());
         });
+    }
+
+    private CompletableFuture<Optional<Witness>> askWorker(Task.Survey survey, Placement placement) {
+        return session.tasks
+                .runIfPlaced(survey, placement)
+                .thenApply(answer -> answer.map(surveyed -> new Witness(
+                        placement.finisher(),
+                        surveyed.sums(),
+                        again -> session.tasks.runIfPlaced(again, Placement.on(placement.finisher())))));
     }
 
     /** A copy that differs throughout shows in a few parts, so the others are named only if those are explained. */
@@ -171,7 +162,7 @@ public final class RangeLister {
         return views.watch(
                         seen.size() % 2 == 0
                                 ? witness.ask().apply(survey.get())
-                                : run(survey.get(), Placement.on(lister)))
+                                : session.tasks.runIfPlaced(survey.get(), Placement.on(lister)))
                 .thenCompose(answer -> {
                     if (answer.isEmpty()) {
                         return CompletableFuture.completedFuture(Optional.empty());
@@ -190,34 +181,11 @@ public final class RangeLister {
                 task.known(),
                 task.keep(),
                 task.bytesSeen());
-        return views.watch(run(again, Placement.on(lister)));
+        return views.watch(session.tasks.runIfPlaced(again, Placement.on(lister)));
     }
 
-    /** The result is empty if no such worker is left. */
-    private <R extends Result> CompletableFuture<Optional<R>> run(Task<R> task, Placement placement) {
-        if (!session.ended() && !session.scheduler.canPlace(session.job.name(), placement)) {
-            return CompletableFuture.completedFuture(Optional.empty());
-        }
-        return session.tasks
-                .run(task, placement)
-                .thenApply(Optional::of)
-                .exceptionallyCompose(failure -> TaskFailedException.of(failure) instanceof Result.Lost
-                        ? CompletableFuture.completedFuture(Optional.empty())
-                        : CompletableFuture.failedFuture(failure));
-    }
-
-    /** The result is empty if the leader has no view of the folder, which it need not have. */
     private CompletableFuture<Optional<Result.Surveyed>> askLeader(Task.Survey survey, Listing listing) {
-        if (leaderFailed || !views.leaderSees(survey.folder())) {
-            return CompletableFuture.completedFuture(Optional.empty());
-        }
-        CompletableFuture<Optional<Result.Surveyed>> answer = TaskFailures.ignore(
-                session.offLoop(() -> Optional.of(Sight.survey(listing, survey))), Optional.empty());
-        return CompletableFuture.anyOf(answer, session.alarms.after(LEADER_TICKS))
-                .thenApply(either -> {
-                    leaderFailed |= !answer.isDone();
-                    return answer.getNow(Optional.empty());
-                });
+        return views.leader.ask(survey.folder(), onProgress -> Sight.survey(listing, survey, onProgress));
     }
 
     private static List<Integer> parts(Result.Listed listed, Witness witness) {

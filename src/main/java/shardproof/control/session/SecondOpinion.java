@@ -3,20 +3,30 @@ package shardproof.control.session;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.control.schedule.Placement;
+import shardproof.job.Layout;
 import shardproof.task.Result;
+import shardproof.task.Task;
+import shardproof.worker.ExpirySearch;
+import shardproof.workstore.EvidenceStore;
+import shardproof.workstore.ReadAhead;
 
 /**
  * Has another worker repeat a task that found a listed file gone or changed. That voids verdicts, and it is also all that
- * a worker sees whose endpoint has turned to another store since it was admitted. Two workers are also asked when the archive expires.
+ * a worker sees whose endpoint has turned to another store since it was admitted. Nor is one node's word taken on
+ * when the archive expires.
  */
 public final class SecondOpinion {
+    private static final ReadAhead ONE_PAGE_AT_A_TIME = new ReadAhead(1, 0);
+
     private final Session session;
     private final ViewCheck views;
 
@@ -25,21 +35,41 @@ public final class SecondOpinion {
         this.views = views;
     }
 
-    CompletableFuture<Result> run(Function<Placement, CompletableFuture<Result>> submit) {
+    CompletableFuture<Result> run(Task<?> task, Function<Placement, CompletableFuture<Result>> submit) {
         Placement placement = Placement.anywhere();
         CompletableFuture<Result> first = submit.apply(placement);
         return first.exceptionally(TaskFailedException::of).thenCompose(result -> {
-            if (missesAFile(result)) {
-                return views.compare()
-                        .thenCompose(compared -> views.suspects(placement.finisher())
-                                ? run(submit)
-                                : again(submit, placement.finisher(), first));
+            if (!missesAFile(result)) {
+                return confirm(task, first, placement);
             }
-            return result instanceof Result.Expiries expiries
-                    ? again(submit, placement.finisher(), first)
-                            .thenApply(second -> earliest(expiries, (Result.Expiries) second))
-                    : first;
+            return views.compare()
+                    .thenCompose(compared -> views.hasSetAside(placement.finisher())
+                            ? run(task, submit)
+                            : confirm(task, again(submit, placement.finisher(), first), placement));
         });
+    }
+
+    /** A replica can have the same files, and none of the rules that will delete the original's. */
+    private CompletableFuture<Result> confirm(Task<?> task, CompletableFuture<Result> answer, Placement placement) {
+        if (!(task instanceof Task.Expiry expiry)) {
+            return answer;
+        }
+        return answer.thenCompose(result -> missesAFile(result)
+                ? answer
+                : askLeader(expiry)
+                        .thenCompose(own -> views.askOthers(
+                                        placement.finisher(),
+                                        own.isPresent(),
+                                        other -> session.tasks.runIfPlaced(expiry, other))
+                                .thenApply(others -> Stream.concat(own.stream(), others.stream())
+                                        .reduce((Result.Expiries) result, SecondOpinion::earliest))));
+    }
+
+    private CompletableFuture<Optional<Result.Expiries>> askLeader(Task.Expiry task) {
+        String archive = new Layout(session.job).archiveRoot();
+        EvidenceStore evidence = new EvidenceStore(session.environment.store(), session.environment.workFolder());
+        ExpirySearch search = new ExpirySearch(views.leader.store, archive, evidence, ONE_PAGE_AT_A_TIME);
+        return views.leader.ask(archive, onProgress -> search.confirm(task, onProgress));
     }
 
     /** Ends as {@code first} did if there is no other worker. */
@@ -56,12 +86,11 @@ public final class SecondOpinion {
                         : CompletableFuture.failedFuture(failure));
     }
 
-    /** A replica can have the same files, and none of the rules that will delete the original's. */
-    private static Result earliest(Result.Expiries first, Result.Expiries second) {
+    private static Result.Expiries earliest(Result.Expiries first, Result.Expiries second) {
         if (second.absent() != null) {
             throw new TaskFailedException(Result.Refused.of(new Refusal(
                     Code.STORE_UNAVAILABLE,
-                    second.absent() + ": one worker finds this file, and another does not; check their endpoints")));
+                    second.absent() + ": one node finds this file, and another does not; check their endpoints")));
         }
         Map<Integer, Result.Expiring> both = new TreeMap<>(first.first());
         second.first()

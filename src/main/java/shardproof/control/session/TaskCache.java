@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -95,6 +96,18 @@ public final class TaskCache {
         return (CompletableFuture<R>) counted(task, schedule(session.environment.randomId(), task, placement));
     }
 
+    /** The result is empty if no such worker is left. */
+    <R extends Result> CompletableFuture<Optional<R>> runIfPlaced(Task<R> task, Placement placement) {
+        if (!session.ended() && !session.scheduler.canPlace(session.job.name(), placement)) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        return run(task, placement)
+                .thenApply(Optional::of)
+                .exceptionallyCompose(failure -> TaskFailedException.of(failure) instanceof Result.Lost
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : CompletableFuture.failedFuture(failure));
+    }
+
     /** From now on, no one worker's word is taken that a file is gone. */
     public void use(SecondOpinion given) {
         secondOpinion = given;
@@ -102,7 +115,8 @@ public final class TaskCache {
 
     CompletableFuture<Result> submit(String id, Task<?> task) {
         Function<Placement, CompletableFuture<Result>> submit = placement -> schedule(id, task, placement);
-        return counted(task, secondOpinion == null ? submit.apply(Placement.anywhere()) : secondOpinion.run(submit));
+        return counted(
+                task, secondOpinion == null ? submit.apply(Placement.anywhere()) : secondOpinion.run(task, submit));
     }
 
     private CompletableFuture<Result> schedule(String id, Task<?> task, Placement placement) {

@@ -2,7 +2,6 @@ package shardproof.control.session;
 
 import static shardproof.control.session.Environment.TICKS_PER_SECOND;
 
-import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -10,19 +9,20 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import shardproof.control.schedule.Placement;
 import shardproof.job.Layout;
 import shardproof.rules.ViewRule;
 import shardproof.rules.ViewRule.Views;
-import shardproof.store.Store;
 import shardproof.task.Result;
 import shardproof.task.Task;
-import shardproof.worker.Sight;
 
 /**
  * Has every worker and the leader look at a job's input, and admits to the job's tasks only the workers that the {@link
@@ -35,17 +35,18 @@ public final class ViewCheck {
     /** How long tasks for certain workers may all stay unanswered before those workers must show that they still see. */
     private static final int WATCH_TICKS = 10 * TICKS_PER_SECOND;
 
-    /** How long a leader that has never seen the input may look before it is taken to have no way there. */
-    private static final int WALLED_TICKS = 15 * TICKS_PER_SECOND;
-
     private static final int MOST_DISPUTES_AT_ONCE = 32;
     private static final int MOST_KEPT_SIGNS = 16;
+
+    /** Bounds the tasks that wait for one certain worker. */
+    private static final int MOST_POLLS_AT_ONCE = 64;
+
+    final LeaderView leader;
 
     private final Session session;
     private final String job;
     private final List<String> roots;
-    private final Store store;
-    private final Sight sight;
+    private final Turns polls;
     private final Deque<Dispute> disputes = new ArrayDeque<>();
     private Set<String> blind = Set.of();
 
@@ -55,12 +56,15 @@ public final class ViewCheck {
     /** The workers that were not believed at the last comparison in which they took part. */
     private final Set<String> suspects = new HashSet<>();
 
+    /** The top folders at which no worker could look in the last comparison. */
+    private List<String> uncompared = List.of();
+
     private long exclusions;
-    private long leaderAskedAt;
-    private Set<String> leaderFound = Set.of();
     private CompletableFuture<Believed> underWay = CompletableFuture.completedFuture(Believed.NOBODY);
-    private CompletableFuture<?> leaderLooking = Futures.done();
-    private @Nullable Look look;
+
+    /** Asks the leader for its part in the look that is under way. */
+    private @Nullable Runnable askLeader;
+
     private int watched;
     private int quietTicks;
 
@@ -91,8 +95,8 @@ public final class ViewCheck {
         this.session = session;
         job = session.job.name();
         roots = new Layout(session.job).roots();
-        store = session.environment.store().withProfiles(session.job.profiles());
-        sight = new Sight(store, roots);
+        leader = new LeaderView(session);
+        polls = new Turns(MOST_POLLS_AT_ONCE, session.environment.loop());
         if (!session.environment.oneProcess()) {
             session.scheduler.requireAdmission();
         }
@@ -117,25 +121,41 @@ public final class ViewCheck {
 
     public void tick() {
         quietTicks = watched > 0 && underWay.isDone() ? quietTicks + 1 : 0;
-        if (look != null) {
-            askLeader();
+        if (askLeader != null) {
+            askLeader.run();
         } else if (quietTicks > WATCH_TICKS
                 || (underWay.isDone() && session.scheduler.hasTasks(job) && session.scheduler.hasStrangers(job))) {
             var _ = run();
         }
     }
 
-    boolean suspects(String worker) {
-        return suspects.contains(worker);
+    boolean hasSetAside(String worker) {
+        return suspects.contains(worker) && !session.scheduler.canPlace(job, Placement.on(worker));
     }
 
-    Store store() {
-        return store;
+    /** If not, the workers were admitted only so that a listing reports the failure. */
+    boolean hasCompared(String root) {
+        return !uncompared.contains(root);
     }
 
-    /** Whether the leader saw a file in this top folder at the last look. */
-    boolean leaderSees(String root) {
-        return leaderFound.contains(root);
+    /**
+     * Has other workers repeat what one has answered. Any number of them may share one older copy, so each is asked unless
+     * the leader has answered too.
+     *
+     * @param ask completes empty if no such worker is left
+     */
+    <T> CompletableFuture<List<T>> askOthers(
+            String worker, boolean leaderAnswered, Function<Placement, CompletableFuture<Optional<T>>> ask) {
+        if (leaderAnswered) {
+            return watch(ask.apply(Placement.notOn(worker)))
+                    .thenApply(answer -> answer.stream().toList());
+        }
+        return polls.take(() -> Futures.each(
+                        session.scheduler.workersFor(job).stream()
+                                .filter(other -> !other.equals(worker))
+                                .toList(),
+                        other -> watch(ask.apply(Placement.on(other)))))
+                .thenApply(answers -> answers.stream().flatMap(Optional::stream).toList());
     }
 
     /** Compares the views of files that two nodes have listed differently. */
@@ -202,63 +222,49 @@ public final class ViewCheck {
 
     private Believed admit(Views views, Map<String, String> causes) {
         blind = causes.keySet();
-        telling = causes.isEmpty()
-                ? List.of()
-                : views.disputed().limit(MOST_KEPT_SIGNS).toList();
-        suspects.removeAll(views.workers().keySet());
-        suspects.addAll(blind);
+        Set<String> believed = Sets.difference(views.workers().keySet(), blind);
+        uncompared = roots.stream().filter(views::failedEveryWorker).toList();
+        // Nodes that fail alike have shown nothing.
+        if (uncompared.isEmpty()) {
+            telling = List.of();
+            suspects.removeAll(believed);
+            if (!believed.isEmpty()) {
+                session.scheduler.overruled().remove(job);
+            }
+        }
+        if (!blind.isEmpty()) {
+            telling = views.disputed().limit(MOST_KEPT_SIGNS).toList();
+            suspects.addAll(blind);
+        }
+        if (believed.isEmpty() && roots.stream().anyMatch(session.scheduler.seenByLeader()::contains)) {
+            session.scheduler.overruled().add(job);
+        }
+        if (views.leader() != null) {
+            leader.lacks(views.lackedByLeader(believed));
+        }
         exclusions += session.scheduler.admit(job, views.workers().keySet(), causes);
         return new Believed(
-                Sets.difference(views.workers().keySet(), blind),
-                views.leader() != null && views.leader().failed().isEmpty());
+                believed, views.leader() != null && views.leader().failed().isEmpty());
     }
 
-    /** The leader's mount may hang, so it has one look under way at most. */
-    private void askLeader() {
-        Look asking = look;
-        if (asking == null || !asking.needsLeader()) {
-            return;
-        }
-        if (leaderLooking.isDone()) {
-            leaderAskedAt = session.alarms.ticks();
-            leaderLooking = session.offLoop(() -> sight.look(asking.task)).thenAccept(seen -> {
-                roots.stream()
-                        .filter(root -> ViewRule.hasView(seen, root))
-                        .forEach(session.scheduler.seenByLeader()::add);
-                asking.addLeader(seen);
-            });
-        } else if (!leaderHasSeen() && session.alarms.ticks() - leaderAskedAt > WALLED_TICKS) {
-            asking.addLeader(new Result.Seen(
-                    Set.of(),
-                    Set.of(),
-                    Maps.toMap(asking.task.signs(), sign -> sign + ": does not answer the leader")));
-        }
-    }
-
-    private boolean leaderHasSeen() {
-        return roots.stream().anyMatch(session.scheduler.seenByLeader()::contains);
+    private boolean isQuorum(Views views, int silent) {
+        // A worker that is started again has another id, and the same settings.
+        Set<String> doubted =
+                session.scheduler.overruled().contains(job) ? views.workers().keySet() : suspects;
+        return ViewRule.isQuorum(views, silent, doubted, session.scheduler.seenByLeader());
     }
 
     private CompletableFuture<Views> look(List<String> signs, long beganAt) {
         if (session.ended()) {
             return CompletableFuture.failedFuture(new CancellationException());
         }
-        Look started = new Look(
-                session,
-                new Task.Look(signs),
-                beganAt,
-                (views, silent) -> ViewRule.isQuorum(views, silent, suspects, session.scheduler.seenByLeader()));
-        look = started;
+        Look started = new Look(session, new Task.Look(signs), beganAt, this::isQuorum);
+        askLeader = leader.answering(started);
         started.start();
-        askLeader();
-        return started.ended().whenComplete((views, failure) -> look = null).thenCompose(views -> {
-            if (views.isEmpty()) {
-                return look(signs, beganAt);
-            }
-            Result.Seen leader = views.get().leader();
-            leaderFound = leader == null ? Set.of() : leader.found();
-
-            return CompletableFuture.completedFuture(views.get());
-        });
+        askLeader.run();
+        return started.ended()
+                .whenComplete((views, failure) -> askLeader = null)
+                .thenCompose(
+                        views -> views.map(CompletableFuture::completedFuture).orElseGet(() -> look(signs, beganAt)));
     }
 }

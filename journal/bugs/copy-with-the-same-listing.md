@@ -1,0 +1,18 @@
+# Workers on an exact copy do not notice rot in the original
+
+**Found by** the fixer of the older copies (a model), as a limit of that fix.
+
+**How it shows.** Workers read a snapshot of the archive in which every name, size, time and ETag is the original's. A file of the original has rotted, and its shard is VERIFIED.
+
+**Cause.** Nodes compare listings and expiry dates. Any write changes a listing, but rot does not.
+
+**Fix.** Open, and no fix was built. The two stores answer every request alike, except a read of the rotten bytes. So a rule that leaves any byte unread by the nodes at the original
+decides this case as it does a sound cluster in which that byte is whole, and no sample helps. Nor can those nodes be named: a disk's clone has the original's
+ids, and one server has many endpoints. That leaves having the leader, or every worker, read every byte. A cluster would then be no faster than one machine, which at 1 GB/s
+takes 13 days for 1.1 PB, on each side and at each audit.
+
+An audit with `--state`, or on workers that read the original, finds the rot.
+
+**Cost.** None.
+
+**Test.** `OpenOlderCopiesTest.rotInTheRealArchiveCounts`, which is expected to fail.

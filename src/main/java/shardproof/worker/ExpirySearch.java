@@ -1,0 +1,87 @@
+package shardproof.worker;
+
+import static shardproof.worker.ArchiveProbes.ask;
+import static shardproof.worker.ArchiveProbes.refuse;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.stream.IntStream;
+import shardproof.common.Code;
+import shardproof.manifest.FileEntry;
+import shardproof.manifest.Node;
+import shardproof.manifest.Page;
+import shardproof.store.FileChangedException;
+import shardproof.store.ListedButAbsentException;
+import shardproof.store.Retention;
+import shardproof.store.Store;
+import shardproof.store.StoredFile;
+import shardproof.task.Result;
+import shardproof.task.Task;
+import shardproof.workstore.EvidenceStore;
+import shardproof.workstore.LostObjectException;
+import shardproof.workstore.ReadAhead;
+
+/**
+ * Asks one node's store when the archive's files expire. Workers and the leader both do that.
+ *
+ * @param pageReads how the manifest's pages are fetched
+ */
+public record ExpirySearch(Store store, String archive, EvidenceStore evidence, ReadAhead pageReads) {
+    /** For a node that need not have the right to ask, so that its failure refuses nothing. */
+    public Result.Expiries confirm(Task.Expiry task, Runnable afterFile) throws IOException {
+        try {
+            return run(task, afterFile);
+        } catch (RefusalException | LostObjectException e) {
+            throw new IOException(e);
+        }
+    }
+
+    /** Asks about every file with the shards' rows on this task's pages. */
+    Result.Expiries run(Task.Expiry task, Runnable afterFile) throws IOException {
+        try {
+            return new Result.Expiries(firstExpiries(task, afterFile), null);
+        } catch (ListedButAbsentException e) {
+            return new Result.Expiries(Map.of(), e.path());
+        }
+    }
+
+    private Map<Integer, Result.Expiring> firstExpiries(Task.Expiry task, Runnable afterFile) throws IOException {
+        Retention retention = ask(() -> store.retention(archive));
+        List<Page> pages = Node.parse(evidence.get(task.node())).pages();
+        List<Page> own = IntStream.iterate(task.part(), index -> index < pages.size(), index -> index + task.parts())
+                .mapToObj(pages::get)
+                .toList();
+        Set<Integer> shards = Set.copyOf(task.shards());
+        Map<Integer, Result.Expiring> first = new TreeMap<>();
+        pageReads.forEach(own, page -> 0, page -> evidence.get(page.sha256()), (_, page) -> {
+            List<FileEntry> files = FileEntry.parsePage(page).stream()
+                    .filter(entry -> entry.rows() > 0)
+                    .filter(entry -> entry.shard() == FileEntry.ANY_SHARD || shards.contains(entry.shard()))
+                    .toList();
+            ReadAhead.forPath(archive)
+                    .forEach(files, _ -> 0, entry -> ask(() -> expiry(retention, entry.file())), (entry, expiry) -> {
+                        afterFile.run();
+                        expiry.ifPresent(at -> first.merge(
+                                entry.shard(),
+                                new Result.Expiring(entry.path(), at),
+                                BinaryOperator.minBy(Comparator.comparing(Result.Expiring::at))));
+                    });
+        });
+        return first;
+    }
+
+    private static Optional<Instant> expiry(Retention retention, StoredFile file) throws IOException {
+        try {
+            return Optional.ofNullable(retention.expires(file));
+        } catch (FileChangedException e) {
+            throw refuse(Code.FILE_CHANGED, String.valueOf(e.getMessage()));
+        }
+    }
+}
