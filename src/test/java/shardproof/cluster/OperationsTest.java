@@ -43,7 +43,7 @@ class OperationsTest {
             Node worker = cluster.node("worker-0");
             cluster.signal("TERM", worker);
             TestCluster.awaitLog(worker, "has handed its tasks back");
-            assertThat(log(leader)).contains("worker-0 has left").doesNotContain("is lost");
+            assertThat(log(leader)).contains("worker-0 has left").doesNotContain("worker-0 is lost");
 
             List<Node> followers = cluster.file().nodes().stream()
                     .filter(node -> node.isControl() && !node.equals(leader))

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,14 +16,19 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import shardproof.api.Reply;
 import shardproof.api.Request;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
 import shardproof.control.listing.FinerChunks;
 import shardproof.control.listing.ListingPass;
 import shardproof.control.schedule.Scheduler;
 import shardproof.control.session.Environment;
 import shardproof.control.session.Futures;
+import shardproof.control.session.HeapBudget;
 import shardproof.control.session.Session;
+import shardproof.control.session.TaskFailedException;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
+import shardproof.job.ListingFindings;
 import shardproof.ledger.Command;
 import shardproof.ledger.Ledger;
 import shardproof.ledger.Run;
@@ -169,6 +175,38 @@ class SessionTest extends OnSite {
 
         assertThat(reply.resultNow().tasks()).isNotEmpty();
         assertThat(listing).isNotDone();
+    }
+
+    @Test
+    void aListingEndsOnceItHasOutgrownWhatAnyJobMayTake() {
+        CompletableFuture<Void> listing = listChunksFor(Runtime.getRuntime().maxMemory());
+
+        assertThat(listing).isCompletedExceptionally();
+        assertThat(TaskFailedException.of(listing.exceptionNow()))
+                .isInstanceOfSatisfying(
+                        Result.Refused.class,
+                        refused -> assertThat(refused.refusals())
+                                .extracting(Refusal::code)
+                                .containsExactly(Code.CONTROL_FULL));
+    }
+
+    @Test
+    void theLargestJobThatIsAdmittedIsListed() {
+        assertThat(listChunksFor(Runtime.getRuntime().maxMemory() / 2)).isCompleted();
+    }
+
+    /** Lists an archive whose chunks are forecast to take so much. They share one long path, and so really take little. */
+    private CompletableFuture<Void> listChunksFor(long heapBytes) {
+        Task.Files chunk = files("/" + "x".repeat(1 << 20));
+        List<Task.Files> chunks = Collections.nCopies((int) (heapBytes / HeapBudget.bytes(chunk.chunk())), chunk);
+        var listed =
+                new Result.Listed(chunks, Map.of(), List.of(), 0, List.of(), Map.of(), ListingFindings.NONE, List.of());
+        CompletableFuture<Void> listing =
+                new ListingPass(session, _ -> CompletableFuture.completedFuture(listed), List.of(), false).run();
+        while (!offLoop.isEmpty()) {
+            offLoop.removeFirst().run();
+        }
+        return listing;
     }
 
     private void finish(Result.Scanned result) {

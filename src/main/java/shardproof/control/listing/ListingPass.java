@@ -15,9 +15,12 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.control.session.Futures;
+import shardproof.control.session.HeapBudget;
 import shardproof.control.session.Session;
+import shardproof.control.session.TaskFailedException;
 import shardproof.job.FileRole;
 import shardproof.job.Layout;
 import shardproof.job.ListingRefusals;
@@ -54,6 +57,8 @@ public final class ListingPass {
     private long knownBytes;
     private long files;
     private long bytes;
+    private long heapGrowthBytes;
+    private long freeHeapBytes;
     private int busyRanges;
     private boolean scansAhead;
     private int archiveChunksOffered;
@@ -86,6 +91,7 @@ public final class ListingPass {
     private CompletableFuture<Void> listAll() {
         List<Chunk> known = session.ledger.chunks(session.job.name());
         knownBytes = known.stream().mapToLong(Chunk::bytes).sum();
+        heapGrowthBytes = -HeapBudget.bytes(known);
         long knownFiles =
                 known.stream().mapToLong(chunk -> chunk.span().files()).sum();
         int rangeFiles = Math.clamp(knownFiles / wantedRanges(), LEAST_RANGE_FILES, MOST_RANGE_FILES);
@@ -112,11 +118,13 @@ public final class ListingPass {
 
     /**
      * Tells {@code listener} each chunk that is listed from now on, so that it can scan a new job's sources ahead. Once it
-     * has, the archive's chunks are scanned ahead too while the listing lasts.
+     * has, the archive's chunks are scanned ahead too while the listing lasts. The ledger keeps each such chunk, so both end
+     * when the listing outgrows the free heap.
      */
     public void tell(Consumer<Task.Files> listener) {
         this.listener = listener;
         scansAhead = true;
+        freeHeapBytes = new HeapBudget(session.ledger).freeBytes();
     }
 
     public long files() {
@@ -210,6 +218,11 @@ public final class ListingPass {
     }
 
     private void add(Result.Listed listed) {
+        heapGrowthBytes += HeapBudget.bytes(Lists.transform(listed.chunks(), Task.Files::chunk));
+        String shortage = HeapBudget.listingRefusal(session.job, heapGrowthBytes);
+        if (shortage != null) {
+            throw new TaskFailedException(Result.Refused.of(new Refusal(Code.CONTROL_FULL, shortage)));
+        }
         for (Task.Files each : listed.chunks()) {
             Result.Scanned scanned = session.scans.scanned(each.chunk());
             chunks.put(
@@ -223,6 +236,9 @@ public final class ListingPass {
         strayCount += listed.strayCount();
         listed.dataFiles().forEach((shard, count) -> dataFiles.merge(shard, count, Integer::sum));
         refusals.add(listed.findings());
+        if (heapGrowthBytes > freeHeapBytes) {
+            return;
+        }
         long fineBytes = FinerChunks.bytes(Math.max(bytes, knownBytes), session.scheduler.slots());
         listed.chunks().forEach(listener);
         // The archive is not read before there is a source to compare it with, nor in chunks that may yet be cut finer.

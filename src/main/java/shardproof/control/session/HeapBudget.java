@@ -38,11 +38,12 @@ public final class HeapBudget {
 
     private static final long SLACK_BYTES = 1 << 20;
 
+    private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
     private static final LoadingCache<Job, Size> SIZES =
             CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(Size::of));
 
     private final Ledger ledger;
-    private final long heapBytes = Runtime.getRuntime().maxMemory();
 
     /** A job as JSON: its sources together, and the rest, which each certificate repeats. */
     private record Size(long sourceBytes, long termBytes) {
@@ -85,9 +86,19 @@ public final class HeapBudget {
                         job.job(), usedBytes() - bytes(ledger.chunks(job.job().name())) + bytes(listed));
     }
 
+    /** Why a listing must end whose chunks so far need {@code growthBytes} more than those that the job has. */
+    public static @Nullable String listingRefusal(Job job, long growthBytes) {
+        return growthBytes <= HEAP_BYTES / 2
+                ? null
+                : ("there is no memory for the job %s: its new files need a heap of more than %d MiB, and the service has"
+                                + " %d MiB. Check its paths, or raise -Xmx in SHARDPROOF_JAVA_OPTS, in a cluster on every"
+                                + " control node")
+                        .formatted(job.name(), (2 * growthBytes) >> 20, HEAP_BYTES >> 20);
+    }
+
     /** It is negative if the jobs already take more than they should. */
     public long freeBytes() {
-        return heapBytes / 2 - usedBytes();
+        return HEAP_BYTES / 2 - usedBytes();
     }
 
     public static long bytes(Chunk chunk) {
@@ -100,12 +111,12 @@ public final class HeapBudget {
     }
 
     private @Nullable String shortage(Job job, long neededBytes) {
-        if (neededBytes <= heapBytes / 2) {
+        if (neededBytes <= HEAP_BYTES / 2) {
             return null;
         }
         return ("there is no memory for the job %s: with it, all jobs need a heap of %d MiB, and the service has %d MiB."
                         + " Forget a job, or raise -Xmx in SHARDPROOF_JAVA_OPTS, in a cluster on every control node")
-                .formatted(job.name(), Math.ceilDiv(2 * neededBytes, 1 << 20), heapBytes >> 20);
+                .formatted(job.name(), Math.ceilDiv(2 * neededBytes, 1 << 20), HEAP_BYTES >> 20);
     }
 
     private long usedBytes() {
@@ -137,7 +148,7 @@ public final class HeapBudget {
         return SHARD_BYTES + 2 * size.termBytes + 2 * PARSED * size.sourceBytes / job.shardCount();
     }
 
-    private static long bytes(Collection<Chunk> chunks) {
+    public static long bytes(Collection<Chunk> chunks) {
         return chunks.stream().mapToLong(HeapBudget::bytes).sum();
     }
 

@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -194,12 +193,8 @@ public final class Verification {
                 .allMatch(shard -> shard.sourceFiles() == null && shard.decision() == null && shard.release() == null);
         if (pass != null && isNew && session.ledger.chunks(session.job.name()).isEmpty()) {
             Set<Integer> shards = Set.copyOf(scope);
-            var freeBytes = new AtomicLong(new HeapBudget(session.ledger).freeBytes());
             pass.tell(files -> {
-                boolean fits = freeBytes.addAndGet(-HeapBudget.bytes(files.chunk())) >= 0;
-                if (fits
-                        && files.list() != null
-                        && shards.contains(files.chunk().owner())) {
+                if (files.list() != null && shards.contains(files.chunk().owner())) {
                     session.scanAhead(files);
                 }
             });
