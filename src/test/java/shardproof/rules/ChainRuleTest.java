@@ -161,6 +161,14 @@ class ChainRuleTest {
     }
 
     @Test
+    void unlessThatNameReadsAnotherColumnOfTheArchive() {
+        Job byYear = JOB.withArchive("/archive/{year}/", false, null, SideSettings.NONE);
+        var shifted = new SideSettings(null, Map.of("year", "id", "id", "number"), List.of(), List.of());
+
+        assertThat(lost(JOB, shifted, cleared(byYear, byYear))).contains("column year");
+    }
+
+    @Test
     void orByTheFoldersName() {
         Job hive = JOB.withArchive("/archive/later={body}/", false, null, SideSettings.NONE);
         Job migration = JOB.withColumns(List.of(ID, YEAR, LATER), List.of());
