@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.code;
 import static shardproof.control.Site.offenders;
@@ -85,5 +86,20 @@ class RewrittenCopyTest extends OnSite {
         site.write("copy/workspace=1/later", List.of(Row.of(1, 9)));
 
         assertThat(code(site.verifyAs(NEXT), 1)).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @Test
+    @KnownBug("released rows that were erased on purpose count as lost for good, and so stop other tables' lists")
+    void anotherTableGetsItsListAfterAnErasure() throws IOException {
+        site.write(Site.archive(4), Row.range(4, 1, 2));
+        site.write("again/shard=1/first", Row.all(1).reversed());
+        site.write("again/shard=1/second", Row.range(4, 1, 2).reversed());
+        site.verifyAs(Site.JOB.replace("name: notes", "name: erased").replace("source/", "again/"));
+        checkState(site.release(1, null).refusal() == null);
+        site.delete("copy");
+        site.write("export/shard=1/part", List.of(Row.of(7, 70)));
+        site.write("copy/workspace=7/part", Row.range(7, 70, 71));
+
+        assertThat(code(site.verifyAs(NEXT), 1)).isNull();
     }
 }
