@@ -18,6 +18,6 @@ finds a machine that is dead or cut off within 20 s. What the check's listing ha
 
 **What cannot be closed.** A caller can always die between the last look and the reply. The record then says that the source may be gone, which only makes later checks stricter.
 
-**Cost.** Three private fields of the JDK's server are read, for which `jvm.options` opens its package. A client that shuts its sending side after the request counts as gone.
+**Cost.** Three private fields of the JDK's server are read, for which `jvm.options` opens its package. On a later JDK that lacks them, a node warns at its start and serves as it did before; `ExchangeChannelsTest` fails if the build's JDK is one. A client that shuts its sending side after the request counts as gone.
 
 **Test.** `KilledCallerTest`, and `StalledExchangesTest.theLeaderLearnsThatACallerHasHungUp`. Keep-alive has no test, since a loopback connection cannot be made to lose packets without privileges.

@@ -16,12 +16,14 @@ import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import java.io.IOException;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -69,6 +71,7 @@ final class ApiHandler implements HttpHandler {
     private final ReadLimiter storeReads = new ReadLimiter();
 
     private final HeldExchanges heldExchanges;
+    private final ExchangeChannels channels = new ExchangeChannels();
     private final Bulkhead bulkhead = new Bulkhead();
     private final RequestReader reader;
     private final Map<String, Class<?>> requestTypes = Maps.uniqueIndex(Routes.requestTypes(), Routes::path);
@@ -169,8 +172,9 @@ final class ApiHandler implements HttpHandler {
         require(caller, request.role());
         boolean here = exchange.getRequestHeaders().containsKey(Routes.LEADER_ONLY_HEADER) || backend.service() != null;
         Object reply;
-        if (request.role() == Role.OPERATOR) {
-            try (var connection = new CallerConnection(exchange)) {
+        Optional<SocketChannel> watched = request.role() == Role.OPERATOR ? channels.of(exchange) : Optional.empty();
+        if (watched.isPresent()) {
+            try (var connection = new CallerConnection(exchange, watched.get())) {
                 var waiting = new Caller(caller.name(), connection::hasEnded);
                 reply = here ? ask(waiting, request) : passOn(waiting, backend.leader(caller), request);
             }

@@ -2,20 +2,16 @@ package shardproof.cluster.http;
 
 import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
-import java.util.List;
 import jdk.net.ExtendedSocketOptions;
 
 /**
  * Tells whether a caller still waits for its answer. The JDK's server does not look at a connection between a request and
- * its reply, and gives a handler no way to, so this reaches for the channel, which {@code jvm.options} allows.
+ * its reply, so this reads the channel itself.
  */
 final class CallerConnection implements AutoCloseable {
-    private static final List<String> FIELDS_TO_CHANNEL = List.of("impl", "connection", "chan");
-
     /** A machine that dies or is cut off sends no end of stream. The kernel's probes find that out within 20 s. */
     private static final int PROBE_GAP_SECONDS = 2;
 
@@ -28,10 +24,9 @@ final class CallerConnection implements AutoCloseable {
     private boolean ended;
 
     /** The request's body must have been read, and no reply may be begun before {@link #close}. */
-    CallerConnection(HttpExchange exchange) throws IOException {
+    CallerConnection(HttpExchange exchange, SocketChannel channel) throws IOException {
         this.exchange = exchange;
-        channel = channelOf(exchange)
-                .setOption(ExtendedSocketOptions.TCP_KEEPIDLE, PROBE_GAP_SECONDS)
+        this.channel = channel.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, PROBE_GAP_SECONDS)
                 .setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, PROBE_GAP_SECONDS)
                 .setOption(ExtendedSocketOptions.TCP_KEEPCOUNT, PROBES)
                 .setOption(StandardSocketOptions.SO_KEEPALIVE, true);
@@ -61,19 +56,5 @@ final class CallerConnection implements AutoCloseable {
         }
         ended = true;
         channel.setOption(StandardSocketOptions.SO_KEEPALIVE, false).configureBlocking(true);
-    }
-
-    private static SocketChannel channelOf(HttpExchange exchange) {
-        try {
-            Object owner = exchange;
-            for (String name : FIELDS_TO_CHANNEL) {
-                Field field = owner.getClass().getDeclaredField(name);
-                field.setAccessible(true);
-                owner = field.get(owner);
-            }
-            return (SocketChannel) owner;
-        } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException("this JDK's HTTP server has changed; run control nodes on JDK 25", e);
-        }
     }
 }
