@@ -52,6 +52,16 @@ final class AuditResult {
                 shards.add(inKeptJob(shard).refused(refusal));
             }
         }
+        if (audit.shardCount() > 0 && !asked.isEmpty()) {
+            for (int shard = audit.shardCount(); shard < kept.shards().size(); shard++) {
+                Refusal refusal = shard < kept.job().shardCount()
+                        ? null
+                        : kept.permitRule(shard).dropped(kept.job());
+                if (refusal != null) {
+                    shards.add(inKeptJob(shard).refused(refusal));
+                }
+            }
+        }
         return recorded.with(audit.toString(), shards);
     }
 

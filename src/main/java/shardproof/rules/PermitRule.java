@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
+import shardproof.job.Job;
 import shardproof.reconcile.Digest;
 import shardproof.reconcile.Verdict;
 
@@ -74,6 +75,22 @@ public record PermitRule(int shard, ShardState state, List<Permit> permits) {
                                 + " certified for deletion: it has " + archived.count() + ", and they were "
                                 + certified.count() + ". Keep every row, and put back any file that was removed or"
                                 + " has changed");
+    }
+
+    /**
+     * Why an audit of all shards may not pass over this one, which the job no longer has; null if it may. Under the rule
+     * modulo its rows belong to other shards now, but a map may give them none.
+     */
+    public @Nullable Refusal dropped(Job job) {
+        return job.mapSha256() != null
+                        && own().anyMatch(
+                                        permit -> permit.basis().source().rows().count() > 0)
+                ? new Refusal(
+                        Code.UNACCOUNTED,
+                        "the shard was certified for deletion, and has left the job without a release, so no audit covers"
+                                + " its rows. Give the job this shard again, and verify and release it. If its rows now"
+                                + " belong to other shards, audit those with --shards")
+                : null;
     }
 
     /**

@@ -240,6 +240,25 @@ class UnreleasedLossesTest extends OnSite {
         assertThat(verdicts(audit(null))).containsExactly(VERIFIED);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCheckedShardThatLeavesTheMapStaysUnaccounted(boolean checked) throws IOException {
+        String mapped = Site.JOB.replace("rule: modulo", "rule: map, map: map.csv");
+        String rest = "value,shard\n0,0\n3,0\n1,1\n4,1\n";
+        site.write("map.csv", rest + "2,2\n5,2\n");
+        requireVerified(site.verifyAs(mapped));
+        requirePassed(site.release(0, null));
+        requirePassed(site.check(checked ? 2 : 1, null));
+        for (String gone : List.of("source/shard=2", archive(2), archive(5))) {
+            site.delete(gone);
+        }
+        site.write("map.csv", rest);
+        requireVerified(site.verifyAs(mapped.replace("count: 3", "count: 2")));
+
+        assertThat(audit(null).shards().getLast().code()).isEqualTo(checked ? Code.UNACCOUNTED : null);
+        assertThat(verdicts(audit(List.of(0)))).containsExactly(VERIFIED);
+    }
+
     private int exportFormat() {
         return Json.MAPPER
                 .readTree(site.call(new Request.Export("notes")).bytes())

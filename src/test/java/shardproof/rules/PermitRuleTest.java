@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
+import shardproof.job.Job;
 import shardproof.reconcile.Digest;
 
 class PermitRuleTest {
@@ -101,6 +102,16 @@ class PermitRuleTest {
         assertThat(new PermitRule(0, neverVerified, same).certifiedSince(ROWS)).isNull();
         assertThat(new PermitRule(0, neverVerified.withVerified("root", ROWS), later).certifiedSince(ROWS))
                 .isNull();
+    }
+
+    @Test
+    void onlyAMapCanDropACertifiedShardsRows() {
+        Job mapped = Samples.mapped("a");
+
+        assertThat(rule(0, Samples.pending()).dropped(mapped).code()).isEqualTo(Code.UNACCOUNTED);
+        assertThat(rule(0, Samples.pending()).dropped(JOB)).isNull();
+        assertThat(rule(1, Samples.pending()).dropped(mapped)).isNull();
+        assertThat(after(Samples.pending(), null, Digest.EMPTY).dropped(mapped)).isNull();
     }
 
     private static PermitRule after(ShardState state, Digest releasedThen, Digest certified) {
