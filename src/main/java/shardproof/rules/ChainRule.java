@@ -121,13 +121,33 @@ public record ChainRule(Job job, SideSettings source, Clearance earlier, boolean
                 && fitsArchive()
                 && !hasExport(earlier, path)
                 && !hasArchive(earlier, Locations.topFolder(job.archivePath()));
-        return settled || !sharesColumn(job, source, earlier) || !(isInPlace(path) || elsewhere)
+        return path == null || settled || !sharesColumn(job, source, earlier) || !(isInPlace(path) || elsewhere)
                 ? null
                 : certainColumns(earlier)
                         .filter(column -> isNeverRequired(comparing(column)))
+                        .flatMap(column -> Stream.ofNullable(ifInFolders(column, path)))
                         .findFirst()
-                        .map(column -> refusal(Finding.VANISHED, column.name()))
                         .orElse(null);
+    }
+
+    /**
+     * An archive that was erased or has expired is never whole again. So outside its folder, only a source is stopped whose
+     * folders are named after the column, or are passed over by a wildcard, which the operator can do without.
+     */
+    private @Nullable Refusal ifInFolders(Column column, String path) {
+        Refusal refusal = refusal(Finding.VANISHED, column.name());
+        boolean named = namesInArchive(earlier, column).stream()
+                .anyMatch(name ->
+                        path.contains("/" + name + "=") || source.uncompared().contains(name + "="));
+        if (named || isInPlace(path)) {
+            return refusal;
+        }
+        return path.contains("{*}")
+                ? new Refusal(
+                        refusal.code(),
+                        refusal.reason() + ". Or, if no folder that {*} matches is a value of that column, give the"
+                                + " source's paths without {*}")
+                : null;
     }
 
     /** Whether a source's pattern leads into the earlier archive's folder. Then a lost manifest leaves that doubt too. */

@@ -502,6 +502,18 @@ class OnlyCopiesTest extends OnSite {
     }
 
     @Test
+    void anArchiveThatHasExpiredStopsNoNarrowerTable() throws IOException {
+        site.verifyAndRelease();
+        site.delete("source");
+        site.delete("archive");
+        site.write("export/all", withoutBody(7));
+        site.write("cold/all", withoutBody(7));
+
+        assertThat(release(job("titles", COLUMNS, "path: export/", "path: cold/")))
+                .isNull();
+    }
+
+    @Test
     void andALostManifestStopsNoOtherTable() throws IOException {
         site.write("export/all", withoutBody(7));
         site.write("cold/all", withoutBody(7));

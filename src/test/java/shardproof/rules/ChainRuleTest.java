@@ -198,11 +198,13 @@ class ChainRuleTest {
         Job wider = JOB.withColumns(List.of(ID, LATER), List.of());
 
         assertThat(ifRewritten(wider, "/archive/", earlier)).isNotNull();
-        assertThat(ifRewritten(wider, "/parted/", earlier)).isNull();
+        assertThat(ifRewritten(wider, "/parted/{*}/", earlier)).isNull();
         assertThat(ifRewritten(WITHOUT_BODY, "/archive/", verdict)).isNotNull();
-        assertThat(ifRewritten(WITHOUT_BODY, "/parted/", verdict)).isNull();
-        assertThat(ifRewritten(WITHOUT_BODY, "/source/", earlier)).isNull();
-        assertThat(new ChainRule(WITHOUT_BODY, SideSettings.NONE, earlier).ifRewritten("/next-year/"))
+        assertThat(ifRewritten(WITHOUT_BODY, "/parted/{*}/", verdict)).isNull();
+        assertThat(ifRewritten(WITHOUT_BODY, "/source/{*}/", withExport(earlier, "/source/{*}/")))
+                .isNull();
+        assertThat(ifRewritten(WITHOUT_BODY, null, earlier)).isNull();
+        assertThat(new ChainRule(WITHOUT_BODY, SideSettings.NONE, earlier).ifRewritten("/next-year/{*}/"))
                 .isNull();
         assertThat(new ChainRule(WITHOUT_BODY, SideSettings.NONE, earlier).isInPlace(null))
                 .isFalse();
@@ -211,6 +213,17 @@ class ChainRuleTest {
         assertThat(new ChainRule(JOB.withColumns(List.of(ID), List.of()), named("id", "number"), earlier)
                         .ifRewritten("/archive/"))
                 .isNull();
+    }
+
+    @Test
+    void andOnlyIfItsFoldersCouldHoldTheColumn() {
+        Clearance earlier = cleared(JOB, Clearance.Grounds.RELEASE, "span");
+
+        assertThat(ifRewritten(WITHOUT_BODY, "/other/day=1/{shard}/", earlier)).isNull();
+        assertThat(ifRewritten(WITHOUT_BODY, "/other/{*}/", earlier)).endsWith("without {*}");
+        assertThat(ifRewritten(WITHOUT_BODY, "/other/body=a/{*}/", earlier)).endsWith("present path");
+        assertThat(new ChainRule(toCold(WITHOUT_BODY), leaving("body="), earlier).ifRewritten("/other/"))
+                .isNotNull();
     }
 
     @Test
@@ -268,6 +281,13 @@ class ChainRuleTest {
     private static String ifRewritten(Job job, String path, Clearance earlier) {
         var refusal = new ChainRule(toCold(job), SideSettings.NONE, earlier).ifRewritten(path);
         return refusal == null ? null : refusal.reason();
+    }
+
+    private static Clearance withExport(Clearance earlier, String path) {
+        return new Clearance(
+                earlier.job(),
+                earlier.kind(),
+                List.of(new Clearance.Source(0, path, "root", null, List.of("node"), null)));
     }
 
     private static Job toCold(Job job) {
