@@ -26,6 +26,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -168,15 +169,29 @@ class WorkerViewsTest extends OnSite {
     }
 
     @Test
-    void aMountThatFailsDuringAListingVoidsNothing() {
+    void theViewsAreComparedAgainBeforeEachListing() {
+        odd.hides = path -> path.contains("/archive/");
+        site.store.hides = odd.hides;
+        join("odd", odd);
+        site.verify();
+        site.store.hides = _ -> false;
+
+        assertThat(site.verify().note()).contains("another node sees this");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMountThatFailsDuringAListingVoidsNothing(boolean leaderLacksIt) {
+        site.store.hides = path -> leaderLacksIt && path.contains("/archive/");
         odd.volumes.put(site.path("archive") + "/", "share");
         join("odd", odd);
         site.verify();
-        // The first is the look.
-        odd.once(Moment.BEFORE_LISTING, "/archive/", 2, () -> {
-            odd.volumes.clear();
-            odd.hides = path -> path.contains("/archive/");
-        });
+        beforeTask = (_, task) -> {
+            if (task instanceof Task.ListFiles) {
+                odd.volumes.clear();
+                odd.hides = path -> path.contains("/archive/");
+            }
+        };
 
         JobStatus status = site.verify();
 
@@ -290,17 +305,42 @@ class WorkerViewsTest extends OnSite {
     @ParameterizedTest
     @ValueSource(ints = {0, 4})
     void aWorkerThatStillSeesALostArchiveFileIsOutvotedAtTheGate(int workspace) {
-        join("odd", odd);
-        join("sound", sound);
-        join("third", sound);
+        Map<String, WatchedStore> stores = Map.of("a", odd, "b", sound, "c", new WatchedStore());
+        stores.forEach(this::join);
         site.verify();
         int shard = workspace % Site.SHARDS;
         String certificate = site.certificate(shard);
-        sound.hides = path -> path.endsWith(Site.archive(workspace));
-        site.store.hides = sound.hides;
+        site.store.hides = path -> path.endsWith(Site.archive(workspace));
+        stores.values().forEach(store -> store.hides = site.store.hides);
+        // Whoever lists the archive is the one on the older copy.
+        AtomicReference<String> stale = new AtomicReference<>();
+        beforeTask = (worker, task) -> {
+            if (task instanceof Task.ListFiles listing
+                    && listing.folder().contains("/archive/")
+                    && stale.compareAndSet(null, worker)) {
+                requireNonNull(stores.get(worker)).hides = _ -> false;
+            }
+        };
 
         assertThat(site.release(shard, certificate).refusal()).isNotNull();
         assertThat(verdicts(site.status())).doesNotContain(VERIFIED, REFUSED);
+        Site.await(() -> setAside().equals(List.of(stale.get())));
+    }
+
+    @Test
+    void aFileThatArrivesAfterTheGatesFirstNodeHasListedStopsTheRelease() throws IOException {
+        joinMany("sound", 2, sound);
+        site.verify();
+        site.write(LATE, List.of(Row.of(1, 9)));
+        sound.hides = path -> path.endsWith(LATE);
+        beforeTask = (_, task) -> {
+            if (task instanceof Task.Survey survey && survey.folder().contains("/source/")) {
+                sound.hides = _ -> false;
+            }
+        };
+
+        assertThat(site.release(1, null).refusal()).isNotNull();
+        assertThat(setAside()).isEmpty();
     }
 
     @Test
@@ -449,7 +489,9 @@ class WorkerViewsTest extends OnSite {
             throw new IOException("Connection refused");
         });
 
-        assertThatThrownBy(() -> site.release(0, null)).isInstanceOf(UnavailableException.class);
+        assertThatThrownBy(() -> site.release(0, null))
+                .isInstanceOf(UnavailableException.class)
+                .hasMessageContaining("Connection refused");
 
         site.store.behave();
         assertThat(site.release(0, null).refusal()).isNull();
@@ -599,6 +641,24 @@ class WorkerViewsTest extends OnSite {
         site.store.behave();
         site.store.hides = _ -> false;
         assertThat(site.release(1, null).refusal()).isNull();
+    }
+
+    @Test
+    void outvotedWorkersWaitOutAnOutageOnceTheOthersHaveLeft() {
+        joinMany("sound", 3, sound);
+        List<Worker> leaving = List.copyOf(workers);
+        joinMany("odd", 2, odd);
+        site.verify();
+        sound.hides = path -> path.endsWith(Site.source(0));
+        site.store.hides = sound.hides;
+        assertThat(site.release(1, null).refusal()).isNull();
+        leaving.forEach(Worker::close);
+        workers.removeAll(leaving);
+        site.store.always(Moment.BEFORE_LISTING, "/source/", WorkerViewsTest::refuseConnection);
+
+        assertThatThrownBy(() -> site.release(2, null))
+                .isInstanceOf(UnavailableException.class)
+                .hasMessageContaining("Connection refused");
     }
 
     @Test
