@@ -161,7 +161,7 @@ public final class ViewRule {
         boolean leaderHasSeen = seenByLeader.stream().anyMatch(Signs.path(sign)::startsWith);
         // Either the leader's mount has failed, or the files are gone and a worker sees an older copy.
         boolean leaderHasLost = seenByLeader.contains(sign)
-                && now.leaderIs(seen -> !hasView(seen, sign) && isAnswered(seen, sign))
+                && now.leaderIs(seen -> !hasView(seen, sign))
                 && now.workers().values().stream().anyMatch(seen -> seen.found().contains(sign));
         Seen leader = leaderHasLost ? null : now.leader();
         Map<String, Seen> answers = Maps.filterValues(now.workers(), seen -> isAnswered(seen, sign));
@@ -252,7 +252,7 @@ public final class ViewRule {
         boolean leaderMisses = now.leaderIs(misses) && (remote || now.leaderSeesAnything());
         boolean doubted = leaderMisses ? (remote || empty >= seeing.size()) : (!leaderSees && empty > seeing.size());
         long denials = now.all().filter(denies).count();
-        return now.leaderIs(denies) || doubted || denials >= (leaderSees ? seeing.size() : 1)
+        return doubted || denials >= (leaderSees ? seeing.size() : 1)
                 ? Vote.UNDECIDED
                 : Vote.PRESENT;
     }

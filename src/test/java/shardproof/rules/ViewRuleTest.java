@@ -36,6 +36,8 @@ class ViewRuleTest {
         assertThat(isQuorumUnseen(FAILING, FULL, FULL, FAILING)).isFalse();
         assertThat(isQuorumUnseen(KEYLESS, FULL, FAILING)).isFalse();
         assertThat(isQuorumUnseen(KEYLESS, EMPTY, KEYLESS)).isFalse();
+        assertThat(isQuorumUnseen(EMPTY, EMPTY, FAILING)).isFalse();
+        assertThat(isQuorumUnseen(EMPTY, FULL, FAILING, FAILING)).isFalse();
     }
 
     @Test

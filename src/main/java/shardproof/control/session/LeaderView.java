@@ -50,8 +50,8 @@ final class LeaderView {
     /** By {@link #place}, when the look that is under way began. A mount may hang, so there is one at most. */
     private final Map<String, Long> lookingSince = new HashMap<>();
 
-    /** The top folders in which its last look found a file. */
-    private final Set<String> found = new HashSet<>();
+    /** The top folders of which its last look had a view. */
+    private final Set<String> inView = new HashSet<>();
 
     /** The top folders that have failed its last look, or have hung since. */
     private final Set<String> failing = new HashSet<>();
@@ -113,7 +113,7 @@ final class LeaderView {
 
     /** Whether the leader should be able to confirm what a worker says of this top folder, even if it cannot just now. */
     boolean isExpected(String root) {
-        return (found.contains(root)
+        return (inView.contains(root)
                         || (failing.contains(root)
                                 && session.scheduler.seenByLeader().contains(root)))
                 && lacking.stream().noneMatch(folder -> folder.startsWith(root));
@@ -165,15 +165,13 @@ final class LeaderView {
     }
 
     private void note(String root, Result.Seen seen) {
-        found.remove(root);
+        inView.remove(root);
         failing.remove(root);
-        if (seen.found().contains(root)) {
-            found.add(root);
+        if (ViewRule.hasView(seen, root)) {
+            inView.add(root);
+            session.scheduler.seenByLeader().add(root);
         } else if (seen.failed().containsKey(root)) {
             failing.add(root);
-        }
-        if (ViewRule.hasView(seen, root)) {
-            session.scheduler.seenByLeader().add(root);
         }
     }
 
