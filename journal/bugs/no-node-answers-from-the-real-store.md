@@ -23,4 +23,4 @@ control node's hung mount would stop them all. They pass wrongly only if they al
 
 **Cost.** None.
 
-**Test.** `OpenOlderCopiesTest.aLateSourceFileCountsDuringAnOutage`, which is expected to fail. `WorkerViewsTest.aLeaderThatNeverReachesTheInputStallsNoLoneWorker` is the sound cluster.
+**Test.** `OpenOlderCopiesTest.aLateSourceFileCountsDuringAnOutage` and `aLateSourceFileCountsDuringALaterOutage`, which are expected to fail. `WorkerViewsTest.aLeaderThatNeverReachesTheInputStallsNoLoneWorker` is the sound cluster.

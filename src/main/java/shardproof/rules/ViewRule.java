@@ -252,9 +252,7 @@ public final class ViewRule {
         boolean leaderMisses = now.leaderIs(misses) && (remote || now.leaderSeesAnything());
         boolean doubted = leaderMisses ? (remote || empty >= seeing.size()) : (!leaderSees && empty > seeing.size());
         long denials = now.all().filter(denies).count();
-        return doubted || denials >= (leaderSees ? seeing.size() : 1)
-                ? Vote.UNDECIDED
-                : Vote.PRESENT;
+        return doubted || denials >= (leaderSees ? seeing.size() : 1) ? Vote.UNDECIDED : Vote.PRESENT;
     }
 
     /** Whether a node sees another copy of the same tree around a path, and not what a failed mount has uncovered. */

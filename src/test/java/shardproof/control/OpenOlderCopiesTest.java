@@ -1,6 +1,8 @@
 package shardproof.control;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static shardproof.control.Site.archive;
 import static shardproof.control.Site.verdicts;
 import static shardproof.reconcile.Verdict.VERIFIED;
@@ -16,6 +18,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import shardproof.api.Api;
 import shardproof.api.Request;
+import shardproof.api.UnavailableException;
 import shardproof.common.KnownBug;
 import shardproof.worker.Worker;
 
@@ -61,6 +64,23 @@ class OpenOlderCopiesTest extends OnSite {
     @Test
     @KnownBug("a lone worker on an older copy is believed while the real store has never answered the leader")
     void aLateSourceFileCountsDuringAnOutage() throws IOException {
+        addLateFileAndStopTheRealStore();
+        join(1);
+
+        assertThat(verdicts(site.verify()).get(2)).isNotEqualTo(VERIFIED);
+    }
+
+    @Test
+    @KnownBug("workers that share a copy go on without the leader during an outage of the real store")
+    void aLateSourceFileCountsDuringALaterOutage() throws IOException {
+        join(2);
+        checkState(verdicts(site.verify()).get(2) == VERIFIED);
+        addLateFileAndStopTheRealStore();
+
+        assertThatThrownBy(() -> site.release(2, null)).isInstanceOf(UnavailableException.class);
+    }
+
+    private void addLateFileAndStopTheRealStore() throws IOException {
         site.write(LATE, List.of(Row.of(2, 9)));
         copy.hides = path -> path.endsWith(LATE);
         for (String side : List.of("/source/", "/archive/")) {
@@ -68,9 +88,6 @@ class OpenOlderCopiesTest extends OnSite {
                 throw new IOException("Connection refused");
             });
         }
-        join(1);
-
-        assertThat(verdicts(site.verify()).get(2)).isNotEqualTo(VERIFIED);
     }
 
     private void join(int count) {
