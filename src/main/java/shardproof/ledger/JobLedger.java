@@ -35,6 +35,7 @@ import shardproof.rules.EarlierRows;
 import shardproof.rules.EditRule;
 import shardproof.rules.InvalidationRule;
 import shardproof.rules.Permit;
+import shardproof.rules.PermitRule;
 import shardproof.rules.Placing;
 import shardproof.rules.Release;
 import shardproof.rules.ReleaseOrder;
@@ -283,6 +284,11 @@ final class JobLedger {
                             ? state.withReleases(all, null)
                                     .withListing(all.getLast().source().files(), null, null)
                             : state.withReleases(all, state.holding()));
+            if (version >= Entry.WITNESSED && outdated) {
+                List<Release> releases = new ArrayList<>(all);
+                releases.add(new PermitRule(shard, state, permits).restored(releases.removeLast()));
+                shards.set(shard, shards.get(shard).withReleases(releases, null));
+            }
             if (version >= Entry.FENCED) {
                 added.forEach(release -> history.addRestored(shard, release, stamp));
             }
@@ -296,8 +302,10 @@ final class JobLedger {
     }
 
     /** A job that gives way to a bundle's leaves it what its certificates have permitted. */
-    void inherit(JobState replaced) {
-        permits = replaced.permits();
+    void inherit(JobState replaced, int version) {
+        permits = version >= Entry.WITNESSED && !replaced.context().hashKey().equals(context.hashKey())
+                ? replaced.permits().stream().map(Permit::underFormerHashKey).toList()
+                : replaced.permits();
     }
 
     void revoke(Command.Revoke command, boolean wasWorker) {

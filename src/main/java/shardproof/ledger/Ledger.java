@@ -545,7 +545,7 @@ public final class Ledger implements Machine {
             drop(name, version);
             jobs.put(name, create(command.context(), command.temporary(), true));
             if (kept != null) {
-                job(name).inherit(kept);
+                job(name).inherit(kept, version);
             }
         } else {
             restoration = join(kept, command, version);

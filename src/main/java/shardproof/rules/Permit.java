@@ -10,21 +10,32 @@ import shardproof.reconcile.Digest;
  *
  * @param certificate its statement
  * @param releasedRows those of the shard's last release at that time, if it had one
+ * @param formerHashKey whether its job has since given way to a bundle's, so that its digest tells only a count
  */
 public record Permit(
         int shard,
         Decision.Basis basis,
         String certificate,
         Terms terms,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Digest releasedRows) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Digest releasedRows,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean formerHashKey) {
+
+    public Permit(int shard, Decision.Basis basis, String certificate, Terms terms, @Nullable Digest releasedRows) {
+        this(shard, basis, certificate, terms, releasedRows, false);
+    }
 
     public Permit(int shard, Decision.Basis basis, String certificate, Terms terms) {
         this(shard, basis, certificate, terms, null);
     }
 
+    public Permit underFormerHashKey() {
+        return new Permit(shard, basis, certificate, terms, releasedRows, true);
+    }
+
     /** Whether rows that are read under these terms can be held against its digest. */
     boolean isComparableUnder(Terms other) {
-        return terms.hashesAs(other)
+        return !formerHashKey
+                && terms.hashesAs(other)
                 && terms.columns().equals(other.columns())
                 && terms.key().equals(other.key())
                 && Objects.equals(terms.range(), other.range())

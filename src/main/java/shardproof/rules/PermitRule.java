@@ -29,6 +29,15 @@ public record PermitRule(int shard, ShardState state, List<Permit> permits) {
         return Streams.findLast(Stream.concat(bundled(released), recorded)).orElse(null);
     }
 
+    /** A release from a bundle, with any rows that were certified here beyond it. Only their count can tell. */
+    public Release restored(Release release) {
+        return Streams.findLast(own())
+                .map(last -> last.basis().source().rows())
+                .filter(rows -> rows.count() > release.source().rows().count())
+                .map(release::withCertifiedSince)
+                .orElse(release);
+    }
+
     /**
      * Why a released shard may not count as VERIFIED; null if it may. An archive that equals the release lacks the rows
      * that were certified since.

@@ -259,6 +259,31 @@ class UnreleasedLossesTest extends OnSite {
         assertThat(verdicts(audit(List.of(0)))).containsExactly(VERIFIED);
     }
 
+    @Test
+    void checksFromBeforeARestoreShowALossAndInventNone() throws IOException {
+        requireVerified(site.verify());
+        requirePassed(site.release(0, null));
+        requirePassed(site.release(2, null));
+        byte[] export = site.call(new Request.Export("notes")).bytes();
+        site.write(source(2) + ".late", Row.range(2, 4, 4));
+        site.write(archive(2) + ".late", Row.range(2, 4, 4));
+
+        try (var next = LocalService.open(site.path("next"), site.store, 2)) {
+            site.use(next);
+            requireVerified(site.verify());
+            for (int shard = 0; shard < Site.SHARDS; shard++) {
+                requirePassed(site.check(shard, null));
+            }
+            site.delete("source");
+            site.call(new Request.Import(export));
+            site.delete(archive(2) + ".late");
+
+            assertThat(site.verify().shards())
+                    .map(ShardStatus::code)
+                    .containsExactly(null, Code.SOURCE_ABSENT, Code.UNACCOUNTED);
+        }
+    }
+
     private int exportFormat() {
         return Json.MAPPER
                 .readTree(site.call(new Request.Export("notes")).bytes())

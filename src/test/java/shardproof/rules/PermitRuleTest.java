@@ -114,6 +114,18 @@ class PermitRuleTest {
         assertThat(after(Samples.pending(), null, Digest.EMPTY).dropped(mapped)).isNull();
     }
 
+    @Test
+    void aPermitFromBeforeARestoreTellsOnlyItsCount() {
+        Release fewer = Samples.release(JOB, new Digest(5, 0, 0), "receipt");
+        Release asMany = Samples.release(JOB, new Digest(6, 0, 0), "receipt");
+        ShardState gone = Samples.pending().withListing(OTHER_FILES, null, 0L);
+        var rule = new PermitRule(0, gone, List.of(PERMITS.getFirst().underFormerHashKey()));
+
+        assertThat(rule.restored(fewer).certifiedSince()).isEqualTo(ROWS);
+        assertThat(rule.restored(asMany)).isEqualTo(asMany);
+        assertThat(rule.deletedRows(Samples.terms(JOB))).isNull();
+    }
+
     private static PermitRule after(ShardState state, Digest releasedThen, Digest certified) {
         var permit = new Permit(0, Samples.basis(certified), "statement", Samples.terms(JOB), releasedThen);
         return new PermitRule(0, state.withVerified("root", certified), List.of(permit));
