@@ -1,5 +1,6 @@
 package shardproof.store.s3;
 
+import com.google.common.base.Strings;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
@@ -64,9 +65,9 @@ final class BlindSpots {
         return switch (client.vendor(top)) {
             case MINIO -> behindObjects();
             case SEAWEEDFS -> {
-                FolderWalk.Tree tree = new FolderWalk(client, range).below(top, matters);
+                FolderWalk.Tree tree = new FolderWalk(client, range, versions.mayBeKept(top)).below(top, matters);
                 List<BlindSpot> found = new ArrayList<>(uploadFolders(tree.folders()));
-                found.addAll(behindUnseenEntries(tree.files()));
+                found.addAll(behindUnseenEntries(tree));
                 yield found;
             }
             case AMAZON, UNKNOWN -> List.of();
@@ -160,10 +161,12 @@ final class BlindSpots {
      * folders, and the listing of versions past the keys. A file that only they show may be merely new, so it counts only if
      * it outlasts a second listing that lacks it again.
      */
-    private List<BlindSpot> behindUnseenEntries(List<String> walked) throws IOException {
-        Set<String> unlisted = new TreeSet<>(walked);
-        if (versions.mayBeKept(top)) {
-            versions.visit(top, range, key -> {
+    private List<BlindSpot> behindUnseenEntries(FolderWalk.Tree walked) throws IOException {
+        Set<String> unlisted = new TreeSet<>(walked.files());
+        // SeaweedFS walks all of the prefix from its start for each page of versions, so as few as possible are asked for.
+        Optional<String> prefix = walked.uncertain().stream().reduce(Strings::commonPrefix);
+        if (prefix.isPresent()) {
+            versions.visit(S3Path.parse(prefix.get()), range, key -> {
                 if (!key.deleted() && !key.path().endsWith("/") && range.holdsInFolderOrder(key.path())) {
                     unlisted.add(key.path());
                 }

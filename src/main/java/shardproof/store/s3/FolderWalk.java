@@ -2,11 +2,14 @@ package shardproof.store.s3;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Queue;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -21,20 +24,28 @@ import shardproof.store.PathRange;
 final class FolderWalk {
     private static final int REQUESTS = 16;
 
-    /** @param folders those that were entered, with the top one */
-    record Tree(List<String> folders, List<String> files) {}
+    /**
+     * @param folders those that were entered, with the top one
+     * @param uncertain those in which deleted keys may follow the last entry, and so may hide further ones
+     */
+    record Tree(List<String> folders, List<String> files, Collection<String> uncertain) {}
+
+    private record Page(String root, XmlElement xml) {}
 
     private final S3Client client;
     private final PathRange range;
+    private final boolean versioned;
+    private final Queue<String> uncertain = new ConcurrentLinkedQueue<>();
 
-    FolderWalk(S3Client client, PathRange range) {
+    FolderWalk(S3Client client, PathRange range, boolean versioned) {
+        this.versioned = versioned;
         this.client = client;
         this.range = range;
     }
 
     /** @param enters whether to look into a folder below {@code top} */
     Tree below(S3Path top, Predicate<String> enters) throws IOException {
-        Tree tree = new Tree(new ArrayList<>(), new ArrayList<>());
+        Tree tree = new Tree(new ArrayList<>(), new ArrayList<>(), uncertain);
         List<String> level = List.of(top.toString());
         while (!level.isEmpty()) {
             tree.folders.addAll(level);
@@ -51,15 +62,29 @@ final class FolderWalk {
 
     /** The range's files and folders directly in this folder. */
     private List<String> entriesOf(String folder) throws IOException {
-        NavigableSet<String> entries = new TreeSet<>(PathRange.FOLDER_ORDER);
         String marker = firstMarker(folder);
+        NavigableSet<String> entries = entriesAfter(folder, marker);
+        if (versioned) {
+            // A range that begins after the folder's last entry needs that entry too, to ask what follows it.
+            entries = entries.isEmpty() && marker != null ? entriesAfter(folder, null) : entries;
+            if (entries.isEmpty() || !(isBeyond(entries.getLast()) || isLast(folder, entries.getLast()))) {
+                uncertain.add(folder);
+            }
+        }
+        return entries.stream().filter(this::isInRange).toList();
+    }
+
+    /** The entries up to the folder's end, or past the range's. */
+    private NavigableSet<String> entriesAfter(String folder, @Nullable String start) throws IOException {
+        NavigableSet<String> entries = new TreeSet<>(PathRange.FOLDER_ORDER);
+        String marker = start;
         // SeaweedFS also calls a page the last if a few deleted keys lie in it, so only a short page ends the folder.
         for (int before = 0; ; before = entries.size()) {
-            page(S3Path.parse(folder), marker)
+            entries(page(folder, marker, S3Pager.WIDE_PAGE_KEYS))
                     .filter(entry -> entry.startsWith(folder) && !entry.equals(folder))
                     .forEach(entries::add);
             if (entries.size() - before < S3Pager.RELIABLE_KEYS || isBeyond(entries.getLast())) {
-                return entries.stream().filter(this::isInRange).toList();
+                return entries;
             }
             marker = entries.getLast();
         }
@@ -84,15 +109,35 @@ final class FolderWalk {
         return entry.endsWith("/") ? range.within(entry) != null : range.holdsInFolderOrder(entry);
     }
 
-    private Stream<String> page(S3Path folder, @Nullable String marker) throws IOException {
+    /**
+     * A page that is full with this entry is called truncated if anything follows, even a deleted key. The page must begin
+     * right at the name under which the entry is filed, which for a key with versions ends in {@code .versions}.
+     */
+    private boolean isLast(String folder, String entry) throws IOException {
+        List<String> names = entry.endsWith("/")
+                ? List.of(entry.substring(0, entry.length() - 1))
+                : List.of(entry + ".versions", entry);
+        for (String name : names) {
+            Page page = page(folder, S3Cursor.justBefore(name), 1);
+            if (entries(page).anyMatch(entry::equals)) {
+                return page.xml.text("IsTruncated").orElse("").equals("false");
+            }
+        }
+        return false;
+    }
+
+    private Page page(String folder, @Nullable String marker, int keys) throws IOException {
         Map<String, String> query = new HashMap<>(Map.of("delimiter", "/"));
         if (marker != null) {
             query.put("start-after", S3Path.parse(marker).key());
         }
-        XmlElement page = XmlElement.ask(
-                client, S3Request.listing(folder, S3Pager.WIDE_PAGE_KEYS, query, Map.of()), "ListBucketResult");
-        UnaryOperator<String> decode = page.keyDecoder();
-        return Stream.concat(page.all("Key"), page.all("CommonPrefixes").flatMap(entry -> entry.all("Prefix")))
-                .map(key -> folder.root() + decode.apply(key.text()));
+        S3Path prefix = S3Path.parse(folder);
+        return new Page(prefix.root(), XmlElement.ask(client, S3Request.listing(prefix, keys, query, Map.of()), "ListBucketResult"));
+    }
+
+    private static Stream<String> entries(Page page) {
+        UnaryOperator<String> decode = page.xml.keyDecoder();
+        return Stream.concat(page.xml.all("Key"), page.xml.all("CommonPrefixes").flatMap(entry -> entry.all("Prefix")))
+                .map(key -> page.root + decode.apply(key.text()));
     }
 }

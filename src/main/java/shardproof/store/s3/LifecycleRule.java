@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +40,7 @@ record LifecycleRule(
                 // Google's rules, for one, have another form, and no status.
                 String status = rule.text("Status").orElseThrow(() -> new IllegalArgumentException("no status"));
                 if (!status.equals("Disabled")) {
-                    rule.all("Expiration")
+                    Stream.concat(rule.all("Expiration"), rule.all("AllVersionsExpiration"))
                             .map(expiration -> parse(rule, expiration))
                             .filter(parsed -> parsed.age != null || parsed.date != null)
                             .forEach(rules::add);

@@ -155,7 +155,7 @@ final class S3Cursor {
      * Asked to start after {@code a}, SeaweedFS also skips all of {@code a/}. No store skips anything when asked to
      * start just before it, and the few keys too many are dropped.
      */
-    private static String justBefore(String path) {
+    static String justBefore(String path) {
         int last = path.codePointBefore(path.length());
         if (last == '/' || last <= ' ' || last == Character.MAX_SURROGATE + 1) {
             return path;

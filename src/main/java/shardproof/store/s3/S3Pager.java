@@ -1,8 +1,6 @@
 package shardproof.store.s3;
 
-import com.google.common.collect.Comparators;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -29,14 +27,9 @@ final class S3Pager {
     /** S3 passes over about a thousand deleted objects a page. */
     private static final int MOST_PAGES_WITHOUT_KEYS = 1_000_000;
 
-    /** The factor by which the wait for a page grows when a store that is up has not begun it in time. */
-    private static final int TIMEOUT_GROWTH = 4;
-
     private final S3Client client;
     private final Map<String, String> headers;
-
-    /** How long a page may take to begin. Across many deleted objects that can be minutes. */
-    private Duration timeout;
+    private final PageSender sender;
 
     /** @param last whether the store says that no key follows */
     record Keys(List<Entry> entries, boolean last) {}
@@ -44,7 +37,7 @@ final class S3Pager {
     S3Pager(S3Client client, Map<String, String> headers) {
         this.client = client;
         this.headers = headers;
-        timeout = client.policy().stall();
+        sender = new PageSender(client);
     }
 
     /** The paths that one short page shows. Nothing confirms that they are all. */
@@ -122,20 +115,9 @@ final class S3Pager {
     private S3Page send(S3Path prefix, int keys, Map<String, String> query) throws IOException {
         boolean wide = isWide(prefix);
         S3Request request = S3Request.listing(prefix, wide ? WIDE_PAGE_KEYS : keys, query, headers);
-        S3Page page = client.retries(prefix).run(() -> sendOnce(request));
+        S3Page page = client.retries(prefix).run(() -> S3Page.parse(sender.send(request), prefix));
         // The first answer for a bucket is what tells its vendor.
         return !wide && isWide(prefix) ? send(prefix, keys, query) : page;
     }
 
-    private S3Page sendOnce(S3Request request) throws IOException {
-        try {
-            return S3Page.parse(client.send(request, timeout, null).body(), request.path());
-        } catch (RetryableException.TimedOut e) {
-            if (client.isUp(request.path())) {
-                timeout = Comparators.min(
-                        timeout.multipliedBy(TIMEOUT_GROWTH), client.policy().longestOutage());
-            }
-            throw e;
-        }
-    }
 }

@@ -36,8 +36,9 @@ record XmlElement(Element element) {
 
     /** Sends the request until its answer is an element of this name. */
     static XmlElement ask(S3Client client, S3Request request, String root) throws IOException {
+        var sender = new PageSender(client);
         return client.retries(request.path()).run(() -> {
-            XmlElement answer = parse(client.send(request, null).body());
+            XmlElement answer = parse(sender.send(request));
             if (!answer.name().equals(root)) {
                 throw new RetryableException("S3 sent " + answer.name() + " in place of " + root);
             }

@@ -203,6 +203,34 @@ class BlindSpotsTest {
         }
     }
 
+    @Test
+    void versionsAreListedOnlyWhereDeletedKeysEndAFolder() throws IOException {
+        try (Store store = Stores.open(seaweedFs.environment());
+                BucketAdmin admin = new BucketAdmin(seaweedFs);
+                var client = new S3Client(
+                        S3Settings.fromVariables(seaweedFs.environment()).resolve(), RetryPolicy.STANDARD, Addresses.Resolver.system())) {
+            String bucket = admin.create();
+            write(store, bucket + "t/old/a");
+            write(store, bucket + "t/old-cut/a");
+            admin.enableVersioning(bucket);
+            for (String key : List.of("new/a", "new/0", "new-cut/a", "between/a", "z/a b+é")) {
+                write(store, bucket + "t/" + key);
+            }
+            for (String key : List.of("old-cut/b", "new-cut/b", "new/1", "gone/a", "between/a-1", "between/a-2", "between/b")) {
+                store.delete(bucket + "t/" + key);
+            }
+
+            var tree = new FolderWalk(client, PathRange.ALL, true).below(S3Path.parse(bucket + "t/"), _ -> true);
+
+            assertThat(tree.files()).hasSize(7);
+            assertThat(tree.uncertain())
+                    .map(path -> path.substring(bucket.length()))
+                    .containsExactlyInAnyOrder("t/old-cut/", "t/new-cut/", "t/gone/", "t/between/");
+            var beyondAll = new FolderWalk(client, new PathRange(bucket + "t/zzz", null), true);
+            assertThat(beyondAll.below(S3Path.parse(bucket + "t/"), _ -> true).uncertain()).isEmpty();
+        }
+    }
+
     private static List<String> blindSpots(Store store, String top, PathRange range) throws IOException {
         List<String> shown = new ArrayList<>();
         store.listing().visit(top, range, file -> shown.add(file.path()));

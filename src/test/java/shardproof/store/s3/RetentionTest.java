@@ -214,6 +214,13 @@ class RetentionTest {
     }
 
     @Test
+    void aRuleForAllVersionsCounts() throws IOException {
+        enable("<AllVersionsExpiration><Days>10</Days></AllVersionsExpiration>");
+
+        assertThat(expiry()).isEqualTo(TENTH_DAY);
+    }
+
+    @Test
     void aFileThatIsListedButGoneIsToldFromAFailingRequest() {
         head = Answer.error(412, "PreconditionFailed");
         assertThatThrownBy(this::expiry).isInstanceOf(ListedButAbsentException.class);
