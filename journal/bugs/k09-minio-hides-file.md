@@ -13,7 +13,8 @@ A name such as `t.parquet` passes unless `t.parquet/_SUCCESS` answers a HEAD, wh
 
 A server with several erasure sets hides only the files on the object's own set: with two sets, five of ten files in `t.parquet/` were listed beside the
 object `t.parquet`, and nothing was refused. A folder's marker `t.parquet/` is listed on any server. So an object of any name is now refused if the listing
-shows a key below that name, also in the next range.
+shows a key below that name, also in the next range. The tester of this fix (a model) found that an object
+named like the listed top folder does the same, so each listing asks for that name too.
 
 **Still open.** A folder with a data file's name that shows in none of these ways, and the refusal of a sound file `2024-01`. No S3 request can mend either:
 

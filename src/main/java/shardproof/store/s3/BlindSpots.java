@@ -4,6 +4,7 @@ import com.google.common.base.Strings;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -16,6 +17,7 @@ import java.util.regex.Pattern;
 import shardproof.common.Parallel;
 import shardproof.store.BlindSpot;
 import shardproof.store.PathRange;
+import shardproof.store.Stores;
 
 /** Finds where MinIO or SeaweedFS may keep files from the listing of one range. */
 final class BlindSpots {
@@ -86,22 +88,47 @@ final class BlindSpots {
             }
         };
         shown.forEach(consider);
-        if (versions.mayBeKept(top)) {
+        boolean versioned = versions.mayBeKept(top);
+        if (versioned) {
             versions.visit(top, range, key -> {
                 if (key.deleted()) {
                     consider.accept(key.path());
                 }
             });
         }
-        return probe(
-                objects,
-                object -> mayHideAFolder(object, listed)
-                        ? Optional.of(new BlindSpot(
-                                object + "/",
-                                "MinIO keeps this folder's files from every listing while an object of the same name"
-                                        + " exists, or a deleted version of one. Give that object another name that ends"
-                                        + " in .parquet, or move it away, and remove all its old versions"))
-                        : Optional.empty());
+        List<BlindSpot> found = new ArrayList<>(probe(
+                objects, object -> mayHideAFolder(object, listed) ? Optional.of(behind(object)) : Optional.empty()));
+        String topsName = top.toString().substring(0, top.toString().length() - 1);
+        if (range.after() == null && !top.key().isEmpty() && hasAnyVersion(topsName, versioned)) {
+            found.add(behind(topsName));
+        }
+        return found;
+    }
+
+    private static BlindSpot behind(String object) {
+        return new BlindSpot(
+                object + "/",
+                "MinIO keeps this folder's files from every listing while an object of the same name exists, or a deleted"
+                        + " version of one. Give that object another name that ends in .parquet, or move it away, and"
+                        + " remove all its old versions");
+    }
+
+    /** For an object outside the listed folder, which a narrow role may not read, and perhaps not even list. */
+    private boolean hasAnyVersion(String object, boolean versioned) throws IOException {
+        Set<String> keys = new HashSet<>();
+        try {
+            if (versioned) {
+                versions.visit(S3Path.parse(object), new PathRange(null, object), key -> keys.add(key.path()));
+            } else {
+                new S3Pager(client, Map.of()).probe(S3Path.parse(object), null).forEach(key -> keys.add(key.path()));
+            }
+        } catch (IOException e) {
+            // The gate refuses a role that may not list the folders above a side.
+            if (!Stores.isOffLimits(e)) {
+                throw e;
+            }
+        }
+        return keys.contains(object);
     }
 
     /** No request of S3 tells, so the object's name decides unless the folder shows in part. */
@@ -163,7 +190,8 @@ final class BlindSpots {
      */
     private List<BlindSpot> behindUnseenEntries(FolderWalk.Tree walked) throws IOException {
         Set<String> unlisted = new TreeSet<>(walked.files());
-        // SeaweedFS walks all of the prefix from its start for each page of versions, so as few as possible are asked for.
+        // SeaweedFS walks all of the prefix from its start for each page of versions, so as few as possible are asked
+        // for.
         Optional<String> prefix = walked.uncertain().stream().reduce(Strings::commonPrefix);
         if (prefix.isPresent()) {
             versions.visit(S3Path.parse(prefix.get()), range, key -> {

@@ -132,7 +132,9 @@ final class FolderWalk {
             query.put("start-after", S3Path.parse(marker).key());
         }
         S3Path prefix = S3Path.parse(folder);
-        return new Page(prefix.root(), XmlElement.ask(client, S3Request.listing(prefix, keys, query, Map.of()), "ListBucketResult"));
+        return new Page(
+                prefix.root(),
+                XmlElement.ask(client, S3Request.listing(prefix, keys, query, Map.of()), "ListBucketResult"));
     }
 
     private static Stream<String> entries(Page page) {

@@ -23,7 +23,8 @@ final class PageSender {
             return client.send(request, timeout, null).body();
         } catch (RetryableException.TimedOut e) {
             if (client.isUp(request.path())) {
-                timeout = Comparators.min(timeout.multipliedBy(TIMEOUT_GROWTH), client.policy().longestOutage());
+                timeout = Comparators.min(
+                        timeout.multipliedBy(TIMEOUT_GROWTH), client.policy().longestOutage());
             }
             throw e;
         }

@@ -119,5 +119,4 @@ final class S3Pager {
         // The first answer for a bucket is what tells its vendor.
         return !wide && isWide(prefix) ? send(prefix, keys, query) : page;
     }
-
 }

@@ -78,6 +78,9 @@ class BlindSpotsTest {
             arc/ws=0/3f2c1b9e-1111-4222-8333-444455556666/_SUCCESS arc/ws=0/3f2c1b9e-1111-4222-8333-444455556666 | [-1]
             src/a/shard=2/7/x.parquet src/a/shard=2/7 | []
             arc/ws=0/t.parquet -arc/ws=0/t.parquet arc/README -arc/README | []
+            src/a/shard=0/x.parquet src | [0, 1]
+            arc/ws=0/x.parquet arc -arc | [-1]
+            arc/ws=0/x.parquet arc-1 arc.old -arc.old src0 | []
             arc/ws=0/t.parquet/ arc/ws=0/t.parquet/x.parquet arc/ws=0/t.parquet | [-1]
             arc/ws=0/part-00000/ arc/ws=0/part-00000/x arc/ws=0/part-00000 -arc/ws=0/part-00000 | [-1]
             arc/ws=0/ arc/ws=0/t.parquet/ arc/ws=0/t.parquet/x.parquet arc/ws=0/t.parquet.parquet | []
@@ -208,7 +211,9 @@ class BlindSpotsTest {
         try (Store store = Stores.open(seaweedFs.environment());
                 BucketAdmin admin = new BucketAdmin(seaweedFs);
                 var client = new S3Client(
-                        S3Settings.fromVariables(seaweedFs.environment()).resolve(), RetryPolicy.STANDARD, Addresses.Resolver.system())) {
+                        S3Settings.fromVariables(seaweedFs.environment()).resolve(),
+                        RetryPolicy.STANDARD,
+                        Addresses.Resolver.system())) {
             String bucket = admin.create();
             write(store, bucket + "t/old/a");
             write(store, bucket + "t/old-cut/a");
@@ -216,7 +221,8 @@ class BlindSpotsTest {
             for (String key : List.of("new/a", "new/0", "new-cut/a", "between/a", "z/a b+é")) {
                 write(store, bucket + "t/" + key);
             }
-            for (String key : List.of("old-cut/b", "new-cut/b", "new/1", "gone/a", "between/a-1", "between/a-2", "between/b")) {
+            for (String key :
+                    List.of("old-cut/b", "new-cut/b", "new/1", "gone/a", "between/a-1", "between/a-2", "between/b")) {
                 store.delete(bucket + "t/" + key);
             }
 
@@ -227,7 +233,8 @@ class BlindSpotsTest {
                     .map(path -> path.substring(bucket.length()))
                     .containsExactlyInAnyOrder("t/old-cut/", "t/new-cut/", "t/gone/", "t/between/");
             var beyondAll = new FolderWalk(client, new PathRange(bucket + "t/zzz", null), true);
-            assertThat(beyondAll.below(S3Path.parse(bucket + "t/"), _ -> true).uncertain()).isEmpty();
+            assertThat(beyondAll.below(S3Path.parse(bucket + "t/"), _ -> true).uncertain())
+                    .isEmpty();
         }
     }
 
