@@ -29,6 +29,7 @@ import shardproof.log.FolderLock;
 public final class RollbackWitness {
     private static final Logger LOG = LoggerFactory.getLogger(RollbackWitness.class);
     private static final String BRANCH = "branch";
+    private static final String FOREBEARS = "forebears";
     private static final Comparator<Length> ORDER =
             Comparator.comparingLong(Length::generation).thenComparingLong(Length::bytes);
 
@@ -43,6 +44,9 @@ public final class RollbackWitness {
 
     /** Empty in a folder that is new, or comes from an earlier version. */
     private String branch;
+
+    /** The branches that this one has grown from, a line each. Leaving one was recorded, so it is no news to anybody. */
+    private final String forebears;
 
     private @Nullable Occupant occupant;
 
@@ -63,7 +67,8 @@ public final class RollbackWitness {
         upgraded = Files.exists(folder.resolve(FolderLock.FILE))
                 ? this.witnesses.readAll(origin(), String.class)
                 : List.of();
-        branch = exists ? readBranch() : "";
+        branch = exists ? readText(BRANCH) : "";
+        forebears = exists ? readText(FOREBEARS) : "";
         shortened = isShortened();
     }
 
@@ -73,7 +78,8 @@ public final class RollbackWitness {
                 || (branch.isEmpty() && owner != null && upgraded.contains(owner))
                 || (occupant != null
                         && occupant.owner().equals(owner)
-                        && !occupant.branch().equals(branch));
+                        && !occupant.branch().equals(branch)
+ && !forebears.contains(occupant.branch()));
     }
 
     /**
@@ -84,6 +90,7 @@ public final class RollbackWitness {
     public void begin(boolean diverged) throws IOException {
         try {
             if (diverged || branch.isEmpty()) {
+                PrivateFiles.replace(folder.resolve(FOREBEARS), (forebears + branch + "\n").getBytes(UTF_8));
                 branch = UUID.randomUUID().toString();
                 PrivateFiles.replace(folder.resolve(BRANCH), branch.getBytes(UTF_8));
             }
@@ -122,9 +129,9 @@ public final class RollbackWitness {
         }
     }
 
-    private String readBranch() throws IOException {
+    private String readText(String name) throws IOException {
         try {
-            return new String(Files.readAllBytes(folder.resolve(BRANCH)), UTF_8);
+            return new String(Files.readAllBytes(folder.resolve(name)), UTF_8);
         } catch (NoSuchFileException e) {
             return "";
         }

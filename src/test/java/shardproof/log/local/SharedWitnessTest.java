@@ -76,6 +76,21 @@ class SharedWitnessTest {
     }
 
     @Test
+    void norToAMachineWhoseWitnessWasOutOfReach() throws IOException {
+        Path state = root.resolve("state");
+        command(state, "ana", "verdict");
+        Path unmounted = Files.move(root.resolve("home-of-ana"), root.resolve("unmounted"));
+        for (int restore = 0; restore < 2; restore++) {
+            RollbackWitness bens = witness(state, "ben");
+            bens.begin(true);
+            bens.renew(OWNER);
+        }
+        Files.move(unmounted, root.resolve("home-of-ana"));
+
+        assertThat(witness(state, "ana").showsRollback(OWNER)).isFalse();
+    }
+
+    @Test
     void aTrialOfTheUpgradeOnACopyLeavesTheOriginalAlone() throws IOException {
         Path state = root.resolve("state");
         append(state, "verdict");
