@@ -73,4 +73,4 @@ the leader could write a mark on A's behalf, for an entry that it commits after 
 | `NO_ANCHOR`: every old write counts | 12 million | Fails |
 | `STAND_IN`: the running nodes' new marks suffice | 17 million | Fails |
 
-In each silence the caller is told the cause and the cure, which `SilenceCauseTest` and `MajorityTest` check. A store that retried for minutes once hid that cause, so a write that takes over three seconds is named too.
+In each silence the caller is told the cause and the cure, which `SilenceCauseTest` and `MajorityTest` check. On a machine with a load of 80, `status` named it after 9 s for K31 and 10 s for K22. A store that retried for minutes once hid that cause, so a write that takes over three seconds is named too.

@@ -79,7 +79,7 @@ public final class RollbackWitness {
                 || (occupant != null
                         && occupant.owner().equals(owner)
                         && !occupant.branch().equals(branch)
- && !forebears.contains(occupant.branch()));
+                        && !forebears.contains(occupant.branch()));
     }
 
     /**
