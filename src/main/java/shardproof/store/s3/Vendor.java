@@ -21,8 +21,8 @@ enum Vendor {
         return endpoint == null || AMAZONS_HOST.matcher(endpoint.getHost()).matches();
     }
 
-    /** Both begin a request's id with the time in nanoseconds, whose first digit is 1 until 2043. */
-    private static final Pattern SEAWEEDFS_ID = Pattern.compile("1[0-9A-F]{23}");
+    /** Both begin a request's id with the time in nanoseconds, whose first digit is 1 until 2043. SeaweedFS 4.09 gives it in decimal. */
+    private static final Pattern SEAWEEDFS_ID = Pattern.compile("1[0-9A-F]{23}|[12][0-9]{18}");
 
     private static final Pattern MINIO_IDS = Pattern.compile("1[0-9A-F]{15} [0-9a-f]{64}");
 

@@ -213,6 +213,16 @@ class RetentionTest {
         assertThatThrownBy(this::expiry).hasMessageContaining("had a lifecycle rule");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"18F88A5C2E4B7D10A1B2C3D4", "1799345160123456789"})
+    void orByTheIdsOfItsRequests(String id) {
+        vendor = "nginx";
+        enable(TEN_DAYS);
+        lifecycle = lifecycle.withHeader("x-amz-request-id", id);
+
+        assertThatThrownBy(this::expiry).hasMessageContaining("had a lifecycle rule");
+    }
+
     @Test
     void aRuleForAllVersionsCounts() throws IOException {
         enable("<AllVersionsExpiration><Days>10</Days></AllVersionsExpiration>");
