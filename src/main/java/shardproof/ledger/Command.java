@@ -214,14 +214,16 @@ public sealed interface Command {
      * Records that a reader has borne out the verdicts of these generations, given by shard.
      *
      * @param reader the sender's {@link Decision#READER}; absent before format 4
+     * @param objection takes the place of the one that those verdicts name; absent before format 5, and if it stays
      */
     @JsonTypeName("Confirm")
     record Confirm(
             String job,
             Map<Integer, Long> generations,
-            @Nullable Integer reader) implements OfJob {
-        public Confirm(String job, Map<Integer, Long> generations) {
-            this(job, generations, Decision.READER);
+            @Nullable Integer reader,
+            Decision.@Nullable Objection objection) implements OfJob {
+        public Confirm(String job, Map<Integer, Long> generations, Decision.@Nullable Objection objection) {
+            this(job, generations, Decision.READER, objection);
         }
     }
 

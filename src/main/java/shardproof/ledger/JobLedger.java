@@ -469,7 +469,7 @@ final class JobLedger {
             case Command.Confirm command -> {
                 int reader = Objects.requireNonNullElse(command.reader(), Migration.FIRST_UNNAMED_READER);
                 Outcome outcome =
-                        each(command.generations(), (shard, generation) -> confirm(shard, generation, reader));
+                        each(command.generations(), (shard, generation) -> confirm(shard, generation, reader, command.objection()));
                 account(outcome.shards(), version);
                 return outcome;
             }
@@ -736,10 +736,13 @@ final class JobLedger {
         }
     }
 
-    private boolean confirm(int shard, long generation, int reader) {
+    private boolean confirm(int shard, long generation, int reader, Decision.@Nullable Objection objection) {
         ShardState state = shards.get(shard);
         boolean stands = state.generation() == generation && state.verdict() == Verdict.VERIFIED;
         if (stands) {
+            if (objection != null) {
+                state = state.withDecision(requireNonNull(state.decision()).withObjection(objection));
+            }
             shards.set(shard, holdingReleasedRows(state.confirmedBy(reader), requireNonNull(state.standing())));
         }
         return stands;

@@ -77,6 +77,17 @@ public record Decision(
         return new Decision(shard, generation, verdict, code, reason, basis, offences, statement, other);
     }
 
+    public Objection objection() {
+        return new Objection(code, reason);
+    }
+
+    public Decision withObjection(Objection other) {
+        return new Decision(shard, generation, verdict, other.code(), other.reason(), basis, offences, statement, reader);
+    }
+
+    /** What stops the deletion of a released source whose shard is VERIFIED. Nothing does if there is no code. */
+    public record Objection(@Nullable Code code, @Nullable String reason) {}
+
     /**
      * What a verdict is bound to.
      *

@@ -85,10 +85,16 @@ class ContradictedReleaseTest extends OnSite {
         site.store.always(WatchedStore.Moment.BEFORE_READ, source(1), () -> {
             throw new IOException(source(1) + ": access is denied");
         });
-        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+        JobStatus unread = site.verify();
+        assertThat(verdicts(unread)).containsOnly(VERIFIED);
+        assertThat(site.release(1, null).code()).isEqualTo(Code.FILE_UNREADABLE);
 
         site.store.behave();
-        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+        JobStatus read = site.verify();
+        assertThat(verdicts(read)).containsOnly(VERIFIED);
+        assertThat(read.shards().get(1).generation())
+                .as("no file has changed, so nothing is void")
+                .isEqualTo(unread.shards().get(1).generation());
         assertThat(site.deletable(1)).hasSize(2);
     }
 

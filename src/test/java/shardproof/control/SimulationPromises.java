@@ -209,7 +209,8 @@ final class SimulationPromises {
             }
             String envelope = Objects.requireNonNull(outcome.signed().certificate());
             String statement = statement(envelope);
-            Decision decision = history.stream()
+            // The last one, since its objection may have ended.
+            Decision decision = history.reversed().stream()
                     .map(then -> then.shards().get(claim.shard()))
                     .filter(shard -> statement.equals(shard.statement()))
                     .map(ShardState::decision)
@@ -386,7 +387,9 @@ final class SimulationPromises {
 
     private void checkChange(Command command, @Nullable JobState before, int shard, ShardState old, ShardState now) {
         Decision.Basis stood = old.standing();
-        boolean stays = stood != null && now.standing() != null && Objects.equals(old.decision(), now.decision());
+        boolean stays = stood != null
+                && now.standing() != null
+                && (Objects.equals(old.decision(), now.decision()) || onlyAnObjectionChanged(command, old, now));
         if (stood != null && !stays && old.statement() != null) {
             voidedAt.putIfAbsent(old.statement(), events.moment());
         }
@@ -609,6 +612,18 @@ final class SimulationPromises {
                                 && (file.born > covered.sealed()
                                         || (file.died > covered.sealed() && file.died != Long.MAX_VALUE)))
                         .isEmpty();
+    }
+
+    /** A confirmation may end or change the objection of a VERIFIED, and nothing else of it. */
+    private static boolean onlyAnObjectionChanged(Command command, ShardState old, ShardState now) {
+        Decision before = Objects.requireNonNull(old.decision());
+        Decision after = Objects.requireNonNull(now.decision());
+        return command instanceof Command.Confirm
+                && before.verdict() == Verdict.VERIFIED
+                && before.code() != null
+                && !onlyAudited(old)
+                && !onlyAudited(now)
+                && before.withObjection(after.objection()).equals(after);
     }
 
     private boolean hasCause(Command command, JobState before, Covered covered) {

@@ -59,7 +59,7 @@ class FencedEntriesTest {
 
         for (Command command : List.of(
                 new Command.Decide(NAME, decisions, STAMP),
-                new Command.Confirm(NAME, Map.of(0, 0L, 1, 0L)),
+                new Command.Confirm(NAME, Map.of(0, 0L, 1, 0L), null),
                 new Command.Pass(NAME, Map.of(0, 0L, 1, 0L), false, 0),
                 new Command.RecordRelease(NAME, receipts, 0, STAMP))) {
             Outcome outcome = test.apply(command);

@@ -1,5 +1,6 @@
 package shardproof.control.verify;
 
+import shardproof.common.Code;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -130,7 +131,7 @@ final class Review {
                             return again == null
                                     ? Futures.done()
                                     : session.commit(
-                                            new Command.Confirm(session.job.name(), Map.of(shard, state.generation())));
+                                            new Command.Confirm(session.job.name(), Map.of(shard, state.generation()), again.join().objection()));
                         }))
                 .exceptionallyCompose(failure -> {
                     if (TaskFailedException.of(failure) instanceof Result.Refused refused) {
@@ -149,14 +150,21 @@ final class Review {
             return Optional.of("an earlier version listed its keys, and they are listed anew");
         }
         boolean same = now.verdict() == Verdict.VERIFIED
-                && now.code() == standing.code()
-                && Objects.requireNonNull(now.basis())
-                        .source()
-                        .rows()
-                        .equals(Objects.requireNonNull(standing.basis())
-                                .source()
-                                .rows());
+                && (now.code() == standing.code()
+                        ? sourceOf(now).rows().equals(sourceOf(standing).rows())
+                        : onlyTheObjectionDiffers(standing, now) && sourceOf(now).equals(sourceOf(standing)));
         return same ? Optional.empty() : Optional.of(OTHER_RULES + (now.reason() == null ? "" : ": " + now.reason()));
+    }
+
+    /** An objection is no part of a VERIFIED, except for other terms, under which the shard shows as REFUSED. */
+    private static boolean onlyTheObjectionDiffers(Decision standing, Decision now) {
+        return standing.code() != null
+                && standing.code() != Code.RELEASED_TERMS_DIFFER
+                && now.code() != Code.RELEASED_TERMS_DIFFER;
+    }
+
+    private static Decision.Source sourceOf(Decision decision) {
+        return Objects.requireNonNull(decision.basis()).source();
     }
 
     /** Two roots differ for the same files if the map has gained entries, or if the pages were cut otherwise. */
