@@ -603,6 +603,21 @@ class WorkerViewsTest extends OnSite {
     }
 
     @Test
+    void aLoneWorkersWordOnExpiryNeedsTheLeaders() {
+        join("odd", odd);
+        site.verify();
+        site.store.always(Moment.BEFORE_STATUS, "/archive/", () -> {
+            throw new IOException("the store does not answer");
+        });
+
+        assertThatThrownBy(() -> site.release(0, null)).hasMessageContaining("the leader could not confirm");
+        assertThat(site.history(0)).hasSize(1);
+
+        site.store.behave();
+        assertThat(site.release(0, null).refusal()).isNull();
+    }
+
+    @Test
     void everyWorkerIsAskedAboutExpiryIfTheLeaderMayNotAsk() {
         joinMany("sound", 4, sound);
         site.verify();

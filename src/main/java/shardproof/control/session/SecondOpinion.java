@@ -61,8 +61,21 @@ public final class SecondOpinion {
                                         placement.finisher(),
                                         own.isPresent(),
                                         other -> session.tasks.runIfPlaced(expiry, other))
-                                .thenApply(others -> Stream.concat(own.stream(), others.stream())
-                                        .reduce((Result.Expiries) result, SecondOpinion::earliest))));
+                                .thenApply(others -> agreed(
+                                        (Result.Expiries) result,
+                                        Stream.concat(own.stream(), others.stream()).toList()))));
+    }
+
+    /** A store that fails only the leader may be the real one. */
+    private Result.Expiries agreed(Result.Expiries first, List<Result.Expiries> witnesses) {
+        String archive = new Layout(session.job).archiveRoot();
+        if (witnesses.isEmpty() && views.leader.isExpected(archive)) {
+            throw new TaskFailedException(Result.Refused.of(new Refusal(
+                    Code.STORE_UNAVAILABLE,
+                    archive + ": the leader could not confirm what the only worker says of when these files expire."
+                            + " Try again, or give the control nodes the worker's rights")));
+        }
+        return witnesses.stream().reduce(first, SecondOpinion::earliest);
     }
 
     private CompletableFuture<Optional<Result.Expiries>> askLeader(Task.Expiry task) {
