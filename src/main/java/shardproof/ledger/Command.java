@@ -221,7 +221,8 @@ public sealed interface Command {
             String job,
             Map<Integer, Long> generations,
             @Nullable Integer reader,
-            Decision.@Nullable Objection objection) implements OfJob {
+            Decision.@Nullable Objection objection)
+            implements OfJob {
         public Confirm(String job, Map<Integer, Long> generations, Decision.@Nullable Objection objection) {
             this(job, generations, Decision.READER, objection);
         }

@@ -468,8 +468,9 @@ final class JobLedger {
             case Command.Reread command -> reread(command);
             case Command.Confirm command -> {
                 int reader = Objects.requireNonNullElse(command.reader(), Migration.FIRST_UNNAMED_READER);
-                Outcome outcome =
-                        each(command.generations(), (shard, generation) -> confirm(shard, generation, reader, command.objection()));
+                Outcome outcome = each(
+                        command.generations(),
+                        (shard, generation) -> confirm(shard, generation, reader, command.objection()));
                 account(outcome.shards(), version);
                 return outcome;
             }

@@ -82,7 +82,8 @@ public record Decision(
     }
 
     public Decision withObjection(Objection other) {
-        return new Decision(shard, generation, verdict, other.code(), other.reason(), basis, offences, statement, reader);
+        return new Decision(
+                shard, generation, verdict, other.code(), other.reason(), basis, offences, statement, reader);
     }
 
     /** What stops the deletion of a released source whose shard is VERIFIED. Nothing does if there is no code. */

@@ -63,7 +63,8 @@ public final class SecondOpinion {
                                         other -> session.tasks.runIfPlaced(expiry, other))
                                 .thenApply(others -> agreed(
                                         (Result.Expiries) result,
-                                        Stream.concat(own.stream(), others.stream()).toList()))));
+                                        Stream.concat(own.stream(), others.stream())
+                                                .toList()))));
     }
 
     /** A store that fails only the leader may be the real one. */

@@ -1,6 +1,5 @@
 package shardproof.control.verify;
 
-import shardproof.common.Code;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
 import shardproof.control.listing.Findings;
 import shardproof.control.listing.ListingSnapshot;
 import shardproof.control.listing.LiveArchive;
@@ -130,8 +130,10 @@ final class Review {
                             borneOut.add(shard);
                             return again == null
                                     ? Futures.done()
-                                    : session.commit(
-                                            new Command.Confirm(session.job.name(), Map.of(shard, state.generation()), again.join().objection()));
+                                    : session.commit(new Command.Confirm(
+                                            session.job.name(),
+                                            Map.of(shard, state.generation()),
+                                            again.join().objection()));
                         }))
                 .exceptionallyCompose(failure -> {
                     if (TaskFailedException.of(failure) instanceof Result.Refused refused) {
@@ -152,7 +154,8 @@ final class Review {
         boolean same = now.verdict() == Verdict.VERIFIED
                 && (now.code() == standing.code()
                         ? sourceOf(now).rows().equals(sourceOf(standing).rows())
-                        : onlyTheObjectionDiffers(standing, now) && sourceOf(now).equals(sourceOf(standing)));
+                        : onlyTheObjectionDiffers(standing, now)
+                                && sourceOf(now).equals(sourceOf(standing)));
         return same ? Optional.empty() : Optional.of(OTHER_RULES + (now.reason() == null ? "" : ": " + now.reason()));
     }
 
