@@ -109,3 +109,26 @@ Checked by another reader (a model), who wrote none of the changes and ran nothi
 | Mend 6 | It was weaker than need be. | It is as described. Both tests are back, and confirmations are counted across both verifications. |
 
 All six were then mended as this reader proposed. It also found three tests of the views that rested on timing, and one of the launcher that rested on the machine's limits.
+
+## Changes in the third pass
+
+Checked by a second reader (a model), who wrote none of the changes and ran nothing. It read the changes to existing tests, tools and the model, but only the names of the cases in `UnreleasedLossesTest` and `SharedWitnessTest`. Most of the wholly new test classes were only searched for sleeps, clocks and unseeded numbers. The verdicts describe the tests as it found them.
+
+| Change | Was the old test wrong? | Verdict |
+|---|---|---|
+| `ServedFolderTest`, a distant gateway | No. Its bug is fixed only on a network mount. | It is **weaker**. The test passes because its set-up gained such a mount. The old case, on the worker's own disk, should come back as a known bug. |
+| The story `repair_rescans_unchanged_files` | No. Its bug is fixed. | Its successor is **weaker than need be**. `MixedFileRepairTest` is exact and has more workspaces, but 6 files in place of 50 and 500. |
+| `OnlyCopiesTest` and `ChainRuleTest`, a forgotten trial | Yes. They demanded a pass in the state in which a known bug demanded a refusal. | They are stricter on safety. A lossy job on other folders now waits until the trial's name is verified anew, and that cure is tested. |
+| `FencedEntriesTest` | Yes. A refused bundle is now remembered. | It is as strict, since only two fields are excused. The former known bug also shows that an outdated listing still voids. |
+| The tests of retention and of SeaweedFS | Yes. They trusted a lifetime that SeaweedFS does not keep to. | They are stricter, since any rule now refuses. The controls of two scripts that expect a release under a rule have **no successors yet**. |
+| `LateMarksTest` | Yes. It took any failure to answer for a pass. | It is stricter, since the cause and the recovery are demanded. It replays no write of an anchor, as the model assumes too. It should demand that some write was replayed. |
+| `KilledCallerTest` and `RevocationNoticesTest` | No. Their bugs are fixed, the second in part. | They are stricter, and wait on conditions. The open part has a test. |
+| `ViewRuleTest`, `WorkerViewsTest` and `OpenOlderCopiesTest` | Yes. They believed workers without the leader. | They are stricter. The stale worker is now always the one that lists. |
+| `OperationsTest` | Yes. It matched advice about a lost disk. | It is as strict, since the cluster has one worker. |
+| `RandomTreeListingTest`, `HardLinksTest`, `LauncherTest` and `admission.pml` | No. | They only gained demands or a planted bug. |
+| `SimulationPromises`, an objection that ends | Yes. It counted the end of an objection as a void. | It is fair. Only a confirmation may do that, it may change nothing else, and it may raise no objection where there was none. |
+| The fault checker, `unaccounted` after a change | Yes. It failed a documented refusal, and passed any refusal after a removal. | It is stricter, since the source must have been cleared and not VERIFIED since. |
+| The fault checker, commands' audits | Yes. It compared generations of different jobs. | It is stricter, since each is held against all that its job has shown. |
+| The fault checker, silence at the end | Yes. It counted time in which nobody asked. | It is fair. The limit is still 20 seconds, and every probe and unanswered status counts to its end. |
+
+One new assertion has a narrow race: `StalledExchangesTest` may see an upload's temporary file in the moment before it is unlinked.
