@@ -132,3 +132,6 @@ Checked by a second reader (a model), who wrote none of the changes and ran noth
 | The fault checker, silence at the end | Yes. It counted time in which nobody asked. | It is fair. The limit is still 20 seconds, and every probe and unanswered status counts to its end. |
 
 One new assertion has a narrow race: `StalledExchangesTest` may see an upload's temporary file in the moment before it is unlinked.
+
+The four mends in the project were then made as this reader proposed. The two scripts of SeaweedFS's lifecycle rules still have no new control.
+`StatusPageOnS3Test` now waits for the worker's trouble, since the leader can be throttled first; nobody else has read that change.

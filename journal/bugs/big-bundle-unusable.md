@@ -11,3 +11,6 @@
 **Cost.** The entry is in the heap of each control node up to three times for a moment.
 
 **Test.** `LargeEntriesTest.releasesOfManyFilesAreRestored`.
+
+**A second bundle at the target's size.** A bundle of 150 shards and 195,450 made-up pages of two lines each was restored to three control nodes in 757 s, and bundled again in 1,396 s,
+on a machine with a load of 50 to 200. Pages are fetched one at a time, so it is slow, and does not hang. The second bundle had 150 fewer files, which is the number of real pages that the made-up releases no longer name.

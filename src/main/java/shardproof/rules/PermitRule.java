@@ -29,9 +29,10 @@ public record PermitRule(int shard, ShardState state, List<Permit> permits) {
         return Streams.findLast(Stream.concat(bundled(released), recorded)).orElse(null);
     }
 
-    /** A release from a bundle, with any rows that were certified here beyond it. Only their count can tell. */
+    /** A release from a bundle, with any rows that were certified here after it. Only their count can tell. */
     public Release restored(Release release) {
         return Streams.findLast(own())
+                .filter(last -> !ReleaseOrder.isOlder(last.certificate(), release))
                 .map(last -> last.basis().source().rows())
                 .filter(rows -> rows.count() > release.source().rows().count())
                 .map(release::withCertifiedSince)

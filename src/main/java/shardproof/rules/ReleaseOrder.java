@@ -99,6 +99,15 @@ public final class ReleaseOrder {
         }
     }
 
+    /** Whether a certificate's verdict is known to be from before a release, which then takes its place. */
+    static boolean isOlder(String certificate, Release release) {
+        try {
+            return Instant.parse(Certificate.parse(certificate).verifiedAt()).isBefore(releasedAt(release));
+        } catch (BadEvidenceException | DateTimeParseException e) {
+            return false;
+        }
+    }
+
     private static String firstReceipt(Release release) {
         return Objects.requireNonNullElse(release.firstReceipt(), release.receipt());
     }

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.io.Closer;
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
@@ -139,7 +141,13 @@ class StalledExchangesTest {
             assertThat(reply.get()).isEqualTo(new Reply.Done());
             assertThat(((Request.ImportNode) controls.calls.getFirst().request()).bytes())
                     .hasSameSizeAs(other.bytes());
-            assertThat(folder).isDirectoryNotContaining("glob:**/upload*");
+            // A body's file has a name only for the moment between its creation and its opening.
+            var waited = Stopwatch.createStarted();
+            while (MoreFiles.listFiles(folder).stream()
+                    .anyMatch(file -> file.getFileName().toString().startsWith("upload"))) {
+                assertThat(waited.elapsed()).isLessThan(PATIENCE);
+                Thread.sleep(10);
+            }
         }
     }
 

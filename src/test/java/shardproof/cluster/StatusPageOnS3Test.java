@@ -65,7 +65,9 @@ class StatusPageOnS3Test {
     void throttlingIsNamedForTheJobAndTheWorker() throws Exception {
         verifyWhile("throttled", _ -> Answer.error(503, "SlowDown"));
         browser.awaitText("#notes", "The store is throttling requests");
-        assertThat(browser.find("#workers").getText()).contains("s3://throttled", "SlowDown");
+        // The leader lists too, and may be throttled first.
+        browser.awaitText("#workers", "s3://throttled");
+        browser.awaitText("#workers", "SlowDown");
         recover();
     }
 

@@ -9,21 +9,19 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The repair of a small archive file that holds many workspaces. */
 @Tag("slow")
 class MixedFileRepairTest extends OnSite {
-    private static final int FILES = 6;
-
     /** With 30 workspaces the digests lie in the file's record, and with 400 in blocks of their own. */
     @ParameterizedTest
-    @ValueSource(ints = {30, 400})
-    void onlyThatFileIsReadAgain(int workspaces) throws IOException {
+    @CsvSource({"6, 30", "6, 400", "50, 100"})
+    void onlyThatFileIsReadAgain(int files, int workspaces) throws IOException {
         site.delete("source");
         site.write(
                 "job.yaml", Site.JOB.replace("count: 3", "count: 1").replace("archive/workspace={workspace}", "mixed"));
-        for (int file = 0; file < FILES; file++) {
+        for (int file = 0; file < files; file++) {
             site.write("source/shard=0/" + file + ".parquet", rows(file, workspaces));
             site.write(
                     "mixed/" + file + ".parquet",

@@ -120,6 +120,15 @@ class ServedFolderTest extends OnSite {
         assertThat(release(BUCKET, timed(_ -> Instant.EPOCH))).isEqualTo(Code.SIDES_OVERLAP);
     }
 
+    @Test
+    @KnownBug(
+            "a gateway with coarse times is missed if the files lie on the worker's own disk and it is not seen to open them")
+    void soIsOneThatServesThisMachinesOwnDisk() throws IOException {
+        site.store.volumes.put(site.path("source") + "/", "ext4 /dev/sda1 /");
+
+        assertThat(release(BUCKET, timed(_ -> Instant.EPOCH))).isEqualTo(Code.SIDES_OVERLAP);
+    }
+
     /** An upload can fall into its file's second, but a gateway to this machine's own disk would be seen. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

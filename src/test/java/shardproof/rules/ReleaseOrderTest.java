@@ -90,6 +90,22 @@ class ReleaseOrderTest {
     }
 
     /** The generation is also the day of its receipt. */
+    @Test
+    void onlyACheckThatIsNotOlderThanARestoredReleaseShowsALaterWave() throws BadEvidenceException {
+        Release restored = release("here", 2, FEW, false);
+
+        assertThat(afterCheck(release("here", 1, MORE, false)).restored(restored))
+                .isEqualTo(restored);
+        for (Release checked : List.of(release("there", 2, MORE, false), release("here", 3, MORE, false))) {
+            assertThat(afterCheck(checked).restored(restored).certifiedSince()).isEqualTo(MORE);
+        }
+    }
+
+    private static PermitRule afterCheck(Release checked) {
+        var permit = new Permit(0, checked.basis(), checked.certificate(), Samples.terms(Samples.JOB));
+        return new PermitRule(0, Samples.pending(), List.of(permit));
+    }
+
     private static Release release(String deployment, int generation, Digest rows, boolean oldest)
             throws BadEvidenceException {
         String at = "2026-01-0" + generation + "T00:00:00Z";

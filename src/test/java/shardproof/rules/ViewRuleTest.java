@@ -32,6 +32,7 @@ class ViewRuleTest {
         assertThat(isQuorumUnseen(KEYLESS, FULL, KEYLESS, KEYLESS)).isTrue();
         assertThat(isQuorumUnseen(KEYLESS, FULL, FULL, FAILING)).isTrue();
         assertThat(isQuorumUnseen(FAILING, FULL, FULL, KEYLESS)).isTrue();
+        assertThat(isQuorumUnseen(EMPTY, EMPTY)).isTrue();
 
         assertThat(isQuorumUnseen(FAILING, FULL, FULL, FAILING)).isFalse();
         assertThat(isQuorumUnseen(KEYLESS, FULL, FAILING)).isFalse();

@@ -29,6 +29,7 @@ class LateMarksTest {
             cluster.agreed();
             cluster.awaitMarks();
             List<Callable<Object>> late = List.copyOf(repeatable);
+            assertThat(late).isNotEmpty();
             // No late mark is then ahead of the node that goes away.
             cluster.write("later");
             cluster.agreed();
