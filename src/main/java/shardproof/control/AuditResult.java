@@ -14,6 +14,7 @@ import shardproof.control.service.ShardViews;
 import shardproof.ledger.JobState;
 import shardproof.rules.AuditRule;
 import shardproof.rules.Decision;
+import shardproof.rules.PermitRule;
 import shardproof.rules.ShardState;
 import shardproof.rules.Trail;
 
@@ -53,10 +54,13 @@ final class AuditResult {
             }
         }
         if (audit.shardCount() > 0 && !asked.isEmpty()) {
-            for (int shard = audit.shardCount(); shard < kept.shards().size(); shard++) {
-                Refusal refusal = shard < kept.job().shardCount()
-                        ? null
-                        : kept.permitRule(shard).dropped(kept.job());
+            // A job that gave way to a bundle's has permits of shards that it never had.
+            int certified = kept.permits().stream()
+                    .mapToInt(permit -> permit.shard() + 1)
+                    .max()
+                    .orElse(0);
+            for (int shard = Math.max(audit.shardCount(), kept.job().shardCount()); shard < certified; shard++) {
+                Refusal refusal = new PermitRule(shard, keptState(shard), kept.permits()).dropped(kept.job());
                 if (refusal != null) {
                     shards.add(inKeptJob(shard).refused(refusal));
                 }

@@ -3,6 +3,7 @@ package shardproof.rules;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -136,9 +137,11 @@ public record ChainRule(Job job, SideSettings source, Clearance earlier, boolean
      */
     private @Nullable Refusal ifInFolders(Column column, String path) {
         Refusal refusal = refusal(Finding.VANISHED, column.name());
+        // Hive and Athena write a folder's name in lower case.
         boolean named = namesInArchive(earlier, column).stream()
-                .anyMatch(name ->
-                        path.contains("/" + name + "=") || source.uncompared().contains(name + "="));
+                .anyMatch(name -> path.toLowerCase(Locale.ROOT).contains("/" + name.toLowerCase(Locale.ROOT) + "=")
+                        || source.uncompared().stream()
+                                .anyMatch(left -> left.equalsIgnoreCase(name) || left.equalsIgnoreCase(name + "=")));
         if (named || isInPlace(path)) {
             return refusal;
         }

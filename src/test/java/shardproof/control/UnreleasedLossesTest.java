@@ -284,6 +284,33 @@ class UnreleasedLossesTest extends OnSite {
         }
     }
 
+    @Test
+    void aCheckedShardThatHasLeftTheMapOutlastsARestore() throws IOException {
+        String mapped = Site.JOB.replace("rule: modulo", "rule: map, map: map.csv");
+        String rest = "value,shard\n0,0\n3,0\n1,1\n4,1\n";
+        try (var backup = LocalService.open(site.path("backup"), site.store, 2);
+                var lost = LocalService.open(site.path("lost"), site.store, 2)) {
+            site.use(backup);
+            site.write("map.csv", rest + "2,2\n5,2\n");
+            requireVerified(site.verifyAs(mapped));
+            requirePassed(site.check(2, null));
+            for (String gone : List.of("source/shard=2", archive(2), archive(5))) {
+                site.delete(gone);
+            }
+            site.write("map.csv", rest);
+            site.use(lost);
+            requireVerified(site.verifyAs(mapped.replace("count: 3", "count: 2")));
+            requirePassed(site.release(0, null));
+            byte[] export = site.call(new Request.Export("notes")).bytes();
+
+            site.use(backup);
+            site.call(new Request.Import(export));
+            requireVerified(site.verify());
+
+            assertThat(audit(null).shards()).map(ShardStatus::code).containsExactly(null, Code.UNACCOUNTED);
+        }
+    }
+
     private int exportFormat() {
         return Json.MAPPER
                 .readTree(site.call(new Request.Export("notes")).bytes())

@@ -222,8 +222,13 @@ class ChainRuleTest {
         assertThat(ifRewritten(WITHOUT_BODY, "/other/day=1/{shard}/", earlier)).isNull();
         assertThat(ifRewritten(WITHOUT_BODY, "/other/{*}/", earlier)).endsWith("without {*}");
         assertThat(ifRewritten(WITHOUT_BODY, "/other/body=a/{*}/", earlier)).endsWith("present path");
-        assertThat(new ChainRule(toCold(WITHOUT_BODY), leaving("body="), earlier).ifRewritten("/other/"))
-                .isNotNull();
+        assertThat(ifRewritten(WITHOUT_BODY, "/other/BODY=a/", earlier)).endsWith("present path");
+        for (String left : List.of("body=", "BODY=", "Body")) {
+            assertThat(new ChainRule(toCold(WITHOUT_BODY), leaving(left), earlier).ifRewritten("/other/"))
+                    .isNotNull();
+        }
+        assertThat(new ChainRule(toCold(WITHOUT_BODY), leaving("batch="), earlier).ifRewritten("/other/"))
+                .isNull();
     }
 
     @Test

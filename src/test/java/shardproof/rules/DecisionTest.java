@@ -7,6 +7,7 @@ import static shardproof.reconcile.Offender.Kind.MISSING;
 
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import shardproof.common.Code;
 import shardproof.reconcile.Offender;
 import shardproof.reconcile.Verdict;
 
@@ -18,6 +19,16 @@ class DecisionTest {
         assertThat(listing(ALTERED, 2).endangersArchiveRows()).isTrue();
         assertThat(listing(MISSING, 2).endangersArchiveRows()).isFalse();
         assertThat(listing(null, 2).endangersArchiveRows()).isFalse();
+    }
+
+    @Test
+    void anObjectionComesAndGoesWithoutChangingTheRest() {
+        Decision clear = Samples.decision(Verdict.VERIFIED, Samples.basis(Samples.ROWS), "statement", 3);
+        Decision stopped = clear.withObjection(new Decision.Objection(Code.FILE_UNREADABLE, "no answer"));
+
+        assertThat(stopped.code()).isEqualTo(Code.FILE_UNREADABLE);
+        assertThat(stopped.reason()).isEqualTo("no answer");
+        assertThat(stopped.withObjection(clear.objection())).isEqualTo(clear);
     }
 
     private static Decision listing(Offender.@Nullable Kind kind, int reader) {

@@ -47,6 +47,7 @@ class ViewRuleTest {
 
         assertThat(ViewRule.isQuorum(views, 0, Set.of("0"), Set.of())).isFalse();
         assertThat(isQuorum(KEYLESS, 0, FULL)).isFalse();
+        assertThat(isQuorum(null, 0, FULL, FULL, KEYLESS)).isFalse();
     }
 
     @Test

@@ -1,0 +1,13 @@
+# The chain rule missed a column's folder in another letter case
+
+**Found by** the tester of the late fixes (a model).
+
+**How it showed.** A released archive with a column `Region` was partitioned anew into folders `region=eu`. A second job with `uncompared: [region]` released it, and so printed the only copy of that column.
+
+**Cause.** The rule had just been narrowed to folders that are named after the column, and it compared the exact name.
+
+**Fix.** It ignores case. A folder under a wholly other name, which the operator declares uncompared, is still missed and is a known issue. Refusing every such folder would stop unrelated tables for good after an erasure; that was not tried.
+
+**Cost.** None.
+
+**Test.** `ChainRuleTest#andOnlyIfItsFoldersCouldHoldTheColumn`.
