@@ -4,7 +4,7 @@
 
 **How it showed.** On a versioned bucket, a key `K` was written before and after versioning began. 20,100 deleted keys and a late source file sorted between `K` and `K.versions`. The shard was VERIFIED and released without that file.
 
-**Cause.** Not confirmed. Versions are listed only where deleted keys end a folder, and `K`, filed again under `K.versions`, seems to make the folder end in a live key.
+**Cause.** By reading, `FolderWalk.isLast` asks first at `K.versions`, finds `K` there with nothing after it, and so skips the versions. The tester suggests believing the page at the plain name if that yields `K` too.
 
 **Fix.** None has been tried yet. Listing all versions, as before, took many minutes on 40,000 folders.
 
