@@ -81,7 +81,7 @@ class LedgerGuardsTest {
                         "Decide[job, decisions, stamp, earlierRows]",
                         "CountDeletable[job, counts]",
                         "NoteIntact[job, listings]",
-                        "Confirm[job, generations, reader]",
+                        "Confirm[job, generations, reader, objection]",
                         "Reread[job, shard, rows, borneOut]",
                         "Doubt[job, cause]",
                         "Resolve[job, doubts]",
