@@ -135,3 +135,5 @@ One new assertion has a narrow race: `StalledExchangesTest` may see an upload's 
 
 The four mends in the project were then made as this reader proposed. The two scripts of SeaweedFS's lifecycle rules still have no new control.
 `StatusPageOnS3Test` now waits for the worker's trouble, since the leader can be throttled first; nobody else has read that change.
+
+`LostDiskTest` failed once in its set-up, when Ratis renamed a temporary file while the test looked for another one. That search now passes over files that vanish. No limit or assertion changed.

@@ -2,6 +2,8 @@ package shardproof.log.raft.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Streams;
+import com.google.common.io.MoreFiles;
 import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -222,13 +224,14 @@ public final class TestCluster implements AutoCloseable {
             FileTrees.deleteIfExists(folder);
         }
 
+        /** A running node renames temporary files, on which {@link Files#walk} would fail. */
         List<Path> files(String prefix) throws IOException {
-            try (Stream<Path> files = Files.walk(folder.resolve("replica"))) {
-                return files.filter(file -> file.getFileName().toString().startsWith(prefix))
-                        .filter(Files::isRegularFile)
-                        .sorted()
-                        .toList();
-            }
+            return Streams.stream(
+                            MoreFiles.fileTraverser().breadthFirst(MoreFiles.listFiles(folder.resolve("replica"))))
+                    .filter(file -> file.getFileName().toString().startsWith(prefix))
+                    .filter(Files::isRegularFile)
+                    .sorted()
+                    .toList();
         }
 
         public boolean hasSnapshot() {
