@@ -134,6 +134,8 @@ Checked by a second reader (a model), who wrote none of the changes and ran noth
 One new assertion has a narrow race: `StalledExchangesTest` may see an upload's temporary file in the moment before it is unlinked.
 
 The four mends in the project were then made as this reader proposed. The two scripts of SeaweedFS's lifecycle rules still have no new control.
-`StatusPageOnS3Test` now waits for the worker's trouble, since the leader can be throttled first; nobody else has read that change.
+`StatusPageOnS3Test` now waits for the worker's trouble. Its author guessed that the leader was throttled first. The second reader found the real cause: the page
+fetches the workers before the job, so their table can be one refresh behind. That reader also found the mended `StalledExchangesTest` weaker than before, since the
+slow upload could time out during the new wait and take a named file with it. The upload now trickles on through that wait.
 
 `LostDiskTest` failed once in its set-up, when Ratis renamed a temporary file while the test looked for another one. That search now passes over files that vanish. No limit or assertion changed.

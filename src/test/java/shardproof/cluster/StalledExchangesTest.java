@@ -141,11 +141,13 @@ class StalledExchangesTest {
             assertThat(reply.get()).isEqualTo(new Reply.Done());
             assertThat(((Request.ImportNode) controls.calls.getFirst().request()).bytes())
                     .hasSameSizeAs(other.bytes());
-            // A body's file has a name only for the moment between its creation and its opening.
+            // A body's file has a name only for the moment between its creation and its opening. The slow upload
+            // goes on meanwhile, since its end would remove a named file too.
             var waited = Stopwatch.createStarted();
             while (MoreFiles.listFiles(folder).stream()
                     .anyMatch(file -> file.getFileName().toString().startsWith("upload"))) {
                 assertThat(waited.elapsed()).isLessThan(PATIENCE);
+                slow.getOutputStream().write(' ');
                 Thread.sleep(10);
             }
         }

@@ -65,7 +65,7 @@ class StatusPageOnS3Test {
     void throttlingIsNamedForTheJobAndTheWorker() throws Exception {
         verifyWhile("throttled", _ -> Answer.error(503, "SlowDown"));
         browser.awaitText("#notes", "The store is throttling requests");
-        // The leader lists too, and may be throttled first.
+        // The page fetches the workers before the job, so their table can be one refresh behind.
         browser.awaitText("#workers", "s3://throttled");
         browser.awaitText("#workers", "SlowDown");
         recover();

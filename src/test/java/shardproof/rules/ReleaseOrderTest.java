@@ -89,7 +89,6 @@ class ReleaseOrderTest {
                 .containsExactly(own.withReceipt("wider"));
     }
 
-    /** The generation is also the day of its receipt. */
     @Test
     void onlyACheckThatIsNotOlderThanARestoredReleaseShowsALaterWave() throws BadEvidenceException {
         Release restored = release("here", 2, FEW, false);
@@ -106,6 +105,7 @@ class ReleaseOrderTest {
         return new PermitRule(0, Samples.pending(), List.of(permit));
     }
 
+    /** The generation is also the day of its receipt. */
     private static Release release(String deployment, int generation, Digest rows, boolean oldest)
             throws BadEvidenceException {
         String at = "2026-01-0" + generation + "T00:00:00Z";
