@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +34,9 @@ public final class RollbackWitness {
     private static final Comparator<Length> ORDER =
             Comparator.comparingLong(Length::generation).thenComparingLong(Length::bytes);
 
-    record Length(long generation, long bytes) {}
+    record Length(long generation, long bytes) {
+        static final Length NONE = new Length(0, 0);
+    }
 
     /** The owner tells a log from an earlier one at the same path. */
     record Occupant(String owner, String branch) {}
@@ -42,10 +45,16 @@ public final class RollbackWitness {
     private final WitnessFolders witnesses;
     private final boolean shortened;
 
+    /** How far the branch is known to have come, here or elsewhere. */
+    private final Length reached;
+
     /** Empty in a folder that is new, or comes from an earlier version. */
     private String branch;
 
-    /** The branches that this one has grown from, a line each. Leaving one was recorded, so it is no news to anybody. */
+    /**
+     * The branches that this one has grown from, a line each, with how far each had come by then. Leaving one was recorded,
+     * so it is no news to anybody, unless it has gone on since.
+     */
     private final String forebears;
 
     private @Nullable Occupant occupant;
@@ -69,7 +78,10 @@ public final class RollbackWitness {
                 : List.of();
         branch = exists ? readText(BRANCH) : "";
         forebears = exists ? readText(FOREBEARS) : "";
-        shortened = isShortened();
+        Length witnessed = witnessed(branch);
+        Length own = readableLength().orElse(witnessed);
+        shortened = ORDER.compare(witnessed, own) > 0;
+        reached = shortened ? witnessed : own;
     }
 
     /** Whether the log of that owner had gone further than it had when this witness took its look. */
@@ -79,7 +91,7 @@ public final class RollbackWitness {
                 || (occupant != null
                         && occupant.owner().equals(owner)
                         && !occupant.branch().equals(branch)
-                        && !forebears.contains(occupant.branch()));
+                        && !wasLeftAtItsEnd(occupant.branch()));
     }
 
     /**
@@ -90,7 +102,8 @@ public final class RollbackWitness {
     public void begin(boolean diverged) throws IOException {
         try {
             if (diverged || branch.isEmpty()) {
-                PrivateFiles.replace(folder.resolve(FOREBEARS), (forebears + branch + "\n").getBytes(UTF_8));
+                String left = branch + " " + reached.generation() + " " + reached.bytes() + "\n";
+                PrivateFiles.replace(folder.resolve(FOREBEARS), (forebears + left).getBytes(UTF_8));
                 branch = UUID.randomUUID().toString();
                 PrivateFiles.replace(folder.resolve(BRANCH), branch.getBytes(UTF_8));
             }
@@ -118,14 +131,24 @@ public final class RollbackWitness {
         }
     }
 
-    private boolean isShortened() {
+    private boolean wasLeftAtItsEnd(String forebear) {
+        return Pattern.compile(Pattern.quote(forebear) + " (\\d{1,18}) (\\d{1,18})\n")
+                .matcher(forebears)
+                .results()
+                .map(line -> new Length(Long.parseLong(line.group(1)), Long.parseLong(line.group(2))))
+                .anyMatch(left -> ORDER.compare(witnessed(forebear), left) <= 0);
+    }
+
+    private Length witnessed(String anyBranch) {
+        return witnesses.readAll(anyBranch, Length.class).stream().max(ORDER).orElse(Length.NONE);
+    }
+
+    private Optional<Length> readableLength() {
         try {
-            Optional<Length> seen =
-                    witnesses.readAll(branch, Length.class).stream().max(ORDER);
-            return seen.isPresent() && ORDER.compare(seen.get(), length()) > 0;
+            return Optional.of(length());
         } catch (IOException e) {
             LOG.debug("The length of {} is unknown", folder, e);
-            return false;
+            return Optional.empty();
         }
     }
 

@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.common.FileTrees;
 import shardproof.common.KnownBug;
 import shardproof.log.ListMachine;
@@ -94,14 +96,31 @@ class SharedWitnessTest {
     void aTrialOfTheUpgradeOnACopyLeavesTheOriginalAlone() throws IOException {
         Path state = root.resolve("state");
         append(state, "verdict");
-        Path trial = Files.createDirectory(root.resolve("trial"));
-        for (String name : state.toFile().list()) {
-            Files.copy(state.resolve(name), trial.resolve(name));
-        }
 
-        command(trial, "ana", "release");
+        command(copy(state), "ana", "release");
 
         assertThat(witness(state, "ana").showsRollback(OWNER)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCopyThatWasTriedOutMayReplaceOnlyAnOriginalThatHasNotGoneOn(boolean goesOn) throws IOException {
+        Path state = root.resolve("state");
+        command(state, "ana", "verdict");
+        Path backup = copy(state);
+        RollbackWitness drill = witness(backup, "ana");
+        append(backup, "a longer entry than the original will get");
+        drill.begin(true);
+        drill.renew(OWNER);
+        if (goesOn) {
+            command(state, "ana", "release");
+        }
+        assertThat(witness(backup, "ana").showsRollback(OWNER)).isFalse();
+
+        FileTrees.deleteIfExists(state);
+        Files.move(backup, state);
+
+        assertThat(witness(state, "ana").showsRollback(OWNER)).isEqualTo(goesOn);
     }
 
     @Test
@@ -137,6 +156,14 @@ class SharedWitnessTest {
         RollbackWitness witness = witness(state, account);
         witness.begin(false);
         witness.renew(OWNER);
+    }
+
+    private Path copy(Path state) throws IOException {
+        Path copy = Files.createDirectory(root.resolve("copy"));
+        for (String name : state.toFile().list()) {
+            Files.copy(state.resolve(name), copy.resolve(name));
+        }
+        return copy;
     }
 
     private RollbackWitness witness(Path state, String account) throws IOException {
