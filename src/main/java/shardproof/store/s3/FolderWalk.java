@@ -120,10 +120,19 @@ final class FolderWalk {
         for (String name : names) {
             Page page = page(folder, S3Cursor.justBefore(name), 1);
             if (entries(page).anyMatch(entry::equals)) {
-                return page.xml.text("IsTruncated").orElse("").equals("false");
+                return page.xml.text("IsTruncated").orElse("").equals("false")
+                        && (!name.startsWith(entry + ".") || leadsToItsVersions(folder, entry));
             }
         }
         return false;
+    }
+
+    /**
+     * A key from before versioning stays filed under its own name too, and the folder's listing may have ended there. So
+     * a page from just after that name must get as far as the key's versions, and show no other key.
+     */
+    private boolean leadsToItsVersions(String folder, String key) throws IOException {
+        return entries(page(folder, key + " ", S3Pager.WIDE_PAGE_KEYS)).toList().equals(List.of(key));
     }
 
     private Page page(String folder, @Nullable String marker, int keys) throws IOException {

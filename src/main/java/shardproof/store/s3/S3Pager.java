@@ -77,7 +77,8 @@ final class S3Pager {
 
     /**
      * With versioning, SeaweedFS files the key {@code a} as {@code a.versions}. So it shows that key after {@code a-1},
-     * and again when asked to start after {@code a} or {@code a-1}.
+     * and again when asked to start after {@code a} or {@code a-1}. If the key was written before versioning too, it first
+     * shows that outdated object in the key's own place.
      */
     private void add(List<Entry> files, Entry file, S3Path prefix, @Nullable String marker) throws IOException {
         String path = file.path();
@@ -92,6 +93,10 @@ final class S3Pager {
             }
             while (place > 0 && isLonger(files.get(place - 1).path(), path)) {
                 place--;
+            }
+            if (place > 0 && files.get(place - 1).path().equals(path)) {
+                files.set(place - 1, file);
+                return;
             }
         } else if (place == 0 && path.equals(marker)) {
             return;

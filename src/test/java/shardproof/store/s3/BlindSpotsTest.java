@@ -174,6 +174,25 @@ class BlindSpotsTest {
         }
     }
 
+    /** The key {@code a} is filed under its own name, and again as {@code a.versions}, which ends the folder. */
+    @Test
+    void seaweedFsHidesTheKeysBetweenTheTwoEntriesOfOneKey() throws IOException {
+        try (Store store = Stores.open(seaweedFs.environment());
+                BucketAdmin admin = new BucketAdmin(seaweedFs)) {
+            String bucket = admin.create();
+            String twice = write(store, bucket + "arc/ws=0/a");
+            admin.enableVersioning(bucket);
+            write(store, twice);
+            deleteMany(store, twice + "-", 0, 20_100);
+            assertThat(refusals(store, bucket)).isEmpty();
+
+            String hidden = write(store, twice + "-z");
+
+            assertThat(refusals(store, bucket)).containsOnlyKeys(-1);
+            assertThat(refusals(store, bucket).get(-1).reason()).contains(hidden);
+        }
+    }
+
     /** Each folder keeps an entry that no listing shows, since SeaweedFS removes a wholly empty one after a while. */
     @Test
     void seaweedFsHidesTheKeysBehindManyEmptyFolders() throws IOException {
@@ -217,8 +236,9 @@ class BlindSpotsTest {
             String bucket = admin.create();
             write(store, bucket + "t/old/a");
             write(store, bucket + "t/old-cut/a");
+            write(store, bucket + "t/both/a");
             admin.enableVersioning(bucket);
-            for (String key : List.of("new/a", "new/0", "new-cut/a", "between/a", "z/a b+é")) {
+            for (String key : List.of("new/a", "new/0", "new-cut/a", "between/a", "z/a b+é", "both/a")) {
                 write(store, bucket + "t/" + key);
             }
             for (String key :
@@ -228,7 +248,7 @@ class BlindSpotsTest {
 
             var tree = new FolderWalk(client, PathRange.ALL, true).below(S3Path.parse(bucket + "t/"), _ -> true);
 
-            assertThat(tree.files()).hasSize(7);
+            assertThat(tree.files()).hasSize(8);
             assertThat(tree.uncertain())
                     .map(path -> path.substring(bucket.length()))
                     .containsExactlyInAnyOrder("t/old-cut/", "t/new-cut/", "t/gone/", "t/between/");

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.Base64;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.UUID;
 import shardproof.store.S3Server;
 
@@ -29,7 +30,36 @@ final class BucketAdmin implements AutoCloseable {
     }
 
     void enableVersioning(String root) throws IOException {
-        configure(root, "versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>");
+        setVersioning(root, "Enabled");
+    }
+
+    void setVersioning(String root, String state) throws IOException {
+        configure(root, "versioning", "<VersioningConfiguration><Status>" + state + "</Status></VersioningConfiguration>");
+    }
+
+    /** Uploads the parts under their numbers, with a composite checksum. */
+    void uploadInParts(String path, SortedMap<Integer, byte[]> parts) throws IOException {
+        S3Path object = S3Path.parse(path);
+        var begin = new S3Request(
+                "POST",
+                object,
+                Map.of("uploads", ""),
+                Map.of("x-amz-checksum-algorithm", "CRC32C"),
+                MemorySegment.ofArray(new byte[0]));
+        String id = XmlElement.parse(client.call(begin).body()).text("UploadId").orElseThrow();
+        StringBuilder list = new StringBuilder();
+        for (var part : parts.entrySet()) {
+            MemorySegment bytes = MemorySegment.ofArray(part.getValue());
+            Map<String, String> checksum = ObjectChecksum.forUpload(bytes);
+            var query = Map.of("uploadId", id, "partNumber", part.getKey().toString());
+            String eTag = client.call(new S3Request("PUT", object, query, checksum, bytes))
+                    .header("etag")
+                    .orElseThrow();
+            list.append("<Part><PartNumber>%d</PartNumber><ETag>%s</ETag><ChecksumCRC32C>%s</ChecksumCRC32C></Part>"
+                    .formatted(part.getKey(), eTag, checksum.get("x-amz-checksum-crc32c")));
+        }
+        byte[] body = ("<CompleteMultipartUpload>" + list + "</CompleteMultipartUpload>").getBytes(UTF_8);
+        client.call(new S3Request("POST", object, Map.of("uploadId", id), Map.of(), MemorySegment.ofArray(body)));
     }
 
     @SuppressWarnings("deprecation")

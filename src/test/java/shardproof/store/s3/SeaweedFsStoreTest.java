@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +39,34 @@ class SeaweedFsStoreTest extends S3Contract {
         writeAll(List.of("a.versions/x", "b"));
 
         assertThat(isListedOrNamed("a.versions/x")).isTrue();
+    }
+
+    /** Each case is the bucket's final state, and whether the key is written once more in it. */
+    @ParameterizedTest
+    @CsvSource({"Enabled, false", "Suspended, false", "Suspended, true"})
+    void aKeyFromBeforeAndAfterVersioningIsListedOnceAsItIsRead(String state, boolean again) throws IOException {
+        List<String> keys = List.of("a", "a-1/x", "a.md5", "b", "c");
+        try (BucketAdmin admin = new BucketAdmin(server)) {
+            folder = admin.create();
+            keys.forEach(key -> write(key, "first"));
+            admin.enableVersioning(folder);
+            List.of("a", "a.md5", "b").forEach(key -> write(key, "the second"));
+            admin.setVersioning(folder, state);
+        }
+        if (again) {
+            write("a", "and the third");
+        }
+
+        assertThat(names(PathRange.ALL)).isEqualTo(keys);
+        for (StoredFile file : list(PathRange.ALL)) {
+            byte[] listed = new byte[(int) file.size()];
+            store.read(file, MemorySegment.ofArray(listed));
+            assertThat(listed).isEqualTo(store.read(file.path()));
+            assertThat(Stream.concat(
+                            list(new PathRange(null, file.path())).stream(),
+                            list(new PathRange(file.path(), null)).stream()))
+                    .containsExactlyElementsOf(list(PathRange.ALL));
+        }
     }
 
     /** After each of these changes, SeaweedFS still deletes the file on its tenth day. */
