@@ -16,6 +16,8 @@ import shardproof.store.s3.HttpTransport.Sink;
 
 /** Requests that only the listed version of an object may answer. */
 final class ListedObject {
+    private static final String PART_NUMBER = "partNumber";
+
     private final S3Client client;
     private final StoredFile file;
     private final S3Path path;
@@ -29,6 +31,9 @@ final class ListedObject {
             super(cause);
         }
     }
+
+    /** MinIO keeps the numbers under which parts were uploaded, with their gaps, and denies each that is missing. */
+    static final class NoSuchPart extends IOException {}
 
     ListedObject(S3Client client, StoredFile file) throws IOException {
         this.client = client;
@@ -55,6 +60,11 @@ final class ListedObject {
         }
     }
 
+    /** @throws NoSuchPart if the store does not tell */
+    long sizeOfPart(int part) throws IOException {
+        return Math.max(0, ContentRange.lengthOf(head(Map.of(PART_NUMBER, "" + part), Map.of())));
+    }
+
     /** One attempt. A sink must call {@link #requireListedTag} before it takes any byte. */
     Response send(String method, Map<String, String> query, Map<String, String> headers, @Nullable Sink sink)
             throws IOException {
@@ -70,6 +80,9 @@ final class ListedObject {
         } catch (NoSuchFileException e) {
             throw changedOr("S3 answered 404 NoSuchKey");
         } catch (S3Error.Rejected e) {
+            if (e.status() == 416 && query.containsKey(PART_NUMBER)) {
+                throw new NoSuchPart();
+            }
             if (e.isOtherVersion()) {
                 throw changedOr("S3 answered " + e.status());
             }

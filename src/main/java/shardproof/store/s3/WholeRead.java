@@ -54,8 +54,13 @@ final class WholeRead {
 
     private Optional<ObjectChecksum> repeat(Attempt attempt) throws IOException {
         for (int reads = 0; reads < MOST_READS; reads++) {
-            if (attempt.run()) {
-                return checksum;
+            try {
+                if (attempt.run()) {
+                    return checksum;
+                }
+            } catch (ListedObject.NoSuchPart e) {
+                // All bytes were read before any part's size was asked for, but nothing confirms them.
+                return Optional.empty();
             }
         }
         throw new IOException(
@@ -100,7 +105,7 @@ final class WholeRead {
     private long partSize(int part) throws IOException {
         Long bytes = partSizes.get(part);
         if (bytes == null) {
-            bytes = Math.max(0, ContentRange.lengthOf(object.head(Map.of("partNumber", "" + part), Map.of())));
+            bytes = object.sizeOfPart(part);
             partSizes.put(part, bytes);
         }
         return bytes;

@@ -34,7 +34,10 @@ final class BucketAdmin implements AutoCloseable {
     }
 
     void setVersioning(String root, String state) throws IOException {
-        configure(root, "versioning", "<VersioningConfiguration><Status>" + state + "</Status></VersioningConfiguration>");
+        configure(
+                root,
+                "versioning",
+                "<VersioningConfiguration><Status>" + state + "</Status></VersioningConfiguration>");
     }
 
     /** Uploads the parts under their numbers, with a composite checksum. */

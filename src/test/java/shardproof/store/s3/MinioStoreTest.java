@@ -2,12 +2,20 @@ package shardproof.store.s3;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import shardproof.common.KnownBug;
 import shardproof.store.PathRange;
 import shardproof.store.S3Server;
@@ -39,6 +47,28 @@ class MinioStoreTest extends S3Contract {
             assertThat(store.retention(folder).expires(files.getLast()))
                     .isBetween(written.plus(Duration.ofDays(10)), written.plus(Duration.ofDays(11)));
         }
+    }
+
+    /** Each case is the parts' numbers, their sizes in MiB, and whether the store tells enough to compute the checksum. */
+    @ParameterizedTest
+    @CsvSource({"1 2 3, 5 6 1, true", "1 3 5, 5 5 1, true", "1 3 5, 5 6 1, false", "1 3 5, 9 8 1, false"})
+    void anObjectWithGapsInItsPartNumbersIsRead(String numbers, String sizes, boolean checked) throws IOException {
+        SortedMap<Integer, byte[]> parts = new TreeMap<>();
+        for (int index = 0; index < 3; index++) {
+            byte[] part = new byte[Integer.parseInt(sizes.split(" ", -1)[index]) << 20];
+            new Random(index).nextBytes(part);
+            parts.put(Integer.valueOf(numbers.split(" ", -1)[index]), part);
+        }
+        try (BucketAdmin admin = new BucketAdmin(server)) {
+            admin.uploadInParts(folder + "x", parts);
+        }
+        byte[] content = Bytes.concat(parts.values().toArray(byte[][]::new));
+        byte[] into = new byte[content.length];
+
+        var checksum = store.readChecked(list(PathRange.ALL).getFirst(), MemorySegment.ofArray(into));
+
+        assertThat(Arrays.mismatch(into, content)).isEqualTo(-1);
+        assertThat(checksum.isPresent()).isEqualTo(checked);
     }
 
     @Test
