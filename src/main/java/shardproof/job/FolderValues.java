@@ -2,11 +2,14 @@ package shardproof.job;
 
 import static shardproof.job.FileRole.ARCHIVE;
 
+import com.google.common.base.CharMatcher;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
@@ -77,7 +80,7 @@ final class FolderValues {
         Map<String, byte[]> expected = new HashMap<>();
         Refusal fault = null;
         for (NamedFolder folder : NamedFolder.in(path)) {
-            if (uncompared.contains(folder.name()) || uncompared.contains(folder.name() + "=")) {
+            if (isLeftOut(folder)) {
                 continue;
             }
             Column column = column(folder.name());
@@ -98,6 +101,21 @@ final class FolderValues {
             }
         }
         return new FileRole.Data(shard, shard, supplied, expected, false, fault);
+    }
+
+    /** How many folders of a source file's path are neither spelt out in the pattern nor compared as a column. */
+    int countUnread(String path) {
+        Set<Integer> compared = NamedFolder.in(path).stream()
+                .filter(folder -> !isLeftOut(folder) && column(folder.name()) != null)
+                .map(NamedFolder::depth)
+                .collect(Collectors.toSet());
+        return (int) IntStream.range(0, CharMatcher.is('/').countIn(path))
+                .filter(depth -> !pattern.spellsOut(depth) && !compared.contains(depth))
+                .count();
+    }
+
+    private boolean isLeftOut(NamedFolder folder) {
+        return uncompared.contains(folder.name()) || uncompared.contains(folder.name() + "=");
     }
 
     private static Refusal inexact(String column) {

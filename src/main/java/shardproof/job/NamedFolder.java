@@ -14,7 +14,7 @@ import java.util.List;
  */
 public record NamedFolder(int depth, String name, String text) {
     /** Folders above the top folder count, since DuckDB reads the whole path. */
-    static List<NamedFolder> in(String path) {
+    public static List<NamedFolder> in(String path) {
         List<NamedFolder> folders = new ArrayList<>();
         int start = 0;
         int depth = 0;

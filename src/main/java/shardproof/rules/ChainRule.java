@@ -1,16 +1,12 @@
 package shardproof.rules;
 
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
+import shardproof.common.Json;
 import shardproof.common.Refusal;
 import shardproof.job.Job;
 import shardproof.job.Locations;
@@ -26,6 +22,8 @@ import shardproof.row.Column;
  * @param settled see {@link #isSettled}
  */
 public record ChainRule(Job job, SideSettings source, Clearance earlier, boolean settled) {
+    private static final int MARK_DIGITS = 8;
+
     public ChainRule(Job job, SideSettings source, Clearance earlier) {
         this(job, source, earlier, false);
     }
@@ -43,25 +41,34 @@ public record ChainRule(Job job, SideSettings source, Clearance earlier, boolean
 
     /**
      * Whether a forgotten job's archive may be missing without stopping this source, as that of a trial is. It may if this
-     * job has one of its two folders, or if a job of that name has been verified anew with those columns.
+     * job has one of its two folders, or if the operator has put its {@link #trialMark} into any job's snapshot label.
+     * Nothing else tells a deleted trial from an archive that was moved and rewritten.
      *
      * @param path the source's pattern
-     * @param namesakes the clearances of the job that has that name now
+     * @param jobs all that the ledger keeps
      */
-    public static boolean isSettled(Job job, @Nullable String path, Clearance earlier, List<Clearance> namesakes) {
-        return earlier.kind().grounds() == Clearance.Grounds.FORGOTTEN
-                && (hasExport(earlier, path)
-                        || hasArchive(earlier, Locations.topFolder(job.archivePath()))
-                        || namesakes.stream()
-                                .anyMatch(anew -> anew.kind()
-                                        .terms()
-                                        .columns()
-                                        .containsAll(earlier.kind().terms().columns())));
+    public static boolean isSettled(Job job, @Nullable String path, Clearance earlier, List<Job> jobs) {
+        if (earlier.kind().grounds() != Clearance.Grounds.FORGOTTEN) {
+            return false;
+        }
+        String mark = trialMark(earlier);
+        return hasExport(earlier, path)
+                || hasArchive(earlier, Locations.topFolder(job.archivePath()))
+                || jobs.stream()
+                        .flatMap(each -> each.sources().stream())
+                        .anyMatch(export -> export.snapshot() != null && export.snapshot().contains(mark));
+    }
+
+    /** A word that only a refusal tells, and that stands for these very sources, so that nobody writes it by chance. */
+    static String trialMark(Clearance earlier) {
+        List<String> manifests = earlier.sources().stream().map(Clearance.Source::manifest).toList();
+        return "trial-" + Json.sha256(manifests).substring(0, MARK_DIGITS);
     }
 
     /** Whether the answer depends on the {@link Finding}. It does not for a faithful copy, or for another table. */
     public boolean needsFinding() {
-        return sharesColumn(job, source, earlier) && lostColumn() != null;
+        EarlierColumns columns = columns();
+        return columns.sharesAny() && lostColumn(columns) != null;
     }
 
     /**
@@ -107,63 +114,15 @@ public record ChainRule(Job job, SideSettings source, Clearance earlier, boolean
         if (!needsFinding() || finding == Finding.ELSEWHERE || (finding != Finding.SAME && !heedsDoubts())) {
             return null;
         }
-        return refusal(finding, lostColumn());
+        return refusal(finding, lostColumn(columns()));
     }
 
-    /**
-     * Why the source may not go unless the earlier archive is whole; null if it may anyhow. The reader shows only that no
-     * <i>file</i> has a column which this job lacks. An archive that was partitioned anew can have it in its folders' names.
-     *
-     * @param path the source's pattern
-     */
-    public @Nullable Refusal ifRewritten(@Nullable String path) {
-        Clearance.Grounds grounds = earlier.kind().grounds();
-        boolean elsewhere = grounds != Clearance.Grounds.VERDICT
-                && fitsArchive()
-                && !hasExport(earlier, path)
-                && !hasArchive(earlier, Locations.topFolder(job.archivePath()));
-        return path == null || settled || !sharesColumn(job, source, earlier) || !(isInPlace(path) || elsewhere)
-                ? null
-                : certainColumns(earlier)
-                        .filter(column -> isNeverRequired(comparing(column)))
-                        .flatMap(column -> Stream.ofNullable(ifInFolders(column, path)))
-                        .findFirst()
-                        .orElse(null);
-    }
-
-    /**
-     * An archive that was erased or has expired is never whole again. So outside its folder, only a source is stopped whose
-     * folders are named after the column, or are passed over by a wildcard, which the operator can do without.
-     */
-    private @Nullable Refusal ifInFolders(Column column, String path) {
-        Refusal refusal = refusal(Finding.VANISHED, column.name());
-        // Hive and Athena write a folder's name in lower case.
-        boolean named = namesInArchive(earlier, column).stream()
-                .anyMatch(name -> path.toLowerCase(Locale.ROOT).contains("/" + name.toLowerCase(Locale.ROOT) + "=")
-                        || source.uncompared().stream()
-                                .anyMatch(left -> left.equalsIgnoreCase(name) || left.equalsIgnoreCase(name + "=")));
-        if (named || isInPlace(path)) {
-            return refusal;
-        }
-        return path.contains("{*}")
-                ? new Refusal(
-                        refusal.code(),
-                        refusal.reason() + ". Or, if no folder that {*} matches is a value of that column, give the"
-                                + " source's paths without {*}")
-                : null;
-    }
-
-    /** Whether a source's pattern leads into the earlier archive's folder. Then a lost manifest leaves that doubt too. */
-    public boolean isInPlace(@Nullable String path) {
-        return path != null && hasArchive(earlier, Locations.topFolder(path));
-    }
-
-    private Refusal refusal(Finding finding, @Nullable String column) {
+    Refusal refusal(Finding finding, @Nullable String column) {
         String doubt = finding == Finding.VANISHED
                 ? "whose archive files have changed, failed a read or left their folder"
                 : "whose manifest is lost";
         String cure = earlier.kind().grounds() == Clearance.Grounds.FORGOTTEN
-                ? ". If that was only a trial, verify a job of that name and those columns again, on any files, and keep it"
+                ? ". If that was only a trial, add the word " + trialMark(earlier) + " to this job's source.snapshot, and verify again"
                 : ". If that archive is another, verify the job "
                         + earlier.job().name() + " on its present path";
         return new Refusal(
@@ -176,130 +135,45 @@ public record ChainRule(Job job, SideSettings source, Clearance earlier, boolean
 
     /** Whether one file could be read both on a side of {@code job} and as a file of the earlier archive. */
     public static boolean sharesColumn(Job job, SideSettings side, Clearance earlier) {
-        Set<String> known = knownNames(job.columns(), side);
-        return earlier.kind().terms().columns().stream()
-                .anyMatch(column -> !Collections.disjoint(known, namesInArchive(earlier, column)));
+        return new EarlierColumns(job, side, earlier).sharesAny();
     }
 
-    /** The names that a side's files may have for their columns. The reader refuses a file with any other. */
-    static Set<String> knownNames(List<Column> columns, SideSettings side) {
-        return Stream.concat(
-                        columns.stream().map(column -> side.nameInFiles(column.name())), side.uncompared().stream())
-                .collect(Collectors.toSet());
-    }
-
-    /** The columns that every file of a clearance had, or else the names of its folders. */
-    static Stream<Column> certainColumns(Clearance earlier) {
-        Terms terms = earlier.kind().terms();
-        return terms.columns().stream()
-                .filter(column -> earlier.kind().exact()
-                        ? !terms.optional().contains(column.name())
-                        : terms.key().contains(column.name()));
-    }
-
-    private static List<String> namesInArchive(Clearance earlier, Column column) {
-        return List.of(
-                earlier.kind().terms().archiveSettings().nameInFiles(column.name()),
-                earlier.job().archiveSettings().nameInFiles(column.name()));
+    /** Whether a side of {@code job} has a name for each column that the earlier archive's files must have. */
+    public static boolean couldRead(Job job, SideSettings side, Clearance earlier) {
+        return new EarlierColumns(job, side, earlier).couldRead();
     }
 
     /** The first earlier column whose values could end with this source. */
-    private @Nullable String lostColumn() {
-        Set<String> inFolders = couldReadArchive() ? folderColumns(earlier) : Set.of();
-        List<String> unexplained = unexplained();
-        for (Column column : earlier.kind().terms().columns()) {
-            List<String> names = namesInArchive(earlier, column);
-            List<Column> here = comparing(column);
-            boolean leftOut = !Collections.disjoint(names, source.uncompared());
+    private @Nullable String lostColumn(EarlierColumns columns) {
+        boolean couldRead = columns.couldRead();
+        List<String> unexplained = columns.unexplained();
+        for (Column column : columns.all()) {
+            List<Column> here = columns.comparing(column);
             boolean retyped = here.stream().anyMatch(own -> !own.typeText().equals(column.typeText()));
-            boolean unread = inFolders.contains(column.name()) && isNeverRequired(here);
+            boolean unread = couldRead && columns.isInFolders(column) && columns.isNeverRequired(column);
             boolean mayBeRenamed = here.isEmpty() && !unexplained.isEmpty();
-            if (leftOut || retyped || unread || mayBeRenamed) {
-                return names.getLast();
+            if (columns.isLeftOut(column) || retyped || unread || mayBeRenamed) {
+                return columns.namesInArchive(column).getLast();
             }
         }
         return earlier.kind().exact() || unexplained.isEmpty() ? null : unexplained.getFirst();
     }
 
-    /** This job's columns that would read an earlier one. One in folders has the folders' name, or else a job's own. */
-    private List<Column> comparing(Column column) {
-        List<String> names = namesInArchive(earlier, column);
-        boolean inFolders = folderColumns(earlier).contains(column.name());
-        return job.columns().stream()
-                .filter(own -> names.contains(source.nameInFiles(own.name()))
-                        || (!readsArchiveColumn(own)
-                                && (readsFolder(own, column)
-                                        || (inFolders && own.name().equals(column.name())))))
-                .toList();
-    }
-
-    /** Whether the earlier archive has a column in folders {@code name=value} whose name is that of {@code own}. */
-    private boolean readsFolder(Column own, Column column) {
-        Pattern folder = Pattern.compile(
-                Pattern.quote("/" + source.nameInFiles(own.name()) + "={" + Locations.placeholder(column.name()))
-                        + "(:\\d+)?}/");
-        return earlier.archivePaths().stream().anyMatch(folder.asPredicate());
-    }
-
-    /** Files that lack an optional column read as NULL, whatever their folders say. */
-    private boolean isNeverRequired(List<Column> own) {
-        return job.optional().containsAll(Column.names(own));
-    }
-
-    private boolean readsArchiveColumn(Column own) {
-        return earlier.kind().terms().columns().stream()
-                .anyMatch(column -> namesInArchive(earlier, column).contains(source.nameInFiles(own.name())));
-    }
-
-    /** Whether the earlier archive has every column that this source must have. */
-    private boolean fitsArchive() {
-        return job.columns().stream()
-                .allMatch(own -> job.optional().contains(own.name())
-                        || earlier.kind().terms().columns().stream()
-                                .anyMatch(column -> comparing(column).contains(own)));
-    }
-
-    private static boolean hasExport(Clearance earlier, @Nullable String path) {
+    static boolean hasExport(Clearance earlier, @Nullable String path) {
         return earlier.sources().stream().anyMatch(each -> Objects.equals(each.path(), path));
     }
 
-    private static boolean hasArchive(Clearance earlier, String folder) {
+    static boolean hasArchive(Clearance earlier, String folder) {
         return earlier.archivePaths().stream()
                 .anyMatch(archive -> Locations.overlap(folder, Locations.topFolder(archive)));
     }
 
-    /** The columns that are left uncompared here, and were not in the earlier archive. */
-    private List<String> unexplained() {
-        return source.uncompared().stream()
-                .filter(name ->
-                        !earlier.kind().terms().archiveSettings().uncompared().contains(name)
-                                && !earlier.job().archiveSettings().uncompared().contains(name))
-                .toList();
-    }
-
     /** Where nothing is known, only a job that could read that archive's files is stopped. */
     private boolean heedsDoubts() {
-        return !settled && couldReadArchive();
+        return !settled && columns().couldRead();
     }
 
-    private boolean couldReadArchive() {
-        return couldRead(job, source, earlier);
-    }
-
-    /** Whether a side of {@code job} has a name for each column that the earlier archive's files must have. */
-    public static boolean couldRead(Job job, SideSettings side, Clearance earlier) {
-        Set<String> known = knownNames(job.columns(), side);
-        Set<String> inFolders = folderColumns(earlier);
-        return certainColumns(earlier)
-                .allMatch(column -> inFolders.contains(column.name())
-                        || !Collections.disjoint(known, namesInArchive(earlier, column)));
-    }
-
-    private static Set<String> folderColumns(Clearance earlier) {
-        Terms terms = earlier.kind().terms();
-        Set<String> names = new HashSet<>(Locations.columnsInFolders(terms.archivePath(), terms.columns()));
-        names.addAll(Locations.columnsInFolders(
-                earlier.job().archivePath(), earlier.job().columns()));
-        return names;
+    EarlierColumns columns() {
+        return new EarlierColumns(job, source, earlier);
     }
 }

@@ -24,7 +24,7 @@ public record ClearedFileRule(Job job, Clearance earlier) {
         return (kind.grounds() == Clearance.Grounds.RELEASE || kind.grounds() == Clearance.Grounds.PERMIT)
                 && !isOwnArchive()
                 && !Collections.disjoint(
-                        namesHere(), ChainRule.knownNames(kind.terms().columns(), kind.settings()));
+                        namesHere(), EarlierColumns.knownNames(kind.terms().columns(), kind.settings()));
     }
 
     /** The pages on which an archive file may be listed. Only a local file stays the same under another path. */
@@ -51,7 +51,7 @@ public record ClearedFileRule(Job job, Clearance earlier) {
     public boolean doubts(int shard) {
         Set<String> known = namesHere();
         return !ofOtherShards(shard)
-                && ChainRule.certainColumns(earlier)
+                && EarlierColumns.certain(earlier)
                         .allMatch(column ->
                                 known.contains(earlier.kind().settings().nameInFiles(column.name())));
     }
@@ -96,7 +96,7 @@ public record ClearedFileRule(Job job, Clearance earlier) {
     }
 
     private Set<String> namesHere() {
-        return ChainRule.knownNames(job.columns(), job.archiveSettings());
+        return EarlierColumns.knownNames(job.columns(), job.archiveSettings());
     }
 
     private String archive() {

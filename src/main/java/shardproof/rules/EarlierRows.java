@@ -178,7 +178,7 @@ public final class EarlierRows {
         return !disjoint(job, range) && (shard == otherShard || !Placing.of(job).equals(placing));
     }
 
-    private static boolean disjoint(Job job, Job.@Nullable Range other) {
+    static boolean disjoint(Job job, Job.@Nullable Range other) {
         Job.Range own = job.range();
         if (own == null || other == null || !own.column().equals(other.column())) {
             return false;

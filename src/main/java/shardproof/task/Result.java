@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
+import shardproof.job.FileShape;
 import shardproof.job.ListingFindings;
 import shardproof.manifest.Changes;
 import shardproof.manifest.Page;
@@ -254,6 +255,10 @@ public sealed interface Result {
     /** By shard, an archive file that is one of its source files under another name. */
     @JsonTypeName("served")
     record Served(Map<Integer, String> paths) implements Result {}
+
+    /** One file of each shape. */
+    @JsonTypeName("shapes")
+    record Shapes(List<FileShape> shapes) implements Result {}
 
     /** Names of work objects, or paths. */
     @JsonTypeName("named")

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
+import shardproof.job.Job;
 import shardproof.manifest.Node;
 import shardproof.manifest.Page;
 import shardproof.manifest.Span;
@@ -270,6 +271,10 @@ public sealed interface Task<R extends Result> {
     @JsonTypeName("find-served")
     record FindServed(SortedMap<Integer, List<Page>> pagesByShard, List<String> archiveNodes)
             implements Task<Result.Served> {}
+
+    /** Finds the shapes of some of an export's files, as far as these {@code optional} columns go. */
+    @JsonTypeName("find-shapes")
+    record FindShapes(Job.Source export, List<Page> pages, List<String> optional) implements Task<Result.Shapes> {}
 
     /**
      * Lists some folders afresh, for the archive files in which a job has last seen the rows of some shards.

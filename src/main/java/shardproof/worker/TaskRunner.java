@@ -97,6 +97,7 @@ public final class TaskRunner {
             case Task.Covered task -> manifests.covered(task);
             case Task.Recognize task -> new SameFiles(context, manifests).recognize(task);
             case Task.FindServed task -> new ServedTwins(context, manifests).run(task);
+            case Task.FindShapes task -> new FileShapes(context, manifests).run(task);
             case Task.Remains task -> new SameFiles(context, manifests).remains(task);
             case Task.Unlinked task -> new Unlinks(context, manifests).run(task);
             case Task.CrossCheck task -> new CrossCheck(context, manifests).run(task);

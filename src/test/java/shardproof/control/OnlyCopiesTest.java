@@ -22,7 +22,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Request;
 import shardproof.common.Code;
-import shardproof.common.KnownBug;
 import shardproof.format.TestColumn;
 import shardproof.format.TestFile;
 
@@ -182,7 +181,6 @@ class OnlyCopiesTest extends OnSite {
     }
 
     @Test
-    @KnownBug("a new job of a forgotten one's name and columns is taken for the repeat of a trial")
     void andItsNameIsGivenToAnotherExport() throws IOException {
         clear(Way.CERTIFICATE);
         site.call(new Request.Forget("notes"));
@@ -195,7 +193,6 @@ class OnlyCopiesTest extends OnSite {
     }
 
     @Test
-    @KnownBug("an archive that was partitioned into another folder, and given a new column, is taken for another table")
     void aColumnInFoldersIsKeptThoughAnotherWasAdded() throws IOException {
         site.verifyAndRelease();
         site.delete("source");
@@ -239,7 +236,7 @@ class OnlyCopiesTest extends OnSite {
     }
 
     @Test
-    void aTrialOnOtherFoldersStopsALossyJobOnlyUntilItIsVerifiedAnew() throws IOException {
+    void aTrialOnOtherFoldersStopsALossyJobOnlyUntilItIsMarkedAsOne() throws IOException {
         clear(Way.CERTIFICATE);
         site.call(new Request.Forget("notes"));
         compact();
@@ -247,11 +244,10 @@ class OnlyCopiesTest extends OnSite {
         assertThat(release(lossy("compact/").replace("lossy", "notes"))).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
 
         site.call(new Request.Forget("notes"));
-        site.write("sample/all", List.of(Row.of(0, 7)));
-        site.write("sampled/all", List.of(Row.of(0, 7)));
-        site.verifyAs(job("notes", FAITHFUL, "path: sample/", "path: sampled/"));
+        site.verifyAs(lossy("compact/"));
+        String mark = site.release(0, null).refusal().replaceAll(".*(trial-\\w+).*", "$1");
 
-        assertThat(release(lossy("compact/"))).isNull();
+        assertThat(release(lossy("compact/, snapshot: " + mark))).isNull();
     }
 
     @ParameterizedTest

@@ -102,6 +102,7 @@ record Answers(Estate estate, Set<Integer> damaged) {
             case Task.Recognize _, Task.Remains _, Task.Unlinked _ -> new Result.Recognized(List.of(), false);
             case Task.Expiry _ -> new Result.Expiries(Map.of(), null);
             case Task.FindServed _ -> new Result.Served(Map.of());
+            case Task.FindShapes _ -> new Result.Shapes(List.of());
             case Task.Identify _ -> new Result.Identified(List.of(), null);
             case Task.Match _ -> throw new UnsupportedOperationException("the load loses no manifest");
         };

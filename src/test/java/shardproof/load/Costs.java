@@ -128,6 +128,7 @@ record Costs(Answers answers, double compression) {
                     Task.Redigest _,
                     Task.Recognize _,
                     Task.FindServed _,
+                    Task.FindShapes _,
                     Task.Remains _,
                     Task.Unlinked _ -> onObjects(1, 0);
             case Task.Collect task -> onObjects(2L * task.leads().size(), 0);

@@ -178,71 +178,43 @@ class ChainRuleTest {
     }
 
     @Test
-    void aRewrittenArchiveMayHaveAnyColumnInItsFolders() {
-        Clearance earlier = cleared(JOB, Clearance.Grounds.RELEASE, "span");
+    void aColumnIsKnownInAnyLetterCase() {
+        Job capitals = JOB.withArchive(
+                "/archive/",
+                false,
+                null,
+                new SideSettings(null, Map.of("id", "ID", "year", "YEAR", "body", "BODY"), List.of(), List.of()));
+        Clearance earlier = cleared(capitals, capitals);
 
-        for (String path : List.of("/archive/{*}/", "/parted/{*}/")) {
-            assertThat(ifRewritten(WITHOUT_BODY, path, earlier)).contains("column body", "verify the job notes");
-            assertThat(ifRewritten(JOB.withColumns(JOB.columns(), List.of("body")), path, earlier))
-                    .contains("column body");
-            assertThat(ifRewritten(JOB.withColumns(List.of(ID, YEAR, LATER), List.of("later")), path, earlier))
-                    .contains("column body");
-            assertThat(ifRewritten(JOB, path, earlier)).isNull();
-        }
+        assertThat(new ChainRule(WITHOUT_BODY, leaving("body"), earlier)
+                        .refusal(VANISHED)
+                        .reason())
+                .contains("column BODY");
+        assertThat(lost(JOB, leaving("loaded_at"), earlier)).isNull();
     }
 
     @Test
-    void butOutsideItsFolderOnlyALikelyMigrationIsStopped() {
-        Clearance earlier = cleared(JOB, Clearance.Grounds.PERMIT, "span");
-        Clearance verdict = cleared(JOB, Clearance.Grounds.VERDICT, "span");
-        Job wider = JOB.withColumns(List.of(ID, LATER), List.of());
+    void unlessTheArchiveHadThatSpellingToo() {
+        Job twins = JOB.withArchive("/archive/", false, null, leaving("BODY"));
 
-        assertThat(ifRewritten(wider, "/archive/", earlier)).isNotNull();
-        assertThat(ifRewritten(wider, "/parted/{*}/", earlier)).isNull();
-        assertThat(ifRewritten(WITHOUT_BODY, "/archive/", verdict)).isNotNull();
-        assertThat(ifRewritten(WITHOUT_BODY, "/parted/{*}/", verdict)).isNull();
-        assertThat(ifRewritten(WITHOUT_BODY, "/source/{*}/", withExport(earlier, "/source/{*}/")))
-                .isNull();
-        assertThat(ifRewritten(WITHOUT_BODY, null, earlier)).isNull();
-        assertThat(new ChainRule(WITHOUT_BODY, SideSettings.NONE, earlier).ifRewritten("/next-year/{*}/"))
-                .isNull();
-        assertThat(new ChainRule(WITHOUT_BODY, SideSettings.NONE, earlier).isInPlace(null))
-                .isFalse();
-        assertThat(new ChainRule(WITHOUT_BODY, SideSettings.NONE, earlier, true).ifRewritten("/archive/"))
-                .isNull();
-        assertThat(new ChainRule(JOB.withColumns(List.of(ID), List.of()), named("id", "number"), earlier)
-                        .ifRewritten("/archive/"))
-                .isNull();
+        assertThat(lost(JOB, leaving("BODY"), cleared(twins, twins))).isNull();
+        assertThat(lost(JOB, leaving("BODY"), cleared(JOB, JOB))).contains("body");
     }
 
     @Test
-    void andOnlyIfItsFoldersCouldHoldTheColumn() {
-        Clearance earlier = cleared(JOB, Clearance.Grounds.RELEASE, "span");
-
-        assertThat(ifRewritten(WITHOUT_BODY, "/other/day=1/{shard}/", earlier)).isNull();
-        assertThat(ifRewritten(WITHOUT_BODY, "/other/{*}/", earlier)).endsWith("without {*}");
-        assertThat(ifRewritten(WITHOUT_BODY, "/other/body=a/{*}/", earlier)).endsWith("present path");
-        assertThat(ifRewritten(WITHOUT_BODY, "/other/BODY=a/", earlier)).endsWith("present path");
-        for (String left : List.of("body=", "BODY=", "Body")) {
-            assertThat(new ChainRule(toCold(WITHOUT_BODY), leaving(left), earlier).ifRewritten("/other/"))
-                    .isNotNull();
-        }
-        assertThat(new ChainRule(toCold(WITHOUT_BODY), leaving("batch="), earlier).ifRewritten("/other/"))
-                .isNull();
-    }
-
-    @Test
-    void aForgottenJobLeavesADoubtThatItsFoldersOrItsNameSettle() {
+    void aForgottenJobLeavesADoubtThatItsFoldersOrItsMarkSettle() {
         Clearance forgotten = cleared(JOB, Clearance.Grounds.FORGOTTEN, "span");
         Job moving = toCold(WITHOUT_BODY);
+        String mark = ChainRule.trialMark(forgotten);
 
         assertThat(new ChainRule(moving, leaving("body"), forgotten)
                         .refusal(VANISHED)
                         .reason())
-                .contains("only a trial");
-        assertThat(ChainRule.isSettled(moving, "/compact/", forgotten, List.of(cleared(WITHOUT_BODY, WITHOUT_BODY))))
+                .contains("only a trial", mark);
+        assertThat(mark).matches("trial-[0-9a-f]{8}").isNotEqualTo(ChainRule.trialMark(cleared(JOB, JOB)));
+        assertThat(ChainRule.isSettled(moving, "/compact/", forgotten, List.of(JOB, labelled("trial"))))
                 .isFalse();
-        assertThat(ChainRule.isSettled(moving, "/compact/", forgotten, List.of(cleared(JOB, JOB))))
+        assertThat(ChainRule.isSettled(moving, "/compact/", forgotten, List.of(JOB, labelled("prod, " + mark))))
                 .isTrue();
         assertThat(ChainRule.isSettled(moving, "/source/", forgotten, List.of()))
                 .isTrue();
@@ -283,16 +255,9 @@ class ChainRuleTest {
                 List.of(new Clearance.Source(0, "/source/", "root", pages, List.of("node"), null)));
     }
 
-    private static String ifRewritten(Job job, String path, Clearance earlier) {
-        var refusal = new ChainRule(toCold(job), SideSettings.NONE, earlier).ifRewritten(path);
-        return refusal == null ? null : refusal.reason();
-    }
-
-    private static Clearance withExport(Clearance earlier, String path) {
-        return new Clearance(
-                earlier.job(),
-                earlier.kind(),
-                List.of(new Clearance.Source(0, path, "root", null, List.of("node"), null)));
+    private static Job labelled(String snapshot) {
+        List<Job.Source> export = List.of(new Job.Source("/export/", snapshot, null));
+        return new Job("other", JOB.columns(), JOB.key(), "id", null, export, "/cold/", 10);
     }
 
     private static Job toCold(Job job) {

@@ -24,14 +24,15 @@ import shardproof.common.Refusal;
 import shardproof.control.session.Futures;
 import shardproof.control.session.Session;
 import shardproof.control.session.TaskFailedException;
+import shardproof.job.Job;
 import shardproof.job.Locations;
-import shardproof.job.SideSettings;
 import shardproof.ledger.JobState;
 import shardproof.manifest.Page;
 import shardproof.rules.ChainRule;
 import shardproof.rules.Clearance;
 import shardproof.rules.ClearedFileRule;
 import shardproof.rules.Decision;
+import shardproof.rules.FolderRule;
 import shardproof.store.Stores;
 import shardproof.task.Chunk;
 import shardproof.task.Result;
@@ -51,18 +52,17 @@ record OnlyCopies(Session session, Map<Integer, Decision.Basis> bases) {
     /** By shard, why its source may be the last copy of some rows or of a column. */
     CompletableFuture<ListMultimap<Integer, Refusal>> objections(List<JobState> jobs) {
         List<CompletableFuture<Map<Integer, Refusal>>> steps = new ArrayList<>();
+        List<Earlier> cleared = new ArrayList<>();
         for (JobState job : jobs) {
             List<Clearance> all = ArchiveFolder.clearances(job);
             for (Clearance earlier : all) {
                 steps.add(clearedFiles(new ClearedFileRule(session.job, earlier), job));
-                steps.addAll(chains(earlier, all, List.of()));
+                cleared.add(new Earlier(earlier, all));
             }
         }
-        for (Clearance earlier : session.ledger.bequeathed()) {
-            JobState namesake = session.ledger.find(earlier.job().name());
-            steps.addAll(chains(
-                    earlier, List.of(earlier), namesake == null ? List.of() : ArchiveFolder.clearances(namesake)));
-        }
+        session.ledger.bequeathed().forEach(earlier -> cleared.add(new Earlier(earlier, List.of(earlier))));
+        List<Job> kept = jobs.stream().map(JobState::job).toList();
+        byExport().forEach((export, shards) -> steps.addAll(chains(export, shards, cleared, kept)));
         return Futures.each(steps, step -> step).thenApply(refusals -> {
             ListMultimap<Integer, Refusal> found = ArrayListMultimap.create();
             refusals.forEach(byShard -> byShard.forEach(found::put));
@@ -163,46 +163,46 @@ record OnlyCopies(Session session, Map<Integer, Decision.Basis> bases) {
                 : session.run(new Task.Recognize(pages, List.of(), List.of(), archiveNodes(), by, null, List.of()));
     }
 
-    /**
-     * The steps for the shards of each export.
-     *
-     * @param all the clearances of the earlier job
-     * @param namesakes those of a job that has taken its name since it was forgotten
-     */
-    private List<CompletableFuture<Map<Integer, Refusal>>> chains(
-            Clearance earlier, List<Clearance> all, List<Clearance> namesakes) {
-        Map<Export, List<Integer>> byExport = bases.keySet().stream()
+    /** A clearance, beside {@code all} those of its job. */
+    private record Earlier(Clearance clearance, List<Clearance> all) {}
+
+    /** The shards by their source's path and settings. */
+    private Map<Job.Source, List<Integer>> byExport() {
+        return bases.keySet().stream()
                 .collect(Collectors.groupingBy(
-                        shard -> new Export(
+                        shard -> new Job.Source(
                                 source(shard).export().path(),
+                                null,
+                                null,
                                 source(shard).export().settings()),
                         LinkedHashMap::new,
                         Collectors.toList()));
+    }
+
+    private List<CompletableFuture<Map<Integer, Refusal>>> chains(
+            Job.Source export, List<Integer> shards, List<Earlier> cleared, List<Job> jobs) {
+        String path = export.path();
         List<CompletableFuture<Map<Integer, Refusal>>> steps = new ArrayList<>();
-        byExport.forEach((export, shards) -> {
-            boolean settled = ChainRule.isSettled(session.job, export.path(), earlier, namesakes);
+        SourceShapes shapes = new SourceShapes(session, export, this::source);
+        for (Earlier each : cleared) {
+            Clearance earlier = each.clearance();
+            boolean settled = ChainRule.isSettled(session.job, path, earlier, jobs);
             ChainRule rule = new ChainRule(session.job, export.settings(), earlier, settled);
             if (rule.needsFinding()) {
-                steps.add(overlaps(export.path(), earlier)
+                steps.add(overlaps(path, earlier)
                         .thenCompose(same -> same
                                 ? completedFuture(ChainRule.Finding.SAME)
                                 : ifLost(
-                                        findByContent(rule, export.path(), filesOf(shards, rule.knownSources(all))),
+                                        findByContent(rule, path, filesOf(shards, rule.knownSources(each.all()))),
                                         () -> completedFuture(ChainRule.Finding.MANIFEST_LOST)))
                         .thenApply(finding -> refuse(shards, rule.refusal(finding))));
             }
-            Refusal ifRewritten = rule.ifRewritten(export.path());
-            if (ifRewritten != null) {
-                steps.add(ifLost(
-                                ArchiveFolder.isWhole(session, earlier),
-                                () -> completedFuture(!rule.isInPlace(export.path())))
-                        .thenApply(whole -> refuse(shards, whole ? null : ifRewritten)));
+            if (path != null) {
+                steps.add(shapes.objections(new FolderRule(rule, path), shards));
             }
-        });
+        }
         return steps;
     }
-
-    private record Export(@Nullable String path, SideSettings settings) {}
 
     private CompletableFuture<Boolean> overlaps(@Nullable String path, Clearance earlier) {
         if (path == null) {

@@ -65,6 +65,15 @@ public final class ParquetReader implements RowReader {
         return new FileDescription(described, footer.rows());
     }
 
+    /** The names of a file's columns, for which only its footer is fetched. */
+    public static List<String> columnNames(FileContent file) throws FileFault {
+        FileWindow window = new FileWindow();
+        window.open(file);
+        return Footer.read(window, new Schemas()).schema().columns().stream()
+                .map(Field::name)
+                .toList();
+    }
+
     @Override
     public List<Column> columns() {
         return columns;

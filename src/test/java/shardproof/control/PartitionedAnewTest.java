@@ -1,0 +1,193 @@
+package shardproof.control;
+
+import static com.google.common.base.Preconditions.checkState;
+import static org.assertj.core.api.Assertions.assertThat;
+import static shardproof.control.Site.verdicts;
+import static shardproof.reconcile.Verdict.VERIFIED;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.api.Request;
+import shardproof.common.Code;
+import shardproof.common.KnownBug;
+import shardproof.format.TestColumn;
+import shardproof.format.TestFile;
+
+/** A released archive has been rewritten with its column {@code body} in the names of folders, and a job is to move it on. */
+class PartitionedAnewTest extends OnSite {
+    private static final String ALL = "title, body";
+    private static final String OPTIONAL = "optional: [body]";
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            text      | path: parted/
+            kind=text | path: parted/, uncompared: [kind]
+            kind=text | path: parted/, uncompared: [kind=]
+            b%6Fdy=a  | path: parted/b%6Fdy=a/
+            """)
+    void theColumnIsKeptHoweverItsFoldersAreReached(String folder, String source) throws IOException {
+        releaseAndLose("");
+        write("parted/" + folder, "cold", "title");
+
+        assertThat(release("move", "title", source, "cold", "")).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @Test
+    void andIfTheJobWritesBackIntoTheOldFolder() throws IOException {
+        releaseAndLose("");
+        write("parted/text", "kept", "title");
+
+        assertThat(release("move", "title", "path: 'parted/{*}/'", "kept", "")).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void andIfItWasOptional(boolean still) throws IOException {
+        releaseAndLose(OPTIONAL);
+        write("parted/text", "cold", "title");
+
+        assertThat(release("move", still ? ALL : "title", "path: 'parted/{*}/'", "cold", still ? OPTIONAL : ""))
+                .isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            parted/body=text | path: parted/, uncompared: [body]
+            kept/body=text   | path: kept/, uncompared: [body]
+            """)
+    void andIfTheRewriteChangedTheLetterCaseOfEveryName(String folder, String source) throws IOException {
+        releaseAndLose("");
+        byte[] file = new TestFile(
+                        TestColumn.longs("WORKSPACE", 0L), TestColumn.longs("ID", 1L), TestColumn.text("TITLE", "text"))
+                .bytes();
+        site.write(folder + "/all", file);
+        site.write("cold/all", file);
+        String job = job("move", "TITLE", source, "cold", "")
+                .replace("workspace", "WORKSPACE")
+                .replaceAll("\\bid\\b", "ID");
+
+        assertThat(release(job)).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @Test
+    void aJobThatReadsTheFoldersMayGoOn() throws IOException {
+        releaseAndLose(OPTIONAL);
+        site.write("parted/batch/body=text/all", file("title"));
+        site.write("cold/all", file(ALL));
+
+        assertThat(release("move", ALL, "path: parted/", "cold", OPTIONAL)).isNull();
+    }
+
+    @Test
+    void soMayATableWhoseFilesHoldTheOptionalColumn() throws IOException {
+        releaseAndLose(OPTIONAL);
+        write("other/batch/1", "cold", ALL);
+
+        assertThat(release("twin", ALL, "path: 'other/{*}/'", "cold", OPTIONAL)).isNull();
+        site.delete("other");
+        assertThat(site.release(0, null).code()).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            other/workspace=0 | other/         | title
+            other/batch/1     | other/batch/1/ | title
+            other/batch/1     | other/{*}/     | author, topic
+            """)
+    void orOneWithNoSuchFolderOrWithOtherColumns(String folder, String path, String columns) throws IOException {
+        releaseAndLose("");
+        write(folder, "cold", columns);
+
+        assertThat(release("other", columns, "path: '" + path + "'", "cold", ""))
+                .isNull();
+    }
+
+    @Test
+    void orAnyWhileTheArchiveIsWhole() throws IOException {
+        write("export", "kept", ALL);
+        checkState(release("notes", ALL, "path: export/", "kept", "") == null);
+        write("other/1", "cold", "title, added");
+
+        assertThat(release("other", "title, added", "path: other/", "cold", "")).isNull();
+    }
+
+    @Test
+    @KnownBug("an archive that was partitioned anew into its own source's path is taken for a new export")
+    void theColumnIsKeptInTheOldExportsFolder() throws IOException {
+        releaseAndLose("");
+        write("export/text", "cold", "title");
+
+        assertThat(release("move", "title", "path: export/", "cold", "")).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @Test
+    @KnownBug("a job that writes into a forgotten job's archive folder is taken for the real job after a trial")
+    void andIfAForgottenJobsFolderIsWrittenTo() throws IOException {
+        write("export", "kept", ALL);
+        site.verifyAs(job("notes", ALL, "path: export/", "kept", ""));
+        checkState(site.fetch(0).code() == null);
+        site.call(new Request.Forget("notes"));
+        site.delete("export");
+        write("parted/text", "kept", "title");
+
+        assertThat(release("move", "title", "path: parted/", "kept", "")).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @Test
+    @KnownBug("an archive that was partitioned anew, and had another column renamed, is taken for another table")
+    void andIfAnotherColumnWasRenamed() throws IOException {
+        releaseAndLose("");
+        write("parted/text", "cold", "headline");
+
+        assertThat(release("move", "headline", "path: parted/", "cold", "")).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    private void releaseAndLose(String settings) throws IOException {
+        write("export", "kept", ALL);
+        checkState(release("notes", ALL, "path: export/", "kept", settings) == null);
+        site.delete("export");
+        site.delete("kept");
+    }
+
+    private void write(String source, String archive, String columns) throws IOException {
+        site.write(source + "/all", file(columns));
+        site.write(archive + "/all", file(columns));
+    }
+
+    private @Nullable Code release(String name, String columns, String source, String archive, String settings)
+            throws IOException {
+        return release(job(name, columns, source, archive, settings));
+    }
+
+    private @Nullable Code release(String job) throws IOException {
+        checkState(verdicts(site.verifyAs(job)).equals(List.of(VERIFIED)), site.status());
+        return site.release(0, null).code();
+    }
+
+    private static String job(String name, String columns, String source, String archive, String settings) {
+        return """
+                name: %s
+                columns: {workspace: int, id: int, %s: string}
+                key: [workspace, id]
+                shards: {count: 1, column: workspace, rule: modulo}
+                source: {%s}
+                archive: {path: %s/}
+                %s
+                """.formatted(name, columns.replace(",", ": string,"), source, archive, settings);
+    }
+
+    /** One row, with these columns of text beside the key. */
+    private static byte[] file(String columns) {
+        return new TestFile(Stream.concat(
+                                Stream.of(TestColumn.longs("workspace", 0L), TestColumn.longs("id", 1L)),
+                                Stream.of(columns.split(", ")).map(name -> TestColumn.text(name, "text")))
+                        .toArray(TestColumn[]::new))
+                .bytes();
+    }
+}
