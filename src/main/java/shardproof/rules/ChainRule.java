@@ -56,12 +56,14 @@ public record ChainRule(Job job, SideSettings source, Clearance earlier, boolean
                 || hasArchive(earlier, Locations.topFolder(job.archivePath()))
                 || jobs.stream()
                         .flatMap(each -> each.sources().stream())
-                        .anyMatch(export -> export.snapshot() != null && export.snapshot().contains(mark));
+                        .anyMatch(export ->
+                                export.snapshot() != null && export.snapshot().contains(mark));
     }
 
     /** A word that only a refusal tells, and that stands for these very sources, so that nobody writes it by chance. */
     static String trialMark(Clearance earlier) {
-        List<String> manifests = earlier.sources().stream().map(Clearance.Source::manifest).toList();
+        List<String> manifests =
+                earlier.sources().stream().map(Clearance.Source::manifest).toList();
         return "trial-" + Json.sha256(manifests).substring(0, MARK_DIGITS);
     }
 
@@ -122,7 +124,8 @@ public record ChainRule(Job job, SideSettings source, Clearance earlier, boolean
                 ? "whose archive files have changed, failed a read or left their folder"
                 : "whose manifest is lost";
         String cure = earlier.kind().grounds() == Clearance.Grounds.FORGOTTEN
-                ? ". If that was only a trial, add the word " + trialMark(earlier) + " to this job's source.snapshot, and verify again"
+                ? ". If that was only a trial, add the word " + trialMark(earlier)
+                        + " to this job's source.snapshot, and verify again"
                 : ". If that archive is another, verify the job "
                         + earlier.job().name() + " on its present path";
         return new Refusal(

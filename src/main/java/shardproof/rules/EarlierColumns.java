@@ -41,7 +41,9 @@ final class EarlierColumns {
         Set<String> exact = archiveSettings()
                 .flatMap(settings -> knownNames(terms.columns(), settings).stream())
                 .collect(Collectors.toSet());
-        respelt = known.stream().filter(name -> !exact.contains(name)).collect(Collectors.groupingBy(EarlierColumns::lower));
+        respelt = known.stream()
+                .filter(name -> !exact.contains(name))
+                .collect(Collectors.groupingBy(EarlierColumns::lower));
         allNames = all().stream().flatMap(column -> names(column).stream()).collect(Collectors.toSet());
     }
 
@@ -75,8 +77,7 @@ final class EarlierColumns {
 
     /** Whether this side has a name for each column that the earlier archive's files must have. */
     boolean couldRead() {
-        return certain(earlier)
-                .allMatch(column -> isInFolders(column) || !Collections.disjoint(known, names(column)));
+        return certain(earlier).allMatch(column -> isInFolders(column) || !Collections.disjoint(known, names(column)));
     }
 
     /** Whether the earlier archive has every column that this side must have. */
@@ -88,7 +89,9 @@ final class EarlierColumns {
 
     /** A column's name in the archive's files then, and now. */
     List<String> namesInArchive(Column column) {
-        return archiveSettings().map(settings -> settings.nameInFiles(column.name())).toList();
+        return archiveSettings()
+                .map(settings -> settings.nameInFiles(column.name()))
+                .toList();
     }
 
     boolean isInFolders(Column column) {

@@ -39,9 +39,7 @@ public final class FolderRule {
 
     /** Those of the shards whose files' shapes have to be known. */
     public List<Integer> concerned(List<Integer> shards) {
-        if (chain.settled()
-                || !columns.sharesAny()
-                || unrequired().findAny().isEmpty()) {
+        if (chain.settled() || !columns.sharesAny() || unrequired().findAny().isEmpty()) {
             return List.of();
         }
         if (isInPlace()) {
@@ -94,7 +92,8 @@ public final class FolderRule {
         if (shape.unreadFolders() == 0) {
             return null;
         }
-        Refusal refusal = refusal(absent.stream().filter(this::isCertain).findFirst().orElse(absent.getFirst()));
+        Refusal refusal =
+                refusal(absent.stream().filter(this::isCertain).findFirst().orElse(absent.getFirst()));
         return new Refusal(
                 refusal.code(),
                 refusal.reason() + ". Or, if no folder of " + shape.path() + " is a value of that column, spell out"
@@ -129,8 +128,9 @@ public final class FolderRule {
                 && ChainRule.hasArchive(earlier, Locations.topFolder(job.archivePath()));
         return columns.all().stream()
                 .filter(columns::isNeverRequired)
-                .filter(column ->
-                        !goesOn || isCertain(column) || columns.comparing(column).isEmpty());
+                .filter(column -> !goesOn
+                        || isCertain(column)
+                        || columns.comparing(column).isEmpty());
     }
 
     private boolean isCertain(Column column) {

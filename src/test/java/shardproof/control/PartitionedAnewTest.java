@@ -58,8 +58,8 @@ class PartitionedAnewTest extends OnSite {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            parted/body=text | path: parted/, uncompared: [body]
-            kept/body=text   | path: kept/, uncompared: [body]
+            parted/BODY=text | path: parted/, uncompared: [BODY]
+            kept/BODY=text   | path: kept/, uncompared: [BODY]
             """)
     void andIfTheRewriteChangedTheLetterCaseOfEveryName(String folder, String source) throws IOException {
         releaseAndLose("");
