@@ -24,8 +24,13 @@ record Removals(Environment environment, Ledger ledger, Log log, Alarms alarms) 
 
     /** A repeat succeeds, and leaves alone a job that has taken the name since the {@code request} first came. */
     CompletableFuture<Void> remove(String job, @Nullable String request) {
-        if (ledger.answerTo(request) != null || ledger.wasRemoved(job)) {
+        if (ledger.answerTo(request) != null) {
             return sweep(job, true);
+        }
+        if (ledger.wasRemoved(job)) {
+            // Cancelling no job changes nothing, but has the ledger remember that the request was answered.
+            var answer = Entry.of(new Command.Cancel(List.of(), "")).answering(request);
+            return (request == null ? Futures.done() : append(answer)).thenCompose(recorded -> sweep(job, true));
         }
         JobState before = ledger.state(job);
         var manifests = new EvidenceRemoval(environment, ledger, log, before);

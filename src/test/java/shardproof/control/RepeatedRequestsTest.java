@@ -32,6 +32,20 @@ class RepeatedRequestsTest extends OnSite {
     }
 
     @Test
+    void soDoesOneThatFoundItsJobGone() throws IOException {
+        var forget = named(new Request.Forget("notes"));
+        site.verify();
+        site.call(new Request.Forget("notes"));
+        site.call(forget);
+        site.verify();
+        site.close();
+
+        site.call(forget);
+
+        assertThat(verdicts(site.status())).containsOnly(VERIFIED);
+    }
+
+    @Test
     void aForgetSucceedsAgainButNotForAJobThatNeverWas() {
         site.verify();
         site.call(new Request.Forget("notes"));
