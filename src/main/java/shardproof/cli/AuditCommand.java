@@ -11,6 +11,7 @@ import picocli.CommandLine.Parameters;
 import shardproof.api.JobStatus;
 import shardproof.api.ShardStatus;
 import shardproof.cli.client.AuditRun;
+import shardproof.cli.client.BundleAudit;
 import shardproof.cli.client.Connection;
 import shardproof.cli.output.AuditCoverage;
 import shardproof.cli.output.JsonOutput;
@@ -55,7 +56,7 @@ final class AuditCommand extends Subcommand {
             throw new BadInputException("give either JOB with --state or --server, or [JOB] --bundle FILE [--key PEM]");
         }
         try (Connection service = where.open()) {
-            return audit(service, file, null);
+            return report(service, file.job(), AuditRun.complete(service, file, chosen(file), false, err()));
         }
     }
 
@@ -71,21 +72,20 @@ final class AuditCommand extends Subcommand {
             }
             try (var state = TemporaryFolder.create(_ -> {});
                     var service = Connection.local(state.path())) {
-                bundle.restore(export, service);
-                // A bundle knows nothing of the other shards, so its audit is never one of the whole job.
-                List<Integer> released =
-                        export.releases().keySet().stream().sorted().toList();
-                return audit(service, file != null ? file : new JobFile(export.job(), null), released);
+                JobFile asked = file != null ? file : new JobFile(export.job(), null);
+                return report(
+                        service,
+                        asked.job(),
+                        new BundleAudit(bundle, export, service, err()).complete(asked, chosen(asked)));
             }
         }
     }
 
-    /** {@code bundled} is null unless the releases come from a bundle. */
-    private int audit(Connection service, JobFile file, @Nullable List<Integer> bundled)
-            throws IOException, InterruptedException {
-        Job asked = file.job();
-        List<Integer> shards = scope.given() ? scope.orAll(asked) : bundled;
-        AuditRun audit = AuditRun.complete(service, file, shards, bundled != null, err());
+    private @Nullable List<Integer> chosen(JobFile file) {
+        return scope.given() ? scope.orAll(file.job()) : null;
+    }
+
+    private int report(Connection service, Job asked, AuditRun audit) throws IOException, InterruptedException {
         Job job = audit.job();
         JobStatus status = audit.ended().status();
         var coverage = new AuditCoverage(

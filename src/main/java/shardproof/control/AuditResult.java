@@ -4,17 +4,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.JobStatus;
 import shardproof.api.Request;
 import shardproof.api.ShardStatus;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
+import shardproof.control.release.MapEdits;
 import shardproof.control.service.ShardViews;
 import shardproof.ledger.JobState;
+import shardproof.reconcile.Verdict;
 import shardproof.rules.AuditRule;
 import shardproof.rules.Decision;
-import shardproof.rules.PermitRule;
 import shardproof.rules.ShardState;
 import shardproof.rules.Trail;
 
@@ -25,12 +28,17 @@ final class AuditResult {
     private final JobState runner;
     private final JobState kept;
 
+    /** Whether the audit has neither compared a shard nor met a fault, and so may not have looked at the sources yet. */
+    private final boolean stopped;
+
     AuditResult(Views views, AuditName audit) {
         this.views = views;
         this.audit = audit;
         List<JobState> jobs = views.ledger().states();
         runner = audit.runnerAmong(jobs);
         kept = runner.keptAmong(jobs);
+        stopped = runner.faults().isEmpty()
+                && runner.trails().shards().values().stream().noneMatch(trail -> trail.auditedRun() >= audit.run());
     }
 
     /** The shards that are not accounted for follow those that were asked for, so that no caller can miss them. */
@@ -40,9 +48,15 @@ final class AuditResult {
                 new Request.Status(runner.job().name(), null, asked, request.offenders(), request.maxOffenders()),
                 runner);
         var run = new AuditRule.Run(audit.run(), ending(), runner.doubt());
+        SortedMap<Integer, Refusal> gaps = audit.shardCount() == 0 || asked.isEmpty()
+                ? new TreeMap<>()
+                : MapEdits.uncovered(kept, views.evidence());
         List<ShardStatus> shards = new ArrayList<>();
         for (ShardStatus shard : recorded.shards()) {
-            Refusal refusal = refusal(run, shard.shard());
+            Refusal own = refusal(run, shard.shard());
+            Refusal gap = gaps.remove(shard.shard());
+            // A loss that the audit has found says more.
+            Refusal refusal = gap == null || (own == null && shard.verdict() == Verdict.MISMATCH) ? own : gap;
             // A copy lists no released source, so only the kept job knows what is left of it.
             shards.add((refusal == null ? shard : shard.refused(refusal)).withReleasesOf(inKeptJob(shard.shard())));
         }
@@ -50,22 +64,10 @@ final class AuditResult {
         for (int shard = 0; shard < audit.shardCount() && !asked.isEmpty(); shard++) {
             Refusal refusal = shown.contains(shard) ? null : unaccounted(shard);
             if (refusal != null) {
-                shards.add(inKeptJob(shard).refused(refusal));
+                gaps.putIfAbsent(shard, refusal);
             }
         }
-        if (audit.shardCount() > 0 && !asked.isEmpty()) {
-            // A job that gave way to a bundle's has permits of shards that it never had.
-            int certified = kept.permits().stream()
-                    .mapToInt(permit -> permit.shard() + 1)
-                    .max()
-                    .orElse(0);
-            for (int shard = Math.max(audit.shardCount(), kept.job().shardCount()); shard < certified; shard++) {
-                Refusal refusal = new PermitRule(shard, keptState(shard), kept.permits()).dropped(kept.job());
-                if (refusal != null) {
-                    shards.add(inKeptJob(shard).refused(refusal));
-                }
-            }
-        }
+        gaps.forEach((shard, refusal) -> shards.add(inKeptJob(shard).refused(refusal)));
         return recorded.with(audit.toString(), shards);
     }
 
@@ -99,13 +101,21 @@ final class AuditResult {
         if (gone == null && listed != null) {
             List<Trail> trails =
                     List.of(kept.trails().of(shard), runner.trails().of(shard));
-            return AuditRule.replaced(keptState(shard), trails, listed.sourceFiles());
+            return unlessStopped(AuditRule.replaced(keptState(shard), trails, listed.sourceFiles()));
+        }
+        if (listed == null && !restored && stopped) {
+            return unlessStopped(gone);
         }
         // The job's own archive has been held against the rows of a certified source.
         Decision last = keptState(shard).decision();
         return gone != null && !runner.temporary() && last != null && last.code() == Code.UNACCOUNTED
                 ? new Refusal(Code.UNACCOUNTED, Objects.requireNonNull(last.reason()))
                 : gone;
+    }
+
+    /** A source that the audit has not looked at stops it from passing, but is not called lost. */
+    private @Nullable Refusal unlessStopped(@Nullable Refusal unproved) {
+        return unproved != null && stopped ? new Refusal(Code.TRY_AGAIN, ending()) : unproved;
     }
 
     /** Null unless this audit has listed the shard's source. An earlier listing may be from before a deletion. */

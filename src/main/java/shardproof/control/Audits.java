@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import shardproof.api.Caller;
 import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.common.BadInputException;
@@ -57,7 +58,7 @@ final class Audits {
         this.intake = intake;
     }
 
-    CompletableFuture<Reply.Auditing> start(String caller, Request.Audit request) {
+    CompletableFuture<Reply.Auditing> start(Caller caller, Request.Audit request) {
         JobState kept = Views.require(ledger, request.job().name());
         List<Integer> shards = auditedShards(kept, request.shards());
         if (request.detached() || Placing.of(kept.job()).equals(Placing.of(request.job()))) {
@@ -71,7 +72,7 @@ final class Audits {
     }
 
     private CompletableFuture<Reply.Auditing> start(
-            String caller, Request.Audit request, JobState kept, List<Integer> shards, List<Placing.Move> toKept) {
+            Caller caller, Request.Audit request, JobState kept, List<Integer> shards, List<Placing.Move> toKept) {
         boolean own = !request.detached() && AuditRule.answers(kept.job(), request.job(), toKept);
         if (!own) {
             requireRelease(kept);
@@ -80,14 +81,16 @@ final class Audits {
         int accountFor = request.shards() != null
                 ? 0
                 : Math.max(kept.job().shardCount(), request.job().shardCount());
-        Command.Stamp stamp = environment.stamp(caller);
+        Command.Stamp stamp = environment.stamp(caller.name());
         return (own ? Futures.done() : requireReleasedTerms(kept, request, shards))
                 .thenCompose(agreed -> coldObjects(job))
                 .thenCompose(obstacle -> obstacle != null
                         ? CompletableFuture.completedFuture(new Reply.Auditing(job, shards, null, obstacle, own))
                         : (own ? restoreMap(request) : keepCopy(kept, job, request.map(), stamp))
-                                .thenCompose(ready -> intake.append(
-                                        new Command.Audit(job.name(), new Run(shards, true, false, stamp))))
+                                .thenCompose(ready -> intake.appendFor(
+                                        caller,
+                                        new Command.Audit(job.name(), new Run(shards, true, false, stamp)),
+                                        null))
                                 .thenApply(run -> {
                                     var name = AuditName.of(ledger.state(job.name()), job, run, accountFor);
                                     return new Reply.Auditing(job.withName(name.toString()), shards, run, null, own);

@@ -14,6 +14,7 @@ import shardproof.common.BadInputException;
 import shardproof.common.Code;
 import shardproof.common.Json;
 import shardproof.common.Refusal;
+import shardproof.control.release.MapEdits;
 import shardproof.control.release.Statements;
 import shardproof.control.schedule.Scheduler;
 import shardproof.control.service.JobExport;
@@ -96,9 +97,9 @@ final class Coordinator implements Service {
             case Request.Read<?> request -> read(() -> views().read(request));
             case Request.Export request -> read(() -> export(request.name()));
             case Request.Context request -> read(() -> context(request.name()));
-            case Request.Verify request -> change(caller, () -> verify(caller.name(), request, name));
-            case Request.Audit request -> change(caller, () -> audit(caller.name(), request));
-            case Request.Import request -> change(caller, () -> intake.restore(caller.name(), request.secret(), name));
+            case Request.Verify request -> change(caller, () -> verify(caller, request, name));
+            case Request.Audit request -> change(caller, () -> audit(caller, request));
+            case Request.Import request -> change(caller, () -> intake.restore(caller, request.secret(), name));
             case Request.ImportNode request -> read(() -> intake.keepEvidence(request.bytes()));
             case Request.Forget request ->
                 change(
@@ -136,7 +137,7 @@ final class Coordinator implements Service {
                 .thenRun(() -> {});
     }
 
-    private CompletableFuture<Reply.Started> verify(String caller, Request.Verify request, @Nullable String name) {
+    private CompletableFuture<Reply.Started> verify(Caller caller, Request.Verify request, @Nullable String name) {
         return intake.submit(caller, request, name).thenApply(run -> {
             if (ledger.find(request.job().name()) != null) {
                 drivers.current(request.job().name()).resume();
@@ -145,7 +146,7 @@ final class Coordinator implements Service {
         });
     }
 
-    private CompletableFuture<Reply.Auditing> audit(String caller, Request.Audit request) {
+    private CompletableFuture<Reply.Auditing> audit(Caller caller, Request.Audit request) {
         return audits.start(caller, request).thenApply(audit -> {
             if (audit.run() != null) {
                 drivers.current(audits.runner(audit.job().name())).resume();
@@ -206,8 +207,11 @@ final class Coordinator implements Service {
     private Reply.Content export(String job) {
         JobState state = Views.require(ledger, job);
         String map = state.job().mapSha256();
-        return new Reply.Content(Json.bytes(
-                JobExport.of(state, map == null ? null : views().nodeIfKept(map), Statements.signingKey(ledger))));
+        return new Reply.Content(Json.bytes(JobExport.of(
+                state,
+                map == null ? null : views().nodeIfKept(map),
+                Statements.signingKey(ledger),
+                MapEdits.uncovered(state, evidence))));
     }
 
     private Reply.Context context(String job) {

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import shardproof.api.Caller;
 import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.UnavailableException;
@@ -45,14 +46,14 @@ record Intake(
     }
 
     /** Records the job, and returns the number of its run. */
-    CompletableFuture<Long> submit(String caller, Request.Verify request, @Nullable String name) {
+    CompletableFuture<Long> submit(Caller caller, Request.Verify request, @Nullable String name) {
         Outcome earlier = ledger.answerTo(name);
         if (earlier != null) {
             return CompletableFuture.completedFuture(earlier.number());
         }
         Job job = request.job();
         Views.requireShards(job, request.shards());
-        Run run = new Run(request.shards(), request.afresh(), request.release(), environment.stamp(caller));
+        Run run = new Run(request.shards(), request.afresh(), request.release(), environment.stamp(caller.name()));
         JobState kept = ledger.find(job.name());
         if (kept != null && kept.temporary()) {
             throw new BadInputException("the name " + job.name() + " is in use by an audit");
@@ -64,7 +65,8 @@ record Intake(
                         .thenCompose(moves -> {
                             String hashKey = Base64.getEncoder()
                                     .encodeToString(environment.randomBytes(RowScanner.HASH_KEY_BYTES));
-                            return append(
+                            return appendFor(
+                                    caller,
                                     new Command.Submit(
                                             new JobContext(environment.randomId(), job, hashKey), run, moves),
                                     name);
@@ -85,7 +87,7 @@ record Intake(
     }
 
     /** The export's own id is not used: an id names a folder of the work store that will be emptied. */
-    CompletableFuture<Reply.Imported> restore(String caller, byte[] secret, @Nullable String name) {
+    CompletableFuture<Reply.Imported> restore(Caller caller, byte[] secret, @Nullable String name) {
         return offLoop(() -> verified(secret)).thenCompose(export -> {
             Job job = export.job();
             JobState before = ledger.find(job.name());
@@ -95,8 +97,14 @@ record Intake(
                     export.context().hashKey(),
                     export.context().slots());
             return admit(job, export.map())
-                    .thenCompose(admitted -> append(
-                            new Command.Restore(context, export.releases(), false, environment.stamp(caller)), name))
+                    .thenCompose(admitted -> appendFor(
+                            caller,
+                            new Command.Restore(
+                                    context,
+                                    export.knowing(ledger.find(job.name())).releases(),
+                                    false,
+                                    environment.stamp(caller.name())),
+                            name))
                     .thenCompose(restored -> removals()
                             .sweep(job.name(), before != null && !before.runs().isEmpty()))
                     .thenApply(done -> new Reply.Imported(
@@ -134,6 +142,12 @@ record Intake(
 
     CompletableFuture<Long> append(Command command) {
         return append(command, null);
+    }
+
+    /** Storing a map can take long, and what a caller has given up meanwhile is not recorded. */
+    CompletableFuture<Long> appendFor(Caller caller, Command command, @Nullable String name) {
+        caller.requireWaiting();
+        return append(command, name);
     }
 
     /** Commits the command unless a request of that {@code name} has taken effect, and returns its number. */

@@ -14,6 +14,7 @@ final class RuleChange {
     private final int countBefore;
     private final int countAfter;
     private final BitSet losing = new BitSet();
+    private final BitSet unplacing = new BitSet();
     private final BitSet gaining = new BitSet();
 
     RuleChange(ColumnType type, int countBefore, int countAfter) {
@@ -23,6 +24,21 @@ final class RuleChange {
     }
 
     ShardRule.Moves between(byte @Nullable [] before, byte @Nullable [] after) {
+        follow(before, after);
+        // An archive row that the rule cannot place could be any shard's.
+        if (!unplacing.isEmpty()) {
+            gaining.set(0, countAfter);
+        }
+        return new ShardRule.Moves(toSet(losing), toSet(gaining));
+    }
+
+    ShardRule.Fates fates(byte @Nullable [] before, byte @Nullable [] after) {
+        follow(before, after);
+        losing.or(unplacing);
+        return new ShardRule.Fates(toSet(losing), toSet(unplacing), toSet(gaining));
+    }
+
+    private void follow(byte @Nullable [] before, byte @Nullable [] after) {
         if (before != null && after != null) {
             compare(new MapCursor(before, type, countBefore), new MapCursor(after, type, countAfter));
         } else if (before != null) {
@@ -32,7 +48,7 @@ final class RuleChange {
             }
         } else if (after != null) {
             // The modulus placed every value, and no map does.
-            unplaceSomeValue();
+            unplacing.set(0, countBefore);
             ShardRule modulo = new ShardRule.Modulo(countBefore);
             for (var entry = new MapCursor(after, type, countAfter); entry.advance(); ) {
                 note(modulo.shardOf(entry.value, 0, entry.length), entry.shard);
@@ -41,7 +57,6 @@ final class RuleChange {
             losing.set(0, countBefore);
             gaining.set(0, countAfter);
         }
-        return new ShardRule.Moves(toSet(losing), toSet(gaining));
     }
 
     private void compare(MapCursor before, MapCursor after) {
@@ -58,16 +73,11 @@ final class RuleChange {
         if (from != to) {
             losing.set(from);
             if (to == ShardRule.UNPLACED) {
-                unplaceSomeValue();
+                unplacing.set(from);
             } else {
                 gaining.set(to);
             }
         }
-    }
-
-    /** An archive row that the rule cannot place could be any shard's. */
-    private void unplaceSomeValue() {
-        gaining.set(0, countAfter);
     }
 
     private static Set<Integer> toSet(BitSet shards) {

@@ -48,6 +48,23 @@ public sealed interface ShardRule permits ShardRule.Modulo, MapRule {
      */
     record Moves(Set<Integer> losing, Set<Integer> gaining) {}
 
+    /** The same edit as {@link #moves} takes, seen from the rows that lay in the earlier shards. */
+    static Fates fates(
+            ColumnType type, byte @Nullable [] mapBefore, int countBefore, byte @Nullable [] mapAfter, int countAfter) {
+        return new RuleChange(type, countBefore, countAfter).fates(mapBefore, mapAfter);
+    }
+
+    /**
+     * Where an edit of the rule takes values.
+     *
+     * @param losing the shards that had a value which now goes to another shard, or to none
+     * @param unplacing those of them that may have had a value which now goes to none
+     * @param receiving the shards that get a value which was another shard's
+     */
+    record Fates(Set<Integer> losing, Set<Integer> unplacing, Set<Integer> receiving) {
+        public static final Fates NONE = new Fates(Set.of(), Set.of(), Set.of());
+    }
+
     /** The floor modulus of an int, or of a uuid read as an unsigned number. */
     record Modulo(int shardCount) implements ShardRule {
         @Override

@@ -152,14 +152,17 @@ public record JobState(
     /** The shards that an audit of the whole job reports: the released ones, or if there are none, the certified ones. */
     public List<Integer> auditedShards() {
         Set<Integer> released = lastReleases().keySet();
-        return !released.isEmpty()
-                ? List.copyOf(released)
-                : permits.stream()
-                        .map(Permit::shard)
-                        .filter(shard -> shard < job().shardCount())
-                        .distinct()
-                        .sorted()
-                        .toList();
+        return !released.isEmpty() ? List.copyOf(released) : certifiedShards();
+    }
+
+    /** Those of the job's present shards that have a permit. */
+    public List<Integer> certifiedShards() {
+        return permits.stream()
+                .map(Permit::shard)
+                .filter(shard -> shard < job().shardCount())
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     public PermitRule permitRule(int shard) {
@@ -168,10 +171,12 @@ public record JobState(
 
     /** The rows of a certified source that is gone without a release, if the archive can be held against them. */
     public @Nullable Digest deletedRows(int shard) {
-        return permits.isEmpty()
-                ? null
-                : permitRule(shard)
-                        .deletedRows(Terms.of(job(), context.slots()).withFormerMeanings(context.formerMeanings()));
+        return permits.isEmpty() ? null : permitRule(shard).deletedRows(terms());
+    }
+
+    /** Those under which the job reads rows now. */
+    public Terms terms() {
+        return Terms.of(job(), context.slots()).withFormerMeanings(context.formerMeanings());
     }
 
     /** Whether the shard may have had a release that the ledger has lost. A source file alone does not rule that out. */

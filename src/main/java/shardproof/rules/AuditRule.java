@@ -73,8 +73,8 @@ public final class AuditRule {
         if (listedFiles == null) {
             return unaccounted("the audit could not list its source, which may be gone");
         }
-        // Only a VERIFIED lets files be deleted. Before that, an export may well be made again in fewer files.
-        return listedFiles == 0 || (hadRows(state) && listedFiles < trail.mostFiles(state))
+        // Only the files of a VERIFIED may be deleted, and whether some of those are gone is for replaced() to tell.
+        return listedFiles == 0
                 ? unaccounted("files of its source are gone. If they were released, the ledger has been rolled back, so"
                         + " restore a newer bundle. Otherwise verify the shard")
                 : null;

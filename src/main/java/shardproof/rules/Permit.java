@@ -3,6 +3,7 @@ package shardproof.rules;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import shardproof.job.Job;
 import shardproof.reconcile.Digest;
 
 /**
@@ -40,6 +41,16 @@ public record Permit(
                 && terms.key().equals(other.key())
                 && Objects.equals(terms.range(), other.range())
                 && Objects.equals(terms.placing(), other.placing());
+    }
+
+    /** Whether a job that hashes rows as {@code today} says would find its digest in an archive with just those rows. */
+    public boolean isAuditedBy(Job job, Terms today) {
+        return !formerHashKey && terms.hashesAs(today) && EditRule.difference(asRelease(""), job) == null;
+    }
+
+    /** Stands in for a release where an audit needs one. It permits nothing, and is never signed. */
+    public Release asRelease(String receipt) {
+        return new Release(basis, certificate, receipt, terms, Release.Origin.UNSIGNED);
     }
 
     /** Whether it came after a release of these rows, and has others too. */

@@ -7,7 +7,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
-import shardproof.job.Job;
 import shardproof.reconcile.Digest;
 import shardproof.reconcile.Verdict;
 
@@ -18,6 +17,12 @@ import shardproof.reconcile.Verdict;
  * @param permits all of the job's
  */
 public record PermitRule(int shard, ShardState state, List<Permit> permits) {
+    /** For a shard without a release, whose certified rows the audit of a bundle has not found. */
+    public static final Refusal UNSEEN_IN_BUNDLE = new Refusal(
+            Code.UNACCOUNTED,
+            "the shard was certified for deletion and has no release in this bundle, and the archive could not be shown to"
+                    + " hold exactly those rows. If it has been verified or released since, audit a newer bundle");
+
     /** The rows that were last certified after a release of {@code released}; null if only those were. */
     public @Nullable Digest certifiedSince(Digest released) {
         if (state.verified() != null && released.equals(state.verified().rows())) {
@@ -29,7 +34,7 @@ public record PermitRule(int shard, ShardState state, List<Permit> permits) {
         return Streams.findLast(Stream.concat(bundled(released), recorded)).orElse(null);
     }
 
-    /** A release from a bundle, with any rows that were certified here after it. Only their count can tell. */
+    /** A release from a bundle, with any rows that were certified here after it. Entries of format 5 replay this. */
     public Release restored(Release release) {
         return Streams.findLast(own())
                 .filter(last -> !ReleaseOrder.isOlder(last.certificate(), release))
@@ -37,6 +42,50 @@ public record PermitRule(int shard, ShardState state, List<Permit> permits) {
                 .filter(rows -> rows.count() > release.source().rows().count())
                 .map(release::withCertifiedSince)
                 .orElse(release);
+    }
+
+    /**
+     * The same, as it is worked out before the restore is committed. A release takes a certificate's place only if its own
+     * ledger had that one, and then reached a later verdict. More rows than it has, or as many but others, cannot all be
+     * among the released ones.
+     *
+     * @param oneHashKey whether the bundle has this job's hash key, and so a part of its history
+     */
+    public Release beforeRestore(Release release, boolean oneHashKey) {
+        Permit last = Streams.findLast(own()).orElse(null);
+        if (last == null) {
+            return release;
+        }
+        boolean related = oneHashKey && !last.formerHashKey();
+        if (related && ReleaseOrder.precedes(last.certificate(), release.certificate())) {
+            return release;
+        }
+        Digest released = release.source().rows();
+        Digest rows = last.basis().source().rows();
+        boolean comparable = related && release.terms() != null && last.isComparableUnder(release.terms());
+        return rows.count() > released.count()
+                        || (comparable && rows.count() == released.count() && !rows.equals(released))
+                ? release.withCertifiedSince(rows)
+                : release;
+    }
+
+    /**
+     * What a bundle has to know of a shard that was certified and has no release; null for any other shard. A VERIFIED
+     * takes the place of the certificates before it.
+     *
+     * @param verified the terms of the shard's last verdict if that was VERIFIED and they are known, and else null
+     */
+    public @Nullable Permit unreleased(@Nullable Terms verified) {
+        Permit last = state.release() != null ? null : Streams.findLast(own()).orElse(null);
+        if (last != null && verified != null) {
+            Decision decision = Objects.requireNonNull(state.decision());
+            last = new Permit(
+                    shard,
+                    Objects.requireNonNull(decision.basis()),
+                    Objects.requireNonNull(decision.statement()),
+                    verified);
+        }
+        return last == null || last.basis().source().rows().count() == 0 ? null : last;
     }
 
     /**
@@ -85,22 +134,6 @@ public record PermitRule(int shard, ShardState state, List<Permit> permits) {
                                 + " certified for deletion: it has " + archived.count() + ", and they were "
                                 + certified.count() + ". Keep every row, and put back any file that was removed or"
                                 + " has changed");
-    }
-
-    /**
-     * Why an audit of all shards may not pass over this one, which the job no longer has; null if it may. Under the rule
-     * modulo its rows belong to other shards now, but a map may give them none.
-     */
-    public @Nullable Refusal dropped(Job job) {
-        return job.mapSha256() != null
-                        && own().anyMatch(
-                                        permit -> permit.basis().source().rows().count() > 0)
-                ? new Refusal(
-                        Code.UNACCOUNTED,
-                        "the shard was certified for deletion, and has left the job without a release, so no audit covers"
-                                + " its rows. Give the job this shard again, and verify and release it. If its rows now"
-                                + " belong to other shards, audit those with --shards")
-                : null;
     }
 
     /**

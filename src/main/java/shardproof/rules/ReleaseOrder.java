@@ -102,10 +102,23 @@ public final class ReleaseOrder {
     /** Whether a certificate's verdict is known to be from before a release, which then takes its place. */
     static boolean isOlder(String certificate, Release release) {
         try {
-            return Instant.parse(Certificate.parse(certificate).verifiedAt()).isBefore(releasedAt(release));
+            return verifiedAt(certificate).isBefore(releasedAt(release));
         } catch (BadEvidenceException | DateTimeParseException e) {
             return false;
         }
+    }
+
+    /** Whether one certificate's verdict is known to be from before another's. */
+    static boolean precedes(String certificate, String other) {
+        try {
+            return verifiedAt(certificate).isBefore(verifiedAt(other));
+        } catch (BadEvidenceException | DateTimeParseException e) {
+            return false;
+        }
+    }
+
+    private static Instant verifiedAt(String certificate) throws BadEvidenceException {
+        return Instant.parse(Certificate.parse(certificate).verifiedAt());
     }
 
     private static String firstReceipt(Release release) {

@@ -87,6 +87,30 @@ class AuditCommandTest {
     }
 
     @Test
+    void aBundleHoldsTheArchiveAgainstAShardThatWasOnlyChecked() throws IOException {
+        site.onJob("verify").expect(0);
+        site.run("check", site.saveCertificate(3), "--shard", 3).expect(0);
+        saveBundle();
+        remove(site.sourceFolder(3));
+        assertThat(auditBundle().expect(0).out()).contains("3 VERIFIED", "covered 3 of");
+        compact();
+        auditBundle().expect(0);
+
+        Files.delete(Site.dataFiles(site.data().resolve("archive/workspace=3")).getFirst());
+
+        JsonNode audit = auditBundle("--json").expect(3).json();
+        assertThat(audit.at("/audit/unaccounted").toString()).isEqualTo("[3]");
+        assertThat(audit.at("/shards/3").has("releases")).isFalse();
+        auditBundle("--shards", "0-2").expect(0);
+        Path restored = root.resolve("restored");
+        restore(restored).expect(0);
+        assertThat(Result.run("audit", site.job(), "--shard", 3, "--state", restored)
+                        .expect(2)
+                        .err())
+                .contains("only 0-2");
+    }
+
+    @Test
     void aBundleIsNeitherReplacedNorOpenedByMistake() throws IOException {
         releaseAndDelete();
         site.onJob("bundle", "--out", bundle, "--passphrase-file", passphrase).expect(0);

@@ -18,11 +18,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Api;
 import shardproof.api.Caller;
 import shardproof.api.Event;
@@ -43,6 +46,7 @@ import shardproof.cluster.http.Exchange;
 import shardproof.cluster.http.NodeHealth;
 import shardproof.cluster.http.Routes;
 import shardproof.control.WatchedStore.Moment;
+import shardproof.job.JobFile;
 import shardproof.worker.Worker;
 
 /** A leader behind its HTTPS port, and a caller whose connection ends while the gate lists the source. */
@@ -160,6 +164,33 @@ class KilledCallerTest extends OnSite {
                 .withCauseInstanceOf(UnavailableException.class);
 
         assertThat(site.history(0)).map(Event::what).containsExactly("VERIFIED");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"verify", "audit", "import"})
+    void norIsOneRecordedWhoseCallerLeavesWhileItsMapIsStored(String command) throws IOException {
+        site.write("map.csv", "value,shard\n0,0\n1,1\n2,2\n3,0\n4,1\n5,2\n");
+        site.verifyAs(Site.JOB.replace("rule: modulo", "rule: map, map: map.csv"));
+        assertThat(site.release(0, null).refusal()).isNull();
+        JobFile file = JobFile.load(site.path("job.yaml"));
+        Request<?> request = switch (command) {
+            case "verify" -> new Request.Verify(file.job(), file.map(), List.of(1), false, true);
+            case "audit" -> new Request.Audit(file.job(), file.map(), null, false);
+            default -> new Request.Import(site.call(new Request.Export("notes")).bytes());
+        };
+        long runs = site.status().finishedRun();
+        var left = new AtomicBoolean();
+        for (Moment moment : List.of(Moment.BEFORE_EVIDENCE_READ, Moment.AFTER_WRITE)) {
+            site.store.always(moment, file.job().mapSha256(), () -> left.set(true));
+        }
+
+        assertThat(control.handle(new Caller("leaving", left::get), request))
+                .failsWithin(Duration.ofMinutes(1))
+                .withThrowableOfType(ExecutionException.class)
+                .withCauseInstanceOf(UnavailableException.class);
+
+        assertThat(verdicts(site.status())).containsOnly(VERIFIED);
+        assertThat(site.verify().finishedRun()).isEqualTo(runs + 1);
     }
 
     private Request.Check check(boolean release) {

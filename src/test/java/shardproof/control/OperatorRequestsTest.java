@@ -144,7 +144,7 @@ class OperatorRequestsTest extends OnSite {
                 copy -> release(copy).remove("basis"),
                 copy -> copy.withObjectProperty("context").put("hashKey", "AAAA"),
                 copy -> copy.remove("context"),
-                copy -> copy.put("version", 4));
+                copy -> copy.put("version", 5));
         for (Consumer<ObjectNode> edit : edits) {
             ObjectNode copy = export.deepCopy();
             edit.accept(copy);

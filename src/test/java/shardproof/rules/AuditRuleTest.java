@@ -82,7 +82,8 @@ class AuditRuleTest {
     @Test
     void aSourceThatWasVerifiedMayHaveLostNoFile() {
         assertThat(isNamed(pending().withVerified("root", ROWS), 2L)).isFalse();
-        assertThat(isNamed(pending().withVerified("root", ROWS), 1L)).isTrue();
+        assertThat(AuditRule.replaced(pending().withVerified("root", ROWS), List.of(Trail.NONE), new Digest(1, 1, 1)))
+                .isNotNull();
         assertThat(isNamed(NEW.withVerified("root", ROWS), 0L)).isTrue();
         assertThat(isNamed(NEW.withVerified("root", null), 0L)).isTrue();
         assertThat(isNamed(NEW.withVerified("root", Digest.EMPTY), 0L)).isFalse();

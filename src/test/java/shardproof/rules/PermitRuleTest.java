@@ -2,6 +2,7 @@ package shardproof.rules;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.reconcile.Verdict.MISMATCH;
+import static shardproof.reconcile.Verdict.VERIFIED;
 import static shardproof.rules.Samples.FILES;
 import static shardproof.rules.Samples.JOB;
 import static shardproof.rules.Samples.OTHER_FILES;
@@ -11,7 +12,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
-import shardproof.job.Job;
 import shardproof.reconcile.Digest;
 
 class PermitRuleTest {
@@ -105,13 +105,46 @@ class PermitRuleTest {
     }
 
     @Test
-    void onlyAMapCanDropACertifiedShardsRows() {
-        Job mapped = Samples.mapped("a");
+    void aBundleKnowsTheLastVerdictOfAShardThatWasOnlyCertified() {
+        Terms later = Samples.terms(Samples.years("1", null));
+        ShardState verified = Samples.decided(VERIFIED);
+        Digest fewer = new Digest(1, 1, 1);
 
-        assertThat(rule(0, Samples.pending()).dropped(mapped).code()).isEqualTo(Code.UNACCOUNTED);
-        assertThat(rule(0, Samples.pending()).dropped(JOB)).isNull();
-        assertThat(rule(1, Samples.pending()).dropped(mapped)).isNull();
-        assertThat(after(Samples.pending(), null, Digest.EMPTY).dropped(mapped)).isNull();
+        assertThat(rule(0, verified).unreleased(null)).isEqualTo(PERMITS.getFirst());
+        assertThat(after(verified, null, fewer).unreleased(later))
+                .isEqualTo(new Permit(0, Samples.basis(ROWS), "statement", later));
+        assertThat(rule(1, verified).unreleased(later)).isNull();
+        assertThat(rule(0, Samples.released(Samples.release(JOB))).unreleased(null))
+                .isNull();
+        assertThat(after(verified, null, Digest.EMPTY).unreleased(null)).isNull();
+    }
+
+    @Test
+    void itsDigestServesOnlyAJobThatHashesItsRowsAlike() {
+        Permit permit = PERMITS.getFirst();
+        Terms terms = Samples.terms(JOB);
+
+        assertThat(permit.isAuditedBy(JOB, terms)).isTrue();
+        assertThat(permit.underFormerHashKey().isAuditedBy(JOB, terms)).isFalse();
+        assertThat(permit.isAuditedBy(JOB, terms.withFormerMeanings(true))).isFalse();
+        assertThat(permit.isAuditedBy(Samples.years("1", null), terms)).isFalse();
+        assertThat(permit.asRelease("receipt").isSigned()).isFalse();
+    }
+
+    @Test
+    void underOneHashKeyAsManyOtherRowsShowTooAfterARestore() {
+        Release asMany = Samples.release(JOB, new Digest(6, 0, 0), "receipt");
+        PermitRule rule = rule(0, Samples.pending());
+
+        assertThat(rule.beforeRestore(asMany, true).certifiedSince()).isEqualTo(ROWS);
+        assertThat(rule.beforeRestore(asMany, false)).isEqualTo(asMany);
+        assertThat(rule(1, Samples.pending()).beforeRestore(asMany, true)).isEqualTo(asMany);
+        assertThat(List.of(
+                        Samples.release(JOB),
+                        Samples.release(JOB, new Digest(7, 0, 0), "receipt"),
+                        asMany.withTerms(Samples.terms(Samples.years("1", null))),
+                        new Release(asMany.basis(), "statement", "receipt", null, null)))
+                .allMatch(release -> rule.beforeRestore(release, true).equals(release));
     }
 
     @Test

@@ -100,6 +100,22 @@ class ReleaseOrderTest {
         }
     }
 
+    @Test
+    void butOnlyALedgerThatHadTheCheckCanHaveReplacedIt() throws BadEvidenceException {
+        Release restored = release("here", 2, FEW, false);
+        PermitRule earlier = afterCheck(release("here", 1, MORE, false));
+        var inherited = new PermitRule(
+                0, Samples.pending(), List.of(earlier.permits().getFirst().underFormerHashKey()));
+        PermitRule later = afterCheck(release("here", 2, MORE, false));
+
+        assertThat(earlier.beforeRestore(restored, true)).isEqualTo(restored);
+        assertThat(List.of(
+                        earlier.beforeRestore(restored, false),
+                        inherited.beforeRestore(restored, true),
+                        later.beforeRestore(restored, true)))
+                .containsOnly(restored.withCertifiedSince(MORE));
+    }
+
     private static PermitRule afterCheck(Release checked) {
         var permit = new Permit(0, checked.basis(), checked.certificate(), Samples.terms(Samples.JOB));
         return new PermitRule(0, Samples.pending(), List.of(permit));

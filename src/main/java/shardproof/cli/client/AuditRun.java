@@ -11,6 +11,7 @@ import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.ShardStatus;
 import shardproof.api.UnavailableException;
+import shardproof.common.Code;
 import shardproof.job.Job;
 import shardproof.job.JobFile;
 import shardproof.job.ShardSet;
@@ -58,11 +59,16 @@ public record AuditRun(Job job, boolean recorded, RunWatcher.Ended ended) {
         RunWatcher.Ended second = once(service, asKept, again, true, err).ended;
         Map<Integer, ShardStatus> answers = Maps.uniqueIndex(second.status().shards(), ShardStatus::shard);
         List<ShardStatus> merged = status.shards().stream()
-                .map(shard -> answers.getOrDefault(shard.shard(), shard))
+                .map(shard -> merge(shard, answers.getOrDefault(shard.shard(), shard)))
                 .toList();
         JobStatus frame = audit.ended.early() ? second.status() : status;
         return new AuditRun(
                 audit.job, !audit.ended.early(), new RunWatcher.Ended(frame.withShards(merged), second.early()));
+    }
+
+    /** An audit of chosen shards does not look for all that may be unaccounted. */
+    private static ShardStatus merge(ShardStatus first, ShardStatus second) {
+        return first.code() == Code.UNACCOUNTED && second.verdict() == Verdict.VERIFIED ? first : second;
     }
 
     private static AuditRun once(

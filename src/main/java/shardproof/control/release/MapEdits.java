@@ -1,5 +1,6 @@
 package shardproof.control.release;
 
+import com.google.common.collect.ContiguousSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -8,14 +9,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.UnavailableException;
+import shardproof.common.BadInputException;
+import shardproof.common.Refusal;
 import shardproof.job.Job;
 import shardproof.job.ShardRule;
 import shardproof.ledger.JobState;
+import shardproof.rules.PermitCoverage;
 import shardproof.rules.Placing;
 import shardproof.workstore.EvidenceStore;
 import shardproof.workstore.LostObjectException;
@@ -74,6 +79,36 @@ public final class MapEdits {
                 ? Stream.ofNullable(move(Placing.of(asked), map, kept, null, evidence))
                         .toList()
                 : List.of();
+    }
+
+    /** Why no audit of the job covers rows that it has certified, by shard. It may read the evidence area. */
+    public static SortedMap<Integer, Refusal> uncovered(JobState kept, EvidenceStore evidence) {
+        return new PermitCoverage(kept.job(), kept.shards(), kept.permits(), then -> fates(then, kept, evidence))
+                .refusals();
+    }
+
+    private static ShardRule.Fates fates(Placing from, JobState kept, EvidenceStore evidence) {
+        // The ledger has noted any edit that moved a value. A map that has only grown is not read.
+        if (kept.lostVerdicts() == null && !kept.restored()) {
+            return ShardRule.Fates.NONE;
+        }
+        Job job = kept.job();
+        try {
+            if (from.column().equals(job.shardColumn())) {
+                return ShardRule.fates(
+                        job.typeOf(job.shardColumn()),
+                        from.mapSha256() == null ? null : evidence.get(from.mapSha256()),
+                        from.shardCount(),
+                        job.mapSha256() == null ? null : evidence.get(job.mapSha256()),
+                        job.shardCount());
+            }
+        } catch (LostObjectException | BadInputException e) {
+            // A map is lost, or was one of values of another type.
+        } catch (IOException e) {
+            throw new UnavailableException(String.valueOf(e.getMessage()));
+        }
+        Set<Integer> all = ContiguousSet.closedOpen(0, from.shardCount());
+        return new ShardRule.Fates(all, job.mapSha256() == null ? Set.of() : all, new TreeSet<>(job.shards()));
     }
 
     private static boolean sameShardColumn(Job before, Job after) {

@@ -67,6 +67,12 @@ public final class Certificates {
                 .allMatch(key -> stated.path(key).equals(expected.path(key)));
     }
 
+    /** Whether it states these columns too. */
+    static boolean statesRowsOf(Certificate certificate, Terms terms) {
+        ObjectNode expected = describe(terms, new Job.Source(null, null, null));
+        return states(certificate, terms) && certificate.terms().path("columns").equals(expected.path("columns"));
+    }
+
     private static ObjectNode describe(Terms terms, Job.Source export) {
         ObjectNode root = Json.MAPPER.createObjectNode();
         ObjectNode columns = root.putObject("columns");

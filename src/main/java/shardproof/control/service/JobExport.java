@@ -1,7 +1,10 @@
 package shardproof.control.service;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,13 +17,18 @@ import shardproof.certificate.Certificate;
 import shardproof.certificate.Envelope;
 import shardproof.certificate.Receipt;
 import shardproof.certificate.SigningKey;
+import shardproof.common.BadInputException;
 import shardproof.common.Json;
+import shardproof.common.Refusal;
 import shardproof.common.Sha256;
 import shardproof.job.Job;
 import shardproof.ledger.JobState;
 import shardproof.reconcile.Digest;
+import shardproof.rules.Permit;
 import shardproof.rules.PermitRule;
 import shardproof.rules.Release;
+import shardproof.rules.ReleaseOrder;
+import shardproof.rules.ShardState;
 import shardproof.rules.Terms;
 import shardproof.task.JobContext;
 import tools.jackson.core.JacksonException;
@@ -32,14 +40,26 @@ import tools.jackson.databind.DeserializationFeature;
  *
  * @param map the job's shard map, if it has one that is not lost
  * @param releases by shard, oldest first
+ * @param certified the shards that were certified for deletion and have no release, where the job's digests can be held
+ *     against theirs
+ * @param unaccounted why no audit covers rows that were certified, by shard
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record JobExport(int version, JobContext context, byte @Nullable [] map, Map<Integer, List<Release>> releases) {
+public record JobExport(
+        int version,
+        JobContext context,
+        byte @Nullable [] map,
+        Map<Integer, List<Release>> releases,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Permit> certified,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Refusal> unaccounted) {
     /** Format 1 has only each shard's last release, and no envelopes. */
     private static final int SIGNED = 2;
 
     /** Written only if a release has {@link Release#certifiedSince}, whose loss an earlier reader would pass. */
-    private static final int VERSION = 3;
+    private static final int LATER_ROWS = 3;
+
+    /** Likewise written only if a shard is {@link #certified} or {@link #unaccounted}. */
+    private static final int VERSION = 4;
 
     private record Header(int version) {}
 
@@ -47,10 +67,20 @@ public record JobExport(int version, JobContext context, byte @Nullable [] map, 
         Objects.requireNonNull(context.job());
         Objects.requireNonNull(context.hashKey());
         releases = ImmutableSortedMap.copyOf(Maps.transformValues(releases, List::copyOf));
+        certified = ImmutableSortedMap.copyOf(Objects.requireNonNullElse(certified, Map.of()));
+        unaccounted = ImmutableSortedMap.copyOf(Objects.requireNonNullElse(unaccounted, Map.of()));
     }
 
-    /** Gives this deployment's own releases their envelopes, so that whoever imports them need sign nothing. */
-    public static JobExport of(JobState state, byte @Nullable [] map, SigningKey key) {
+    public JobExport(int version, JobContext context, byte @Nullable [] map, Map<Integer, List<Release>> releases) {
+        this(version, context, map, releases, Map.of(), Map.of());
+    }
+
+    /**
+     * Gives this deployment's own releases their envelopes, so that whoever imports them need sign nothing.
+     *
+     * @param uncovered see {@link shardproof.rules.PermitCoverage}
+     */
+    public static JobExport of(JobState state, byte @Nullable [] map, SigningKey key, Map<Integer, Refusal> uncovered) {
         Map<Integer, List<Release>> releases = new TreeMap<>();
         state.lastReleases()
                 .keySet()
@@ -65,7 +95,20 @@ public record JobExport(int version, JobContext context, byte @Nullable [] map, 
                                                 key.sign(release.receipt()))))
                                 .map(release -> withLaterRows(release, state.permitRule(shard)))
                                 .toList()));
-        return new JobExport(versionFor(releases), state.context(), map, releases);
+        Map<Integer, Permit> certified = new TreeMap<>();
+        Map<Integer, Refusal> unaccounted = new TreeMap<>(uncovered);
+        Terms today = state.terms();
+        for (int shard : state.certifiedShards()) {
+            Permit permit =
+                    state.permitRule(shard).unreleased(isVerifiedUnder(today, state.shard(shard)) ? today : null);
+            if (permit != null && permit.isAuditedBy(state.job(), today)) {
+                certified.put(shard, permit);
+            } else if (permit != null) {
+                unaccounted.putIfAbsent(shard, PermitRule.UNSEEN_IN_BUNDLE);
+            }
+        }
+        int version = certified.isEmpty() && unaccounted.isEmpty() ? versionFor(releases) : VERSION;
+        return new JobExport(version, state.context(), map, releases, certified, unaccounted);
     }
 
     public static JobExport parse(byte[] bytes) throws BadEvidenceException {
@@ -92,13 +135,13 @@ public record JobExport(int version, JobContext context, byte @Nullable [] map, 
 
     /** The same export without its map, which is large and can travel by itself. */
     public JobExport withoutMap() {
-        return new JobExport(version, context, null, releases);
+        return with(version, null, releases);
     }
 
     /** The same export, with this map if it lacks its own and this is the one that its job names. */
     public JobExport orWithMap(byte @Nullable [] other) {
         return map == null && other != null && Sha256.hex(other).equals(job().mapSha256())
-                ? new JobExport(version, context, other, releases)
+                ? with(version, other, releases)
                 : this;
     }
 
@@ -106,7 +149,7 @@ public record JobExport(int version, JobContext context, byte @Nullable [] map, 
     public JobExport signedOnly() {
         Map<Integer, List<Release>> signed = Maps.transformValues(
                 releases, all -> all.stream().filter(Release::isSigned).toList());
-        return new JobExport(version, context, map, Maps.filterValues(signed, all -> !all.isEmpty()));
+        return with(version, map, Maps.filterValues(signed, all -> !all.isEmpty()));
     }
 
     /** The same export, with envelopes, given by shard, for the releases that lack them. */
@@ -120,7 +163,42 @@ public record JobExport(int version, JobContext context, byte @Nullable [] map, 
                                         Objects.requireNonNullElse(origins.apply(shard), Release.Origin.UNSIGNED))
                                 : release)
                         .toList()));
-        return new JobExport(versionFor(signed), context, map, signed);
+        return with(version == VERSION ? VERSION : versionFor(signed), map, signed);
+    }
+
+    /** The same export, with what the job of its name has certified beyond the releases that it lacks. */
+    public JobExport knowing(@Nullable JobState kept) {
+        if (kept == null) {
+            return this;
+        }
+        boolean oneHashKey = kept.context().hashKey().equals(context.hashKey());
+        Map<Integer, List<Release>> known = new TreeMap<>();
+        releases.forEach((shard, all) -> {
+            List<Release> marked = new ArrayList<>(all);
+            if (shard < kept.shards().size()
+                    && ReleaseOrder.twin(all.getLast(), kept.shard(shard).releases()) == null) {
+                marked.add(kept.permitRule(shard).beforeRestore(marked.removeLast(), oneHashKey));
+            }
+            known.put(shard, marked);
+        });
+        return with(version, map, known);
+    }
+
+    /**
+     * The export for a service that only audits it, where each certificate stands in for an unsigned release. No state that
+     * lasts may get this, since nothing of those shards was released.
+     */
+    public JobExport withStandIns() {
+        Map<Integer, List<Release>> all = new TreeMap<>(releases);
+        certified.forEach((shard, permit) -> {
+            try {
+                String receipt = Receipt.statementFor(permit.certificate(), null, "audit", Instant.EPOCH.toString());
+                all.putIfAbsent(shard, List.of(permit.asRelease(receipt)));
+            } catch (BadEvidenceException e) {
+                throw new BadInputException("the certificate of shard " + shard + " is malformed: " + e.getMessage());
+            }
+        });
+        return with(version, map, all);
     }
 
     /**
@@ -181,6 +259,20 @@ public record JobExport(int version, JobContext context, byte @Nullable [] map, 
                 "its terms are not those that its certificate states");
     }
 
+    private JobExport with(int format, byte @Nullable [] otherMap, Map<Integer, List<Release>> others) {
+        return new JobExport(format, context, otherMap, others, certified, unaccounted);
+    }
+
+    /** Whether the last verdict, void or not, is a VERIFIED under these columns, this key and this range. */
+    private static boolean isVerifiedUnder(Terms terms, ShardState state) {
+        String statement = state.decision() == null ? null : state.decision().statement();
+        try {
+            return statement != null && Certificates.statesRowsOf(Certificate.parse(statement), terms);
+        } catch (BadEvidenceException e) {
+            return false;
+        }
+    }
+
     /** A later release has the rows that were certified before it. */
     private static Release withLaterRows(Release release, PermitRule permits) {
         Digest rows = release.source().rows();
@@ -194,7 +286,7 @@ public record JobExport(int version, JobContext context, byte @Nullable [] map, 
     private static int versionFor(Map<Integer, List<Release>> releases) {
         return releases.values().stream().flatMap(List::stream).allMatch(release -> release.certifiedSince() == null)
                 ? SIGNED
-                : VERSION;
+                : LATER_ROWS;
     }
 
     private static void require(boolean holds, String otherwise) throws BadEvidenceException {

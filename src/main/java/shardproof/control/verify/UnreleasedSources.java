@@ -2,6 +2,7 @@ package shardproof.control.verify;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import shardproof.control.listing.ListingSnapshot;
@@ -32,6 +33,15 @@ record UnreleasedSources(Session session, JobState kept) {
                         && kept.shard(shard).verified() != null
                         && session.job.sources().get(shard).path() != null)
                 .toList();
+    }
+
+    boolean haveChangedSince(ListingSnapshot listing) {
+        JobState now = session.state();
+        return listing.sourcesListed()
+                && shards().stream()
+                        .anyMatch(shard -> !Objects.equals(
+                                now.shard(shard).sourceFiles(),
+                                listing.state().shard(shard).sourceFiles()));
     }
 
     /** A source that cannot be held against its manifest stays unproved. */

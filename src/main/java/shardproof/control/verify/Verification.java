@@ -93,6 +93,7 @@ public final class Verification {
 
     public CompletableFuture<Void> run() {
         return round(this::findReviews)
+                .thenCompose(done -> afresh ? followLateFiles() : Futures.done())
                 .thenCompose(done -> release())
                 .thenCompose(done -> catchUp())
                 // A doubt concerns only the verdicts that stand.
@@ -243,6 +244,14 @@ public final class Verification {
                     case PENDING, VOID -> true;
                 })
                 .toList();
+    }
+
+    /** A verified source may have gained a file since the audit held it against its manifest. */
+    private CompletableFuture<Void> followLateFiles() {
+        UnreleasedSources unreleased = UnreleasedSources.of(session);
+        return unreleased.haveChangedSince(Objects.requireNonNull(lastListing))
+                ? list(unreleased.shards()).thenCompose(unreleased::record)
+                : Futures.done();
     }
 
     /** Releases through the same check as any client. A request to release is withdrawn if its caller is revoked. */

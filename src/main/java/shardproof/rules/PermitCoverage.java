@@ -1,0 +1,173 @@
+package shardproof.rules;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Streams;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import shardproof.certificate.BadEvidenceException;
+import shardproof.certificate.Certificate;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
+import shardproof.job.Job;
+import shardproof.job.RangeBounds;
+import shardproof.job.ShardRule;
+import shardproof.job.ShardSet;
+import shardproof.row.Column;
+import shardproof.row.ColumnType;
+import shardproof.row.InvalidValueException;
+import shardproof.row.Values;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Finds the rows that were certified for deletion, and that an edit of the job has since taken out of its sight. A later
+ * verdict takes a certificate's place only if it was about those rows and columns too.
+ */
+public final class PermitCoverage {
+    private static final String OTHER_JOB =
+            ". Verify and release them under another job name, and audit this job with --shards";
+
+    private final Job job;
+    private final List<ShardState> shards;
+    private final ListMultimap<Integer, Permit> permits;
+    private final Function<Placing, ShardRule.Fates> findFates;
+    private final Map<Placing, ShardRule.Fates> fates = new HashMap<>();
+    private final Map<Placing, List<Integer>> unread = new HashMap<>();
+
+    /** {@code fates} tells what the job's rule does to the values of an earlier one. It is asked only where that matters. */
+    public PermitCoverage(
+            Job job, List<ShardState> shards, List<Permit> permits, Function<Placing, ShardRule.Fates> fates) {
+        this.job = job;
+        this.shards = shards;
+        this.permits = Multimaps.index(permits, Permit::shard);
+        findFates = fates;
+    }
+
+    /** Why an audit of all shards may not pass, by shard. The job need not have that shard any more. */
+    public SortedMap<Integer, Refusal> refusals() {
+        SortedMap<Integer, Refusal> found = new TreeMap<>();
+        for (Permit permit : permits.values()) {
+            String gap = permit.basis().source().rows().count() == 0 || isCarriedOn(permit) ? null : gap(permit);
+            if (gap != null) {
+                found.put(permit.shard(), new Refusal(Code.UNACCOUNTED, "the shard was certified for deletion" + gap));
+            }
+        }
+        return found;
+    }
+
+    /** Whether its source is still in place, or another verdict has had the same files or rows, and so answers for them. */
+    private boolean isCarriedOn(Permit permit) {
+        if (permit.shard() >= job.shardCount()) {
+            return false;
+        }
+        ShardState state = shards.get(permit.shard());
+        Decision.Source certified = permit.basis().source();
+        List<Permit> own = permits.get(permit.shard());
+        return certified.files().equals(state.sourceFiles())
+                || Streams.concat(
+                                state.releases().stream().map(Release::basis),
+                                own.stream().skip(own.indexOf(permit) + 1L).map(Permit::basis),
+                                Stream.ofNullable(state.verifiedBasis()))
+                        .map(Decision.Basis::source)
+                        .anyMatch(later -> later.files().equals(certified.files())
+                                || later.rows().equals(certified.rows()));
+    }
+
+    private @Nullable String gap(Permit permit) {
+        Terms then = permit.terms();
+        if (!includes(then.range())) {
+            return " with rows outside the job's present range, so no audit covers those" + OTHER_JOB;
+        }
+        for (String column : Column.names(then.columns())) {
+            if (!Column.names(job.columns()).contains(column)) {
+                return " with the column " + column
+                        + ", which the job no longer compares, so no audit covers its values" + OTHER_JOB;
+            }
+        }
+        Placing placing = Objects.requireNonNull(then.placing());
+        if (!fatesOf(placing).losing().contains(permit.shard())) {
+            return null;
+        }
+        if (permit.shard() >= job.shardCount() && fatesOf(placing).unplacing().contains(permit.shard())) {
+            return ", and has left the job without a release, so no audit covers its rows. Give the job this shard"
+                    + " again, and verify and release it. Or give all its values to other shards, and verify those";
+        }
+        List<Integer> heirs = unread.computeIfAbsent(placing, this::unreadHeirs);
+        return heirs.isEmpty()
+                ? null
+                : " under another shard rule, and its rows may now belong to the shards " + ShardSet.format(heirs)
+                        + ". Verify those on an export that has these rows";
+    }
+
+    /** The shards that have received values since, and have not been VERIFIED on a source that was to have them. */
+    private List<Integer> unreadHeirs(Placing then) {
+        return fatesOf(then).receiving().stream()
+                .filter(heir -> placingsOf(heir)
+                        .allMatch(read -> fatesOf(read).receiving().contains(heir)))
+                .toList();
+    }
+
+    /** Those under which a shard's source has been VERIFIED, as far as they are known. */
+    private Stream<Placing> placingsOf(int shard) {
+        ShardState state = shards.get(shard);
+        return Streams.concat(
+                        state.releases().stream().map(Release::placing),
+                        permits.get(shard).stream().map(permit -> permit.terms().placing()),
+                        Stream.ofNullable(state.decision()).map(last -> statedPlacing(last.statement())))
+                .filter(Objects::nonNull);
+    }
+
+    private static @Nullable Placing statedPlacing(@Nullable String certificate) {
+        try {
+            Optional<JsonNode> stated = certificate == null
+                    ? Optional.empty()
+                    : Certificate.parse(certificate).terms().optional("shards");
+            return stated.map(rule -> new Placing(
+                            rule.path("column").asString(),
+                            rule.optional("map")
+                                    .map(map -> map.asString().replace("sha256:", ""))
+                                    .orElse(null),
+                            rule.path("count").asInt()))
+                    .orElse(null);
+        } catch (BadEvidenceException e) {
+            return null;
+        }
+    }
+
+    private ShardRule.Fates fatesOf(Placing then) {
+        return then.equals(Placing.of(job)) ? ShardRule.Fates.NONE : fates.computeIfAbsent(then, findFates);
+    }
+
+    private boolean includes(Job.@Nullable Range then) {
+        Job.Range now = job.range();
+        if (now == null) {
+            return true;
+        }
+        if (then == null || !now.column().equals(then.column())) {
+            return false;
+        }
+        ColumnType type = job.typeOf(now.column());
+        return (now.from() == null || isAtMost(type, now.from(), then.from()))
+                && (now.before() == null || isAtMost(type, then.before(), now.before()));
+    }
+
+    /** False for an open bound. */
+    private static boolean isAtMost(ColumnType type, @Nullable String low, @Nullable String high) {
+        try {
+            return low != null
+                    && high != null
+                    && new RangeBounds(0, Values.parse(type, low), null).contains(Values.parse(type, high), 0);
+        } catch (InvalidValueException e) {
+            // The column had another type.
+            return false;
+        }
+    }
+}
