@@ -1,5 +1,6 @@
 package shardproof.cluster;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import java.io.Closeable;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,9 +68,14 @@ public final class ControlNode implements Closeable {
     private ControlNode() {}
 
     public static ControlNode start(Config config) throws IOException {
+        return start(config, Stores::open);
+    }
+
+    @VisibleForTesting
+    static ControlNode start(Config config, Supplier<Store> store) throws IOException {
         var node = new ControlNode();
         try {
-            node.open(config);
+            node.open(config, store);
             return node;
         } catch (IOException | RuntimeException e) {
             try (node) {
@@ -82,7 +89,7 @@ public final class ControlNode implements Closeable {
         parts.close();
     }
 
-    private void open(Config config) throws IOException {
+    private void open(Config config, Supplier<Store> stores) throws IOException {
         Credential credential = config.credential();
         String name = credential.token(Role.CONTROL).name();
         Member self = config.controls().stream()
@@ -102,7 +109,7 @@ public final class ControlNode implements Closeable {
                 .forEach(member -> peers.put(member.name(), member.log().toString()));
 
         NodeFolder folder = parts.register(NodeFolder.claim(config.folder()));
-        Store store = Stores.open();
+        Store store = stores.get();
         parts.register(store::close);
         var authenticator = new Authenticator(credential);
         String markFolder = new EvidenceStore(store, config.work()).markFolder();

@@ -1,10 +1,12 @@
 package shardproof.cluster;
 
+import com.google.common.base.Suppliers;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -15,6 +17,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Api;
 import shardproof.api.Service;
@@ -26,6 +30,8 @@ import shardproof.cluster.http.Backend;
 import shardproof.cluster.http.ControlTransport;
 import shardproof.cluster.http.NodeHealth;
 import shardproof.control.ControlService;
+import shardproof.control.session.Followers;
+import shardproof.control.session.Lookout;
 import shardproof.ledger.Command;
 import shardproof.ledger.Ledger;
 import shardproof.log.Log;
@@ -33,6 +39,7 @@ import shardproof.log.raft.replica.LeadershipListener;
 import shardproof.log.raft.replica.ReplicaHealth;
 import shardproof.log.raft.replica.ReplicatedLog;
 import shardproof.store.Store;
+import shardproof.task.Result;
 import shardproof.workstore.EvidenceStore;
 
 /**
@@ -49,9 +56,11 @@ final class NodeBackend implements LeadershipListener, Backend, Closeable {
     private final ControlNode.Config config;
     private final Store store;
     private final LoadingCache<Token, Api> leaderClients;
+    private final Lookout lookout;
+    private final Followers followers;
     volatile @Nullable ReplicatedLog replica;
     private final RevocationList revoked;
-    private final RecordedRevocations recorded;
+    final RecordedRevocations recorded;
     final RevocationNotices notices;
     private final Thread revocations =
             Thread.ofPlatform().name("revocations").daemon().unstarted(this::watchRevocations);
@@ -69,6 +78,9 @@ final class NodeBackend implements LeadershipListener, Backend, Closeable {
         this.name = name;
         this.config = config;
         this.store = store;
+        lookout = new Lookout(store);
+        followers = new RemoteFollowers(
+                this::others, Suppliers.memoize(() -> new ControlTransport(config.credential())), this::handOver);
         leaderClients = CacheBuilder.newBuilder()
                 .maximumSize(MAX_LEADER_CLIENTS)
                 .build(CacheLoader.from(caller -> ClusterClient.toLeader(
@@ -108,6 +120,15 @@ final class NodeBackend implements LeadershipListener, Backend, Closeable {
         return leaderClients.getUnchecked(caller);
     }
 
+    /** A node that does not follow remembers what it sees, but is no successor. */
+    @Override
+    public CompletableFuture<Result.Seen> look(Lookout.Question question) {
+        return lookout.look(question)
+                .thenApply(seen -> health().state() == NodeHealth.State.FOLLOWER
+                        ? seen
+                        : Lookout.failed(question.signs(), name + " follows no leader"));
+    }
+
     @Override
     public NodeHealth health() {
         ReplicatedLog running = replica;
@@ -131,15 +152,27 @@ final class NodeBackend implements LeadershipListener, Backend, Closeable {
     }
 
     /** With the addresses that the log has learnt, so that clients and this node's own relay find a replacement. */
-    private List<String> servers() {
+    private Stream<Member> members() {
         ReplicatedLog running = replica;
         Map<String, String> logs = running == null ? Map.of() : running.addresses();
         return config.controls().stream()
                 .map(given -> Member.ofLog(
                         given.name(),
-                        logs.getOrDefault(given.name(), given.log().toString())))
-                .map(Member::url)
-                .toList();
+                        logs.getOrDefault(given.name(), given.log().toString())));
+    }
+
+    private List<String> servers() {
+        return members().map(Member::url).toList();
+    }
+
+    private Map<String, URI> others() {
+        return members()
+                .filter(member -> !member.name().equals(name) && !revoked.contains(member.name()))
+                .collect(Collectors.toMap(Member::name, member -> URI.create(member.url())));
+    }
+
+    private void handOver(String successor, String cause) {
+        Optional.ofNullable(replica).ifPresent(running -> running.handOver(successor, cause));
     }
 
     private NodeHealth waiting(String detail, boolean needsRecovery) {
@@ -184,7 +217,8 @@ final class NodeBackend implements LeadershipListener, Backend, Closeable {
                     ledger,
                     held,
                     revoked,
-                    own -> ControlService.start(ledger, own, store, config.work(), config.relistEvery()));
+                    own -> ControlService.start(
+                            ledger, own, store, config.work(), config.relistEvery(), lookout, followers));
         }
     }
 

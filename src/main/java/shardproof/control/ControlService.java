@@ -14,6 +14,8 @@ import shardproof.api.Caller;
 import shardproof.api.Request;
 import shardproof.api.Service;
 import shardproof.control.session.Environment;
+import shardproof.control.session.Followers;
+import shardproof.control.session.Lookout;
 import shardproof.ledger.Ledger;
 import shardproof.log.Log;
 import shardproof.log.NotLeaderException;
@@ -28,8 +30,20 @@ public final class ControlService implements Service, AutoCloseable {
     private final Set<CompletableFuture<?>> unanswered = ConcurrentHashMap.newKeySet();
     private final Coordinator coordinator;
 
-    @SuppressWarnings("FutureReturnValueIgnored") // Ticks go on until the loop is shut down.
     ControlService(Ledger ledger, Log log, Store store, String workFolder, Duration relistEvery, boolean cluster) {
+        this(ledger, log, store, workFolder, relistEvery, cluster, new Lookout(store), Followers.NONE);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // Ticks go on until the loop is shut down.
+    private ControlService(
+            Ledger ledger,
+            Log log,
+            Store store,
+            String workFolder,
+            Duration relistEvery,
+            boolean cluster,
+            Lookout lookout,
+            Followers followers) {
         Environment environment = new Environment(
                 loop,
                 Thread::startVirtualThread,
@@ -38,7 +52,9 @@ public final class ControlService implements Service, AutoCloseable {
                 store,
                 workFolder.endsWith("/") ? workFolder : workFolder + "/",
                 Math.ceilDiv(relistEvery.toMillis(), TICK_MILLIS),
-                !cluster);
+                !cluster,
+                lookout,
+                followers);
         coordinator = new Coordinator(environment, ledger, log, cluster);
         loop.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
@@ -46,6 +62,18 @@ public final class ControlService implements Service, AutoCloseable {
     /** Starts leading. The stores of each job with a verdict are listed after {@code relistEvery}, unless it is zero. */
     public static ControlService start(Ledger ledger, Log log, Store store, String workFolder, Duration relistEvery) {
         return new ControlService(ledger, log, store, workFolder, relistEvery, true);
+    }
+
+    /** The same for one of several control nodes. */
+    public static ControlService start(
+            Ledger ledger,
+            Log log,
+            Store store,
+            String workFolder,
+            Duration relistEvery,
+            Lookout lookout,
+            Followers followers) {
+        return new ControlService(ledger, log, store, workFolder, relistEvery, true, lookout, followers);
     }
 
     @Override

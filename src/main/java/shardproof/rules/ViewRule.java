@@ -5,6 +5,7 @@ import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -144,11 +145,46 @@ public final class ViewRule {
      *
      * @param silent how many workers have not answered
      * @param suspects the workers that an earlier comparison has not believed
-     * @param seenByLeader the top folders of which the leader has ever {@linkplain #hasView had a view}
+     * @param seenByLeader the folders of which the leader has ever {@linkplain #hasView had a view}
      */
     public static boolean isQuorum(Views now, int silent, Set<String> suspects, Set<String> seenByLeader) {
         return !now.workers().isEmpty()
-                && now.asked().stream().allMatch(sign -> isQuorum(now, sign, silent, suspects, seenByLeader));
+                && !awaitsLeader(now, seenByLeader)
+                && now.asked().stream().allMatch(sign -> isQuorum(now, sign, silent, suspects));
+    }
+
+    /**
+     * Whether workers answer about a place of which the leader has lost its view. Either the fault is the leader's, or the
+     * real store is down and they all see a copy. Their number does not tell which.
+     */
+    public static boolean awaitsLeader(Views now, Set<String> seenByLeader) {
+        return now.asked().stream()
+                .anyMatch(sign -> !now.failedEveryWorker(sign) && leaderHasLost(now, sign, seenByLeader));
+    }
+
+    /**
+     * The follower for which a leader that has lost its view makes way. Most control nodes must have one, since a single
+     * follower may share the workers' wrong setting.
+     *
+     * @param followers all of them, by name
+     */
+    public static Optional<String> successor(Map<String, Seen> followers, Predicate<Seen> hasView) {
+        Set<String> seeing = Maps.filterValues(followers, hasView::test).keySet();
+        return seeing.stream().sorted().findFirst().filter(_ -> 2 * seeing.size() > followers.size() + 1);
+    }
+
+    private static boolean leaderHasLost(Views now, String sign, Set<String> seenByLeader) {
+        boolean seenItself = seenByLeader.contains(sign);
+        if (isAnswered(now.leader(), sign)) {
+            return seenItself
+                    && now.leaderIs(seen -> !hasView(seen, sign))
+                    && now.workers().values().stream()
+                            .anyMatch(seen -> seen.found().contains(sign));
+        }
+        // It may never have had the rights to every part of a folder.
+        return seenItself
+                || (!now.leaderIs(seen -> seen.denied().contains(sign))
+                        && seenByLeader.stream().anyMatch(Signs.path(sign)::startsWith));
     }
 
     /** An empty local folder may be a mount that the node lacks, but a store that answers shows what it holds. */
@@ -156,14 +192,8 @@ public final class ViewRule {
         return seen.found().contains(root) || (Stores.isRemote(root) && isAnswered(seen, root));
     }
 
-    private static boolean isQuorum(
-            Views now, String sign, int silent, Set<String> suspects, Set<String> seenByLeader) {
-        boolean leaderHasSeen = seenByLeader.stream().anyMatch(Signs.path(sign)::startsWith);
-        // Either the leader's mount has failed, or the files are gone and a worker sees an older copy.
-        boolean leaderHasLost = seenByLeader.contains(sign)
-                && now.leaderIs(seen -> !hasView(seen, sign))
-                && now.workers().values().stream().anyMatch(seen -> seen.found().contains(sign));
-        Seen leader = leaderHasLost ? null : now.leader();
+    private static boolean isQuorum(Views now, String sign, int silent, Set<String> suspects) {
+        Seen leader = now.leader();
         Map<String, Seen> answers = Maps.filterValues(now.workers(), seen -> isAnswered(seen, sign));
         boolean leaderAnswered = isAnswered(leader, sign);
         if (answers.isEmpty() || (leaderAnswered && now.leaderSeesAnything())) {
@@ -180,11 +210,11 @@ public final class ViewRule {
                 .filter(worker -> !suspects.contains(worker.getKey())
                         && !worker.getValue().found().isEmpty())
                 .count();
-        // To be denied is no sign of an outage, unless it happens to a leader that was let in before.
-        Predicate<Seen> fails = seen -> !isAnswered(seen, sign)
-                && (leaderHasSeen || credible == 0 || !seen.denied().contains(sign));
+        // To be denied is no sign of an outage.
+        Predicate<Seen> fails = seen ->
+                !isAnswered(seen, sign) && (credible == 0 || !seen.denied().contains(sign));
         long missing = silent + now.workers().values().stream().filter(fails).count();
-        if ((leader == null || fails.test(leader)) && (leaderHasSeen || missing > 0)) {
+        if ((leader == null || fails.test(leader)) && missing > 0) {
             missing++;
         }
         return missing == 0 || credible > missing || (credible == 1 && missing == 1 && leaderAnswered);

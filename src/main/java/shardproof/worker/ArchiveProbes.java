@@ -103,6 +103,12 @@ record ArchiveProbes(TaskContext context) {
         return new RefusalException(Result.Refused.of(new Refusal(code, reason)));
     }
 
+    private static RefusalException refuse(Code code, IOException cause) {
+        RefusalException refusal = refuse(code, String.valueOf(cause.getMessage()));
+        refusal.initCause(cause);
+        return refusal;
+    }
+
     interface Question<T> {
         T answer() throws IOException;
     }
@@ -114,9 +120,9 @@ record ArchiveProbes(TaskContext context) {
         } catch (WorkerFaultException | ListedButAbsentException e) {
             throw e;
         } catch (UnknownExpiryException e) {
-            throw refuse(Code.ARCHIVE_EXPIRES, String.valueOf(e.getMessage()));
+            throw refuse(Code.ARCHIVE_EXPIRES, e);
         } catch (IOException e) {
-            throw refuse(Code.STORE_UNAVAILABLE, String.valueOf(e.getMessage()));
+            throw refuse(Code.STORE_UNAVAILABLE, e);
         }
     }
 }

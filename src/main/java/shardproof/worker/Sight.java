@@ -1,5 +1,6 @@
 package shardproof.worker;
 
+import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -20,6 +21,7 @@ import shardproof.store.Store;
 import shardproof.store.StoreAccessException;
 import shardproof.store.StoredFile;
 import shardproof.store.Stores;
+import shardproof.store.UnknownExpiryException;
 import shardproof.store.WorkerFaultException;
 import shardproof.task.Result;
 import shardproof.task.Signs;
@@ -69,6 +71,14 @@ public final class Sight {
             denied.addAll(seen.denied());
         }
         return new Result.Seen(found, points, failed, denied);
+    }
+
+    /** Whether a failure shows a lack of rights, and not a store that is down or damaged. */
+    public static boolean isDenial(Exception failure) {
+        return Throwables.getCausalChain(failure).stream()
+                .anyMatch(cause -> cause instanceof UnknownExpiryException
+                        || (cause instanceof StoreAccessException access && access.code() == Code.CREDENTIALS)
+                        || (cause instanceof IOException io && Stores.isOffLimits(io)));
     }
 
     public static Result.Surveyed survey(Listing listing, Task.Survey task, Runnable afterFile) throws IOException {
@@ -151,10 +161,11 @@ public final class Sight {
             return new Result.Seen(Set.of(), Set.of(), Map.of());
         } catch (IOException e) {
             mounts.remove(sign);
-            boolean denied = Stores.isOffLimits(e)
-                    || (e instanceof StoreAccessException access && access.code() == Code.CREDENTIALS);
             return new Result.Seen(
-                    Set.of(), Set.of(), Map.of(sign, String.valueOf(e.getMessage())), denied ? Set.of(sign) : Set.of());
+                    Set.of(),
+                    Set.of(),
+                    Map.of(sign, String.valueOf(e.getMessage())),
+                    isDenial(e) ? Set.of(sign) : Set.of());
         }
     }
 

@@ -71,11 +71,25 @@ class OpenOlderCopiesTest extends OnSite {
     }
 
     @Test
-    @KnownBug("workers that share a copy go on without the leader during an outage of the real store")
     void aLateSourceFileCountsDuringALaterOutage() throws IOException {
         join(2);
         checkState(verdicts(site.verify()).get(2) == VERIFIED);
         addLateFileAndStopTheRealStore();
+
+        assertThatThrownBy(() -> site.release(2, null)).isInstanceOf(UnavailableException.class);
+    }
+
+    @Test
+    @KnownBug("control nodes that have all restarted during an outage no longer know that they saw the real store")
+    void aLateSourceFileCountsAfterARestartDuringAnOutage() throws IOException {
+        join(2);
+        checkState(verdicts(site.verify()).get(2) == VERIFIED);
+        addLateFileAndStopTheRealStore();
+        stop();
+        workers.clear();
+        polled.clear();
+        start();
+        join(2);
 
         assertThatThrownBy(() -> site.release(2, null)).isInstanceOf(UnavailableException.class);
     }

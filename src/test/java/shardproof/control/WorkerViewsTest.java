@@ -15,6 +15,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -499,13 +500,7 @@ class WorkerViewsTest extends OnSite {
 
     @Test
     void aLoneWorkerIsNotBelievedIfTheLeaderCanLookButNotList() {
-        // A look ends at a top folder's first file.
-        site.store.hides = path -> {
-            if (path.endsWith(Site.archive(4))) {
-                throw new UncheckedIOException(new IOException("Input/output error"));
-            }
-            return false;
-        };
+        failTheLeaderAt(Site.archive(4), new IOException("Input/output error"));
         join("odd", odd);
 
         JobStatus status = site.verify();
@@ -514,7 +509,80 @@ class WorkerViewsTest extends OnSite {
         assertThat(reason(status, 1)).contains("the leader can list only a part");
 
         join("second", sound);
+        assertThat(verdicts(site.verify())).containsOnly(REFUSED);
+
+        site.store.hides = _ -> false;
         assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+    }
+
+    @Test
+    void twoWorkersStandInForALeaderThatIsDeniedPartOfAFolder() {
+        failTheLeaderAt(Site.archive(4), new IOException("permission denied", new AccessDeniedException(null)));
+        join("odd", odd);
+        assertThat(verdicts(site.verify())).containsOnly(REFUSED);
+
+        join("second", sound);
+        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void workersOnACopyAreNotBelievedIfTheLeaderLosesTheStoreAfterItsLook(boolean denied) throws IOException {
+        joinMany("odd", 2, odd);
+        site.verify();
+        site.write(LATE, List.of(Row.of(1, 9)));
+        odd.hides = path -> path.endsWith(LATE);
+        beforeTask = (_, task) -> {
+            if (task instanceof Task.ListFiles) {
+                site.store.always(
+                        Moment.BEFORE_LISTING,
+                        "/source/",
+                        denied ? WorkerViewsTest::deny : WorkerViewsTest::refuseConnection);
+            }
+        };
+
+        assertThatThrownBy(() -> site.release(1, null))
+                .isInstanceOf(UnavailableException.class)
+                .hasMessageContaining("on the leader");
+    }
+
+    @Test
+    void aLeaderThatHasLostAMountInsideASourceIsAwaited() throws IOException {
+        site.write(VOLUME + ".part.crc", "");
+        odd.volumes.put(site.path(VOLUME) + "/", "disk");
+        joinMany("odd", 2, odd);
+        site.verify();
+        site.store.hides = path -> path.contains(VOLUME);
+
+        long run = site.start(false, false);
+        Site.await(() -> site.status().toString().contains("does not answer the leader"));
+
+        site.store.hides = _ -> false;
+        assertThat(verdicts(site.finish(run))).containsOnly(VERIFIED);
+    }
+
+    @Test
+    void aLeaderThatIsSlowStallsNoWorker() {
+        join("sound", sound);
+        site.verify();
+        site.store.always(Moment.BEFORE_LISTING, "/archive/", WorkerViewsTest::dawdle);
+
+        assertThat(site.release(0, null).refusal()).isNull();
+    }
+
+    @Test
+    void aSlowLeaderThatFindsTheArchiveEmptyHasTheRunRefused() throws IOException {
+        MemoryStore objects = putInputInBucket();
+        WatchedStore real = new WatchedStore(objects);
+        real.hides = path -> path.startsWith("s3://input/archive/");
+        real.always(Moment.BEFORE_LISTING, "s3://input/archive/", WorkerViewsTest::dawdle);
+        lead(new LoneLeader(site, real, "s3://work/"));
+        joinMany("odd", 2, new WatchedStore(objects));
+
+        JobStatus status = site.verify();
+
+        assertThat(verdicts(status)).containsOnly(REFUSED);
+        assertThat(reason(status, 1)).contains("older copy");
     }
 
     @Test
@@ -602,9 +670,10 @@ class WorkerViewsTest extends OnSite {
         assertThat(site.release(0, null).refusal()).isNull();
     }
 
-    @Test
-    void aLoneWorkersWordOnExpiryNeedsTheLeaders() {
-        join("odd", odd);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void theWorkersWordOnExpiryNeedsTheLeaders(int count) {
+        joinMany("odd", count, odd);
         site.verify();
         site.store.always(Moment.BEFORE_STATUS, "/archive/", () -> {
             throw new IOException("the store does not answer");
@@ -695,9 +764,9 @@ class WorkerViewsTest extends OnSite {
         site.store.hides = _ -> false;
         assertThat(site.release(1, null).refusal()).isNull();
 
-        // Once it has agreed with them, they go on without it.
+        // That it has agreed with them says nothing of what has changed since.
         site.store.always(Moment.BEFORE_LISTING, "/archive/", WorkerViewsTest::refuseConnection);
-        assertThat(site.release(0, null).refusal()).isNull();
+        assertThatThrownBy(() -> site.release(0, null)).hasMessageContaining("Connection refused");
     }
 
     @Test
@@ -794,6 +863,21 @@ class WorkerViewsTest extends OnSite {
         site.write("job.yaml", Site.JOB.replace("path: ", "path: s3://input/"));
         leader.close();
         return objects;
+    }
+
+    /** A look ends at a top folder's first file, so only a listing gets to a later one. */
+    private void failTheLeaderAt(String file, IOException failure) {
+        site.store.hides = path -> {
+            if (path.endsWith(file)) {
+                throw new UncheckedIOException(failure);
+            }
+            return false;
+        };
+    }
+
+    /** Takes longer than a look waits for a node that it can do without. */
+    private static void dawdle() {
+        Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(6));
     }
 
     private static void deny() throws IOException {

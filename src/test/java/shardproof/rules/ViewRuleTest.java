@@ -194,13 +194,14 @@ class ViewRuleTest {
     }
 
     @Test
-    void aLocalFolderThatTheLeaderNoLongerSeesNeedsMoreThanOneWorker() {
+    void aLocalFolderThatTheLeaderNoLongerSeesIsLeftToNoNumberOfWorkers() {
         Seen emptied = new Seen(Set.of(ELSEWHERE), Set.of(), Map.of());
 
         assertThat(isQuorum(EMPTY, 0, FULL)).isFalse();
         assertThat(isQuorum(emptied, 0, FULL)).isFalse();
+        assertThat(isQuorum(EMPTY, 0, FULL, FULL)).isFalse();
 
-        assertThat(isQuorum(EMPTY, 0, FULL, FULL)).isTrue();
+        assertThat(isQuorum(FULL, 0, FULL, FULL)).isTrue();
         assertThat(isQuorum(emptied, 0, emptied)).isTrue();
         assertThat(isQuorumUnseen(EMPTY, FULL)).isTrue();
     }
@@ -209,10 +210,14 @@ class ViewRuleTest {
     void theWorkersThatAnswerDecideOnlyWithTheLeaderOrAsAMajority() {
         assertThat(isQuorum(FULL, 9, FULL)).isTrue();
         assertThat(isQuorumUnseen(EMPTY, FULL, FAILING)).isTrue();
-        assertThat(isQuorum(null, 0, FULL, FULL)).isTrue();
+        assertThat(isQuorumUnseen(null, 0, FULL, FULL)).isTrue();
         assertThat(isQuorum(EMPTY, 0, EMPTY)).isTrue();
-        assertThat(isQuorum(null, 1, FULL, FULL, FULL)).isTrue();
+        assertThat(isQuorumUnseen(null, 1, FULL, FULL, FULL)).isTrue();
 
+        assertThat(isQuorum(null, 0, FULL, FULL)).isFalse();
+        assertThat(isQuorum(FAILING, 0, FULL, FULL, FULL)).isFalse();
+        assertThat(isQuorumUnseen(null, 1, FULL, FULL)).isFalse();
+        assertThat(isQuorumUnseen(null, 1, EMPTY, EMPTY, EMPTY)).isFalse();
         assertThat(isQuorum(FULL, 1)).isFalse();
         assertThat(isQuorum(null, 0, FULL)).isFalse();
         assertThat(isQuorum(FAILING, 0, FULL)).isFalse();
@@ -229,10 +234,40 @@ class ViewRuleTest {
         assertThat(ViewRule.isQuorum(
                         new Views(List.of(TOP), numbered(elsewhere), null), 0, Set.of(), Set.of("/other/")))
                 .isFalse();
-        assertThat(isQuorum(null, 0, elsewhere, elsewhere)).isTrue();
+        assertThat(isQuorum(null, 0, elsewhere, elsewhere)).isFalse();
+        assertThat(isQuorumUnseen(null, 0, elsewhere, elsewhere)).isTrue();
         assertThat(ViewRule.isQuorum(
                         new Views(List.of(TOP), numbered(elsewhere), FAILING), 0, Set.of(), Set.of("/other/")))
                 .isTrue();
+    }
+
+    @Test
+    void theLeaderIsAwaitedInsideAFolderThatItHasSeenUnlessItWasNeverLetIn() {
+        Set<String> around = Set.of("/");
+
+        assertThat(ViewRule.awaitsLeader(views(FULL, FULL, FAILING), around)).isTrue();
+        assertThat(ViewRule.awaitsLeader(views(FULL, FULL, null), around)).isTrue();
+        assertThat(ViewRule.awaitsLeader(views(FULL, FULL, KEYLESS), Set.of(TOP)))
+                .isTrue();
+
+        assertThat(ViewRule.awaitsLeader(views(FULL, FULL, KEYLESS), around)).isFalse();
+        assertThat(ViewRule.awaitsLeader(views(FULL, FULL, EMPTY), around)).isFalse();
+        assertThat(ViewRule.awaitsLeader(views(FULL, FULL, FAILING), Set.of("/other/")))
+                .isFalse();
+    }
+
+    @Test
+    void aLeaderMakesWayOnlyIfMostControlNodesSee() {
+        assertThat(ViewRule.successor(numbered(FULL, FULL), FULL::equals)).contains("0");
+        assertThat(ViewRule.successor(numbered(FAILING, FULL, FULL, FULL), FULL::equals))
+                .contains("1");
+
+        assertThat(ViewRule.successor(numbered(FAILING, FULL), FULL::equals)).isEmpty();
+        assertThat(ViewRule.successor(numbered(FAILING, FAILING, FULL, FULL), FULL::equals))
+                .isEmpty();
+        assertThat(ViewRule.successor(numbered(FAILING, FULL, FULL), FULL::equals))
+                .isEmpty();
+        assertThat(ViewRule.successor(numbered(), FULL::equals)).isEmpty();
     }
 
     @Test
@@ -285,6 +320,7 @@ class ViewRuleTest {
 
         assertThat(ViewRule.isQuorum(pair, 0, Set.of("0"), Set.of(TOP))).isFalse();
         assertThat(isQuorum(EMPTY, 1, EMPTY)).isFalse();
+        assertThat(isQuorumUnseen(EMPTY, 2, FULL, FULL)).isFalse();
         assertThat(isQuorum(EMPTY, 2, FULL, FULL)).isFalse();
     }
 
@@ -345,7 +381,11 @@ class ViewRuleTest {
     }
 
     private static boolean isQuorumUnseen(Seen leader, Seen... workers) {
-        return ViewRule.isQuorum(new Views(List.of(TOP), numbered(workers), leader), 0, Set.of(), Set.of());
+        return isQuorumUnseen(leader, 0, workers);
+    }
+
+    private static boolean isQuorumUnseen(@Nullable Seen leader, int silent, Seen... workers) {
+        return ViewRule.isQuorum(new Views(List.of(TOP), numbered(workers), leader), silent, Set.of(), Set.of());
     }
 
     private static Map<String, String> vote(@Nullable Seen leader, Seen... workers) {

@@ -45,6 +45,8 @@ import shardproof.cluster.access.Credential;
 import shardproof.cluster.access.Token;
 import shardproof.common.BadInputException;
 import shardproof.common.Failures;
+import shardproof.common.Json;
+import shardproof.control.session.Lookout;
 import shardproof.log.NotLeaderException;
 
 /** Answers one exchange: who asks, whether they may, and what the leader's service says. */
@@ -117,6 +119,15 @@ final class ApiHandler implements HttpHandler {
                     : Objects.requireNonNullElse(backend.health().servers(), List.of());
             boolean held = heldExchanges.isHeld(exchangeId(exchange), others);
             send(exchange, HTTP_OK, Content.json(new Exchange.State(held)));
+        } else if (path.equals(Routes.LOOK)) {
+            requireMethod(exchange, "POST");
+            require(authenticate(exchange), Role.CONTROL);
+            byte[] question = CallerStreams.body(exchange.getRequestBody()).readAllBytes();
+            send(
+                    exchange,
+                    HTTP_OK,
+                    Content.json(backend.look(Json.parse(question, Lookout.Question.class))
+                            .join()));
         } else if (path.equals(Routes.NODE)) {
             requireMethod(exchange, "GET");
             authenticate(exchange);

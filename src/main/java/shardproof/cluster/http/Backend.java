@@ -1,9 +1,12 @@
 package shardproof.cluster.http;
 
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Api;
 import shardproof.api.Service;
 import shardproof.cluster.access.Token;
+import shardproof.control.session.Lookout;
+import shardproof.task.Result;
 
 /** The control node behind an {@link ApiServer}. No call blocks. */
 public interface Backend {
@@ -15,4 +18,9 @@ public interface Backend {
 
     /** A line to whichever node leads, with the caller's own rights. */
     Api leader(Token caller);
+
+    /** Answers {@link Routes#LOOK}, within {@link Lookout#PATIENCE}. */
+    default CompletableFuture<Result.Seen> look(Lookout.Question question) {
+        return CompletableFuture.completedFuture(Lookout.failed(question.signs(), "this node has no store"));
+    }
 }

@@ -28,6 +28,9 @@ public final class Routes {
 
     static final String EXCHANGE_HEADER = "Shardproof-Exchange";
 
+    /** Where the leader asks another control node what it sees of a job's input. No client does. */
+    public static final String LOOK = "/v1/look";
+
     private Routes() {}
 
     public static String path(Class<?> requestType) {

@@ -3,7 +3,6 @@ package shardproof.control.schedule;
 import static shardproof.control.session.Environment.TICKS_PER_SECOND;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -52,8 +51,6 @@ public final class Scheduler {
     private final Map<String, KnownWorker> unasked = new HashMap<>();
 
     private final Map<String, Activity> activity = new HashMap<>();
-    private final Set<String> seenByLeader = new HashSet<>();
-    private final Set<String> overruled = new HashSet<>();
     private final Stalls stalls = new Stalls();
     private final WorkerFaults faults = new WorkerFaults(() -> (int) present().count());
 
@@ -331,16 +328,6 @@ public final class Scheduler {
     public void noteOutage(String job, String cause, long ticksAgo) {
         stalls.show(cause, ticks);
         stalls.noteOutage(job, cause, ticks - ticksAgo);
-    }
-
-    /** The top folders of which this leader has ever had a view. It outlasts a job's sessions. */
-    public Set<String> seenByLeader() {
-        return seenByLeader;
-    }
-
-    /** The jobs for which no worker was believed against this leader's view. That outlasts sessions and workers. */
-    public Set<String> overruled() {
-        return overruled;
     }
 
     /** By id, the names of the workers that have yet to answer the job's last question. */

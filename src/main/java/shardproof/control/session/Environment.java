@@ -17,6 +17,7 @@ import shardproof.store.Store;
  * @param random makes keys
  * @param relistTicks the ticks between listings that nobody asked for, or 0
  * @param oneProcess whether the only worker runs in this process, and so sees the stores as the leader does
+ * @param lookout outlasts this term
  */
 public record Environment(
         Executor loop,
@@ -26,14 +27,16 @@ public record Environment(
         Store store,
         String workFolder,
         long relistTicks,
-        boolean oneProcess) {
+        boolean oneProcess,
+        Lookout lookout,
+        Followers followers) {
 
     /** Time is counted in ticks, so a leader that was paused blames no worker for the silence. */
     public static final int TICKS_PER_SECOND = 10;
 
     private static final int ID_BYTES = 16;
 
-    /** For the leader of a cluster. */
+    /** For a leader without followers. */
     public Environment(
             Executor loop,
             Executor readers,
@@ -42,7 +45,7 @@ public record Environment(
             Store store,
             String workFolder,
             long relistTicks) {
-        this(loop, readers, clock, random, store, workFolder, relistTicks, false);
+        this(loop, readers, clock, random, store, workFolder, relistTicks, false, new Lookout(store), Followers.NONE);
     }
 
     /**

@@ -1,14 +1,12 @@
 package shardproof.control.session;
 
-import static java.util.Objects.requireNonNull;
 import static shardproof.control.session.Environment.TICKS_PER_SECOND;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Multimaps;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,12 +14,11 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
-import shardproof.job.Layout;
-import shardproof.rules.ViewRule;
+import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
 import shardproof.store.Store;
-import shardproof.store.Stores;
 import shardproof.task.Result;
-import shardproof.task.Signs;
 import shardproof.task.Task;
 import shardproof.worker.Sight;
 import shardproof.workstore.ReadAhead;
@@ -42,39 +39,53 @@ final class LeaderView {
     final Store store;
 
     private final Session session;
-    private final String archive;
-    private final Set<String> roots;
+    private final Lookout.Question job;
     private final Sight sight;
     private final Turns turns;
+    private final Succession succession;
 
-    /** By {@link #place}, when the look that is under way began. A mount may hang, so there is one at most. */
+    /** By place, when the look that is under way began. A mount may hang, so there is one at most. */
     private final Map<String, Long> lookingSince = new HashMap<>();
 
-    /** The top folders of which its last look had a view. */
-    private final Set<String> inView = new HashSet<>();
+    /** By top folder, why it has failed the last look, or that it has hung since. */
+    private final Map<String, String> failing = new HashMap<>();
 
-    /** The top folders that have failed its last look, or have hung since. */
-    private final Set<String> failing = new HashSet<>();
-
+    private Set<String> everSeen = Set.of();
     private List<String> lacking = List.of();
 
     interface Question<T> {
         T answer(Runnable onProgress) throws IOException;
     }
 
+    /**
+     * The leader's part in confirming what a worker has said. It has neither field if it lacks the view or the rights.
+     *
+     * @param failure why it has not answered although it should. The store that fails it may be the real one.
+     */
+    record Word<T>(Optional<T> answer, @Nullable String failure) {
+        private static <T> Word<T> without(@Nullable String failure) {
+            return new Word<>(Optional.empty(), failure);
+        }
+    }
+
     LeaderView(Session session) {
         this.session = session;
-        Layout layout = new Layout(session.job);
-        archive = layout.archiveRoot();
-        roots = Set.copyOf(layout.roots());
-        store = session.environment.store().withProfiles(session.job.profiles());
-        sight = new Sight(store, layout.roots());
+        job = Lookout.Question.of(session.job);
+        store = session.environment.store().withProfiles(job.profiles());
+        sight = new Sight(store, job.roots());
         turns = new Turns(MOST_QUESTIONS_AT_ONCE, session.environment.loop());
+        succession = new Succession(session, job);
+    }
+
+    /** The folders of this job, and around them, of which this node has ever had a view. */
+    Set<String> everSeen() {
+        return everSeen;
     }
 
     /** Returns a step for each tick, which gives the look the leader's answer once every place has one. */
     Runnable answering(Look look) {
-        Map<String, List<String>> signs = Multimaps.asMap(Multimaps.index(look.task.signs(), this::place));
+        everSeen = session.environment.lookout().everSeen(job);
+        Map<String, List<String>> signs = job.about(look.task.signs()).byPlace();
         Map<String, Result.Seen> answers = new HashMap<>();
         Runnable report = () -> {
             if (look.needsLeader() && answers.size() == signs.size()) {
@@ -93,16 +104,12 @@ final class LeaderView {
                         report.run();
                     });
                 } else if (session.alarms.ticks() - since > WALLED_TICKS
-                        && own.stream().noneMatch(session.scheduler.seenByLeader()::contains)) {
-                    answers.put(
-                            place,
-                            new Result.Seen(
-                                    Set.of(),
-                                    Set.of(),
-                                    Maps.toMap(own, sign -> sign + ": does not answer the leader")));
+                        && own.stream().noneMatch(everSeen::contains)) {
+                    answers.put(place, Lookout.failed(own, "does not answer the leader"));
                 }
             });
             report.run();
+            succession.watch(look, everSeen);
         };
     }
 
@@ -113,35 +120,44 @@ final class LeaderView {
 
     /** Whether the leader should be able to confirm what a worker says of this top folder, even if it cannot just now. */
     boolean isExpected(String root) {
-        return (inView.contains(root)
-                        || (failing.contains(root)
-                                && session.scheduler.seenByLeader().contains(root)))
-                && lacking.stream().noneMatch(folder -> folder.startsWith(root));
+        return everSeen.contains(root) && lacking.stream().noneMatch(folder -> folder.startsWith(root));
     }
 
-    /** The result is empty if the leader has no view of the whole top folder, or fails. */
-    <T> CompletableFuture<Optional<T>> ask(String root, Question<T> question) {
+    <T> CompletableFuture<Word<T>> ask(String root, Question<T> question) {
         return turns.take(() -> {
-            if (session.ended() || failing.contains(root) || !isExpected(root)) {
-                return CompletableFuture.completedFuture(Optional.empty());
+            if (session.ended() || !isExpected(root)) {
+                return CompletableFuture.completedFuture(Word.without(null));
+            }
+            if (failing.containsKey(root)) {
+                return CompletableFuture.completedFuture(Word.without(failing.get(root)));
             }
             AtomicBoolean moved = new AtomicBoolean();
-            CompletableFuture<Optional<T>> answer =
-                    TaskFailures.ignore(onOwnThread(() -> Optional.of(answer(question, moved))), Optional.empty());
-            return whileMoving(root, answer, moved);
+            return whileMoving(root, onOwnThread(() -> answer(root, question, moved)), moved);
         });
     }
 
-    private static <T> T answer(Question<T> question, AtomicBoolean moved) throws IOException {
+    /** The refusal of what the leader has failed to confirm. Another control node may lead by the next attempt. */
+    TaskFailedException giveUp(String root, String reason) {
+        succession.afterRefusal(root);
+        return new TaskFailedException(Result.Refused.of(new Refusal(Code.STORE_UNAVAILABLE, root + ": " + reason)));
+    }
+
+    private <T> Word<T> answer(String root, Question<T> question, AtomicBoolean moved) throws IOException {
         try {
-            return question.answer(() -> moved.set(true));
-        } catch (UncheckedIOException e) {
-            throw requireNonNull(e.getCause());
+            return new Word<>(Optional.of(question.answer(() -> moved.set(true))), null);
+        } catch (IOException | UncheckedIOException e) {
+            // Keys that have just been withdrawn are denied the top folder too.
+            boolean lacksRights = Sight.isDenial(e)
+                    && sight.look(new Task.Look(List.of(root))).failed().isEmpty();
+            return Word.without(
+                    lacksRights
+                            ? null
+                            : String.valueOf(Throwables.getRootCause(e).getMessage()));
         }
     }
 
-    private <T> CompletableFuture<Optional<T>> whileMoving(
-            String root, CompletableFuture<Optional<T>> answer, AtomicBoolean moved) {
+    private <T> CompletableFuture<Word<T>> whileMoving(
+            String root, CompletableFuture<Word<T>> answer, AtomicBoolean moved) {
         return CompletableFuture.anyOf(answer, session.alarms.after(HUNG_TICKS)).thenCompose(either -> {
             if (answer.isDone()) {
                 return answer;
@@ -149,8 +165,9 @@ final class LeaderView {
             if (moved.getAndSet(false)) {
                 return whileMoving(root, answer, moved);
             }
-            failing.add(root);
-            return CompletableFuture.completedFuture(Optional.empty());
+            String cause = root + ": does not answer the leader";
+            failing.put(root, cause);
+            return CompletableFuture.completedFuture(Word.without(cause));
         });
     }
 
@@ -159,29 +176,18 @@ final class LeaderView {
         return onOwnThread(() -> sight.look(new Task.Look(signs)))
                 .whenComplete((seen, failure) -> lookingSince.remove(place))
                 .thenApply(seen -> {
-                    signs.stream().filter(roots::contains).forEach(root -> note(root, seen));
+                    note(signs, seen);
                     return seen;
                 });
     }
 
-    private void note(String root, Result.Seen seen) {
-        inView.remove(root);
-        failing.remove(root);
-        if (ViewRule.hasView(seen, root)) {
-            inView.add(root);
-            session.scheduler.seenByLeader().add(root);
-        } else if (seen.failed().containsKey(root)) {
-            failing.add(root);
-        }
-    }
-
-    /** The archive, a bucket of sources, or the local sources. The leader may reach one of them and not another. */
-    private String place(String sign) {
-        String path = Signs.path(sign);
-        if (path.startsWith(archive)) {
-            return archive;
-        }
-        return Stores.isRemote(path) ? path.substring(0, path.indexOf('/', path.indexOf("//") + 2)) : "";
+    private void note(List<String> signs, Result.Seen seen) {
+        Lookout lookout = session.environment.lookout();
+        lookout.note(job.about(signs), seen);
+        everSeen = lookout.everSeen(job);
+        signs.forEach(failing::remove);
+        failing.putAll(Maps.filterKeys(seen.failed(), everSeen::contains));
+        succession.show(signs.stream().filter(everSeen::contains).toList());
     }
 
     /** A virtual thread in a hung mount or a long listing would hold one of the few carriers that also serve requests. */

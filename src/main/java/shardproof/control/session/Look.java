@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.job.Layout;
@@ -32,9 +33,11 @@ final class Look {
 
     final Task.Look task;
 
+    /** The tick at which this question was first asked. */
+    final long beganAt;
+
     private final Session session;
     private final String job;
-    private final long beganAt;
     private final Quorum quorum;
     private final Set<String> asked = new TreeSet<>();
     private final Set<String> open = new TreeSet<>();
@@ -49,7 +52,6 @@ final class Look {
         boolean isMet(Views views, int silentWorkers);
     }
 
-    /** {@code beganAt} is the tick at which this question was first asked. */
     Look(Session session, Task.Look task, long beganAt, Quorum quorum) {
         this.beganAt = beganAt;
         this.session = session;
@@ -103,6 +105,10 @@ final class Look {
         return leader == null && !ended.isDone();
     }
 
+    boolean hasDecided() {
+        return ended.state() == Future.State.SUCCESS && ended.resultNow().isPresent();
+    }
+
     void addLeader(Result.Seen seen) {
         leader = seen;
         endIfAllHaveAnswered();
@@ -119,10 +125,12 @@ final class Look {
             }
             return;
         }
-        Optional<String> failure = Stream.concat(workers.values().stream(), Stream.ofNullable(leader))
-                .flatMap(seen -> seen.failed().values().stream())
-                .findFirst();
-        if (open.isEmpty() && !workers.isEmpty() && ++ticksWaited > PATIENCE_TICKS) {
+        // A leader that is slow would never get its answer in if all were asked again meanwhile.
+        if (open.isEmpty() && !workers.isEmpty() && leader != null && ++ticksWaited > PATIENCE_TICKS) {
+            Optional<String> failure = Stream.concat(
+                            workers.values().stream().flatMap(seen -> seen.failed().values().stream()),
+                            leader.failed().values().stream().map(cause -> cause + " (on the leader)"))
+                    .findFirst();
             // The store may have been mended since it failed, so a check that came later waits for the next look.
             failure.ifPresentOrElse(cause -> session.scheduler.noteOutage(job, cause, ticks), this::noteSilence);
             ended.complete(Optional.empty());
@@ -176,7 +184,7 @@ final class Look {
         return quorum.isMet(views(), session.scheduler.silent(job).size());
     }
 
-    private Views views() {
+    Views views() {
         return new Views(task.signs(), new TreeMap<>(workers), leader);
     }
 }

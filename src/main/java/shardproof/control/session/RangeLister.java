@@ -28,6 +28,7 @@ import shardproof.worker.Sight;
  */
 public final class RangeLister {
     private static final int MOST_ATTEMPTS = 8;
+    private static final int MOST_ATTEMPTS_BY_LEADER = 3;
     private static final int FIRST_NAMED_PARTS = 4;
     private static final int MOST_SIGNS = 8;
 
@@ -64,52 +65,70 @@ public final class RangeLister {
         Placement first = Placement.anywhere();
         return session.tasks
                 .run(task, first)
-                .thenCompose(listed -> confirm(task, listed, first.finisher()))
+                .thenCompose(listed -> confirm(task, listed, first.finisher(), attempt))
                 .thenCompose(confirmed ->
                         confirmed.map(CompletableFuture::completedFuture).orElseGet(() -> list(task, attempt + 1)));
     }
 
     /** The result is empty if the range must be listed anew. */
     private CompletableFuture<Optional<Result.Listed>> confirm(
-            Task.ListFiles task, Result.Listed listed, String lister) {
+            Task.ListFiles task, Result.Listed listed, String lister, int attempt) {
         if (!views.hasCompared(task.folder())) {
-            return views.compare().thenApply(compared -> Optional.empty());
+            return afterComparing();
         }
         PathRange covered = listed.rest().isEmpty()
                 ? task.range()
                 : new PathRange(task.range().after(), listed.rest().getFirst().after());
-        return witnesses(new Task.Survey(task.pass(), task.folder(), covered, List.of()), lister)
-                .thenCompose(witnesses -> {
-                    List<Witness> differing = witnesses.stream()
-                            .filter(witness -> !witness.sums().equals(listed.sums()))
-                            .toList();
-                    // A store that fails only the leader may be the real one.
-                    if (witnesses.isEmpty() && views.leader.isExpected(task.folder())) {
-                        return views.compare().thenApply(compared -> Optional.empty());
-                    }
-                    if (differing.isEmpty()) {
-                        boolean believed = session.scheduler.canPlace(session.job.name(), Placement.on(lister));
-                        return CompletableFuture.completedFuture(
-                                Optional.of(listed).filter(_ -> believed || !witnesses.isEmpty()));
-                    }
-                    return Futures.each(
-                                    differing,
-                                    witness -> isExplained(
-                                            task.folder(), covered, parts(listed, witness), lister, witness))
-                            .thenCompose(explained -> explained.contains(false)
-                                    ? CompletableFuture.completedFuture(Optional.empty())
-                                    : listAgain(task, lister));
-                });
+        Task.Survey survey = new Task.Survey(task.pass(), task.folder(), covered, List.of());
+        return askLeader(survey, leaderListing).thenCompose(own -> {
+            if (own.failure() == null) {
+                return witnesses(survey, lister, own.answer())
+                        .thenCompose(witnesses -> weigh(task, listed, covered, lister, witnesses));
+            }
+            String cause = "the leader can list only a part of this folder (" + own.failure() + ")";
+            if (attempt >= MOST_ATTEMPTS_BY_LEADER) {
+                throw views.leader.giveUp(task.folder(), cause);
+            }
+            session.scheduler.noteWait(session.job.name(), task.folder() + ": " + cause, false);
+            return afterComparing();
+        });
     }
 
-    private CompletableFuture<List<Witness>> witnesses(Task.Survey survey, String lister) {
-        return askLeader(survey, leaderListing).thenCompose(own -> {
-            Optional<Witness> leader = own.map(surveyed ->
-                    new Witness(null, surveyed.sums(), again -> askLeader(again, views.leader.store.listing())));
-            return views.askOthers(lister, leader.isPresent(), placement -> askWorker(survey, placement))
-                    .thenApply(workers ->
-                            Stream.concat(workers.stream(), leader.stream()).toList());
-        });
+    /** A comparison waits for as long as the leader has lost its view. */
+    private CompletableFuture<Optional<Result.Listed>> afterComparing() {
+        return views.compare().thenApply(compared -> Optional.empty());
+    }
+
+    private CompletableFuture<Optional<Result.Listed>> weigh(
+            Task.ListFiles task, Result.Listed listed, PathRange covered, String lister, List<Witness> witnesses) {
+        List<Witness> differing = witnesses.stream()
+                .filter(witness -> !witness.sums().equals(listed.sums()))
+                .toList();
+        // A store that denies only the leader may be the real one.
+        if (witnesses.isEmpty() && views.leader.isExpected(task.folder())) {
+            return afterComparing();
+        }
+        if (differing.isEmpty()) {
+            boolean believed = session.scheduler.canPlace(session.job.name(), Placement.on(lister));
+            return CompletableFuture.completedFuture(Optional.of(listed).filter(_ -> believed || !witnesses.isEmpty()));
+        }
+        return Futures.each(
+                        differing,
+                        witness -> isExplained(task.folder(), covered, parts(listed, witness), lister, witness))
+                .thenCompose(explained -> explained.contains(false)
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : listAgain(task, lister));
+    }
+
+    private CompletableFuture<List<Witness>> witnesses(
+            Task.Survey survey, String lister, Optional<Result.Surveyed> own) {
+        Optional<Witness> leader = own.map(surveyed -> new Witness(
+                null,
+                surveyed.sums(),
+                again -> askLeader(again, views.leader.store.listing()).thenApply(LeaderView.Word::answer)));
+        return views.askOthers(lister, leader.isPresent(), placement -> askWorker(survey, placement))
+                .thenApply(workers ->
+                        Stream.concat(workers.stream(), leader.stream()).toList());
     }
 
     private CompletableFuture<Optional<Witness>> askWorker(Task.Survey survey, Placement placement) {
@@ -184,7 +203,7 @@ public final class RangeLister {
         return views.watch(session.tasks.runIfPlaced(again, Placement.on(lister)));
     }
 
-    private CompletableFuture<Optional<Result.Surveyed>> askLeader(Task.Survey survey, Listing listing) {
+    private CompletableFuture<LeaderView.Word<Result.Surveyed>> askLeader(Task.Survey survey, Listing listing) {
         return views.leader.ask(survey.folder(), onProgress -> Sight.survey(listing, survey, onProgress));
     }
 

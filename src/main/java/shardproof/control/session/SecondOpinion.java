@@ -67,14 +67,14 @@ public final class SecondOpinion {
                                                 .toList()))));
     }
 
-    /** A store that fails only the leader may be the real one. */
+    /** A store that denies only the leader may be the real one. */
     private Result.Expiries agreed(Result.Expiries first, List<Result.Expiries> witnesses) {
         String archive = new Layout(session.job).archiveRoot();
         if (witnesses.isEmpty() && views.leader.isExpected(archive)) {
             throw new TaskFailedException(Result.Refused.of(new Refusal(
                     Code.STORE_UNAVAILABLE,
                     archive + ": the leader could not confirm what the only worker says of when these files expire."
-                            + " Try again, or give the control nodes the worker's rights")));
+                            + " Give the control nodes the worker's rights")));
         }
         return witnesses.stream().reduce(first, SecondOpinion::earliest);
     }
@@ -83,7 +83,17 @@ public final class SecondOpinion {
         String archive = new Layout(session.job).archiveRoot();
         EvidenceStore evidence = new EvidenceStore(session.environment.store(), session.environment.workFolder());
         ExpirySearch search = new ExpirySearch(views.leader.store, archive, evidence, ONE_PAGE_AT_A_TIME);
-        return views.leader.ask(archive, onProgress -> search.confirm(task, onProgress));
+        return views.leader
+                .ask(archive, onProgress -> search.confirm(task, onProgress))
+                .thenApply(own -> {
+                    if (own.failure() != null) {
+                        throw views.leader.giveUp(
+                                archive,
+                                "the leader could not confirm when these files expire (" + own.failure()
+                                        + "). Try again");
+                    }
+                    return own.answer();
+                });
     }
 
     /** Ends as {@code first} did if there is no other worker. */

@@ -228,16 +228,10 @@ public final class ViewCheck {
         if (uncompared.isEmpty()) {
             telling = List.of();
             suspects.removeAll(believed);
-            if (!believed.isEmpty()) {
-                session.scheduler.overruled().remove(job);
-            }
         }
         if (!blind.isEmpty()) {
             telling = views.disputed().limit(MOST_KEPT_SIGNS).toList();
             suspects.addAll(blind);
-        }
-        if (believed.isEmpty() && roots.stream().anyMatch(session.scheduler.seenByLeader()::contains)) {
-            session.scheduler.overruled().add(job);
         }
         if (views.leader() != null) {
             leader.lacks(views.lackedByLeader(believed));
@@ -248,10 +242,7 @@ public final class ViewCheck {
     }
 
     private boolean isQuorum(Views views, int silent) {
-        // A worker that is started again has another id, and the same settings.
-        Set<String> doubted =
-                session.scheduler.overruled().contains(job) ? views.workers().keySet() : suspects;
-        return ViewRule.isQuorum(views, silent, doubted, session.scheduler.seenByLeader());
+        return ViewRule.isQuorum(views, silent, suspects, leader.everSeen());
     }
 
     private CompletableFuture<Views> look(List<String> signs, long beganAt) {
