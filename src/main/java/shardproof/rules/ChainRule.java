@@ -101,14 +101,16 @@ public record ChainRule(Job job, SideSettings source, Clearance earlier, boolean
      * @param archiveWhole whether that archive's folder still has each file in which the earlier rows were last seen
      */
     public Finding finding(@Nullable String path, boolean sharesFile, boolean archiveWhole) {
-        boolean sameExport = hasExport(earlier, path);
         if (sharesFile) {
             // The archive was copied from these files, and is still there.
-            return sameExport && archiveWhole ? Finding.ELSEWHERE : Finding.SAME;
+            return hasExport(earlier, path) && archiveWhole ? Finding.ELSEWHERE : Finding.SAME;
         }
-        // A job whose columns were edited has both of its sides written anew.
-        boolean redone = sameExport && job.name().equals(earlier.job().name());
-        return archiveWhole || redone ? Finding.ELSEWHERE : Finding.VANISHED;
+        return archiveWhole || isRedone(path) ? Finding.ELSEWHERE : Finding.VANISHED;
+    }
+
+    /** A job whose columns were edited has both of its sides written anew. */
+    boolean isRedone(@Nullable String path) {
+        return hasExport(earlier, path) && job.name().equals(earlier.job().name());
     }
 
     /** Null if the source may go. */
@@ -162,7 +164,7 @@ public record ChainRule(Job job, SideSettings source, Clearance earlier, boolean
         return earlier.kind().exact() || unexplained.isEmpty() ? null : unexplained.getFirst();
     }
 
-    static boolean hasExport(Clearance earlier, @Nullable String path) {
+    private static boolean hasExport(Clearance earlier, @Nullable String path) {
         return earlier.sources().stream().anyMatch(each -> Objects.equals(each.path(), path));
     }
 

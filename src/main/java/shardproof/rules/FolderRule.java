@@ -45,7 +45,7 @@ public final class FolderRule {
         if (isInPlace()) {
             return shards;
         }
-        return earlier.kind().grounds() == Clearance.Grounds.VERDICT || ChainRule.hasExport(earlier, path)
+        return earlier.kind().grounds() == Clearance.Grounds.VERDICT || chain.isRedone(path)
                 ? List.of()
                 : sharingRows(shards);
     }

@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.archive;
 import static shardproof.control.Site.code;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Request;
 import shardproof.common.Code;
+import shardproof.common.KnownBug;
 import shardproof.format.TestColumn;
 import shardproof.format.TestFile;
 
@@ -420,6 +422,24 @@ class OnlyCopiesTest extends OnSite {
         site.write("cold/all", List.of(Row.of(1, 7)));
 
         assertThat(release(lossy("other/"))).isEqualTo(hadThem ? null : Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @Test
+    @KnownBug("certified rows count as lost if their archive was compacted before a release of more rows")
+    void orWithOneThatHadThemInOtherFiles() throws IOException {
+        String job = job("notes", FAITHFUL, "path: export/", "path: kept/");
+        site.write("export/all", List.of(Row.of(0, 1)));
+        site.write("kept/first", List.of(Row.of(0, 1)));
+        site.verifyAs(job);
+        checkState(site.fetch(0).code() == null);
+        site.write("export/all", Row.range(0, 1, 2));
+        site.delete("kept");
+        site.write("kept/compacted", Row.range(0, 1, 2).reversed());
+        checkState(release(job) == null);
+        site.write("other/all", List.of(Row.of(1, 7)));
+        site.write("cold/all", List.of(Row.of(1, 7)));
+
+        assertThat(release(lossy("other/"))).isNull();
     }
 
     @ParameterizedTest

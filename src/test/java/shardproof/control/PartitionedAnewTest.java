@@ -118,7 +118,6 @@ class PartitionedAnewTest extends OnSite {
     }
 
     @Test
-    @KnownBug("an archive that was partitioned anew into its own source's path is taken for a new export")
     void theColumnIsKeptInTheOldExportsFolder() throws IOException {
         releaseAndLose("");
         write("export/text", "cold", "title");
@@ -127,13 +126,39 @@ class PartitionedAnewTest extends OnSite {
     }
 
     @Test
+    void thoughTheOldExportItselfMayGoToAnotherArchive() throws IOException {
+        write("export/1", "kept", "title");
+        checkState(release("notes", ALL, "path: export/", "kept", OPTIONAL) == null);
+        site.move("kept", "cold");
+        site.write("cold/all", file("title"));
+
+        assertThat(release("again", "title", "path: export/", "cold", "")).isNull();
+    }
+
+    @Test
+    @KnownBug("a job that is edited to drop a column is taken to have a new export under its old source path")
+    void theColumnIsKeptIfItsOwnJobDropsItAfterACertificate() throws IOException {
+        certifyAndLoseSource("");
+        site.delete("kept");
+        write("export/text", "cold", "title");
+
+        assertThat(release("notes", "title", "path: export/", "cold", "")).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @Test
+    @KnownBug("a job that goes on with its archive is taken to have a new export that lacks an optional column")
+    void orKeepsItOptionalAndWritesBack() throws IOException {
+        certifyAndLoseSource(OPTIONAL);
+        write("parted/text", "kept", "title");
+
+        assertThat(release("notes", ALL, "path: parted/", "kept", OPTIONAL)).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @Test
     @KnownBug("a job that writes into a forgotten job's archive folder is taken for the real job after a trial")
     void andIfAForgottenJobsFolderIsWrittenTo() throws IOException {
-        write("export", "kept", ALL);
-        site.verifyAs(job("notes", ALL, "path: export/", "kept", ""));
-        checkState(site.fetch(0).code() == null);
+        certifyAndLoseSource("");
         site.call(new Request.Forget("notes"));
-        site.delete("export");
         write("parted/text", "kept", "title");
 
         assertThat(release("move", "title", "path: parted/", "kept", "")).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
@@ -146,6 +171,22 @@ class PartitionedAnewTest extends OnSite {
         write("parted/text", "cold", "headline");
 
         assertThat(release("move", "headline", "path: parted/", "cold", "")).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @Test
+    @KnownBug("a table that has most columns of an expired archive, and folders that its job does not read, is refused")
+    void aSimilarTableGoesAfterAnArchiveHasExpired() throws IOException {
+        releaseAndLose("");
+        write("other/1", "cold", "title, author");
+
+        assertThat(release("other", "title, author", "path: other/", "cold", "")).isNull();
+    }
+
+    private void certifyAndLoseSource(String settings) throws IOException {
+        write("export", "kept", ALL);
+        site.verifyAs(job("notes", ALL, "path: export/", "kept", settings));
+        checkState(site.fetch(0).code() == null);
+        site.delete("export");
     }
 
     private void releaseAndLose(String settings) throws IOException {

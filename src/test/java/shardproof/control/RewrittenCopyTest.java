@@ -89,6 +89,24 @@ class RewrittenCopyTest extends OnSite {
     }
 
     @Test
+    @KnownBug("a rewritten copy that has lost a row is not recognised")
+    void andInADamagedCopy() throws IOException {
+        site.write("copy/workspace=4/part", Row.range(4, 1, 2).reversed());
+        site.write("export/shard=1/part", Row.all(1).reversed());
+
+        assertThat(code(site.verifyAs(NEXT), 1)).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @Test
+    @KnownBug("a rewritten copy is not recognised by a job that shards it otherwise")
+    void andUnderAnotherShardRule() throws IOException {
+        site.write("export/shard=1/part", Row.range(1, 1, 2));
+        checkState(NEXT.contains("count: 3"));
+
+        assertThat(code(site.verifyAs(NEXT.replace("count: 3", "count: 2")), 1)).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @Test
     @KnownBug("released rows that were erased on purpose count as lost for good, and so stop other tables' lists")
     void anotherTableGetsItsListAfterAnErasure() throws IOException {
         site.write(Site.archive(4), Row.range(4, 1, 2));

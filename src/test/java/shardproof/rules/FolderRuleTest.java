@@ -129,7 +129,14 @@ class FolderRuleTest {
     }
 
     @Test
-    void noneIsForABareVerdictTheSameExportATrialOrATableWithOtherNames() {
+    void soIsAnotherJobOnTheEarlierExportsPath() {
+        Job other = Samples.job("other", List.of("id"), null, 2).withColumns(List.of(ID, YEAR), List.of());
+
+        assertThat(rule(other, "/source/{*}/", RELEASED).concerned(SHARDS)).containsExactly(0);
+    }
+
+    @Test
+    void noneIsForABareVerdictAJobThatIsRedoneATrialOrATableWithOtherNames() {
         var otherNames = new SideSettings(null, Map.of("id", "number"), List.of(), List.of());
 
         assertThat(Stream.of(

@@ -3,6 +3,7 @@ package shardproof.control.release;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
@@ -183,22 +184,23 @@ record OnlyCopies(Session session, Map<Integer, Decision.Basis> bases) {
             Job.Source export, List<Integer> shards, List<Earlier> cleared, List<Job> jobs) {
         String path = export.path();
         List<CompletableFuture<Map<Integer, Refusal>>> steps = new ArrayList<>();
-        SourceShapes shapes = new SourceShapes(session, export, this::source);
+        SourceShapes shapes = new SourceShapes(session, export);
         for (Earlier each : cleared) {
             Clearance earlier = each.clearance();
             boolean settled = ChainRule.isSettled(session.job, path, earlier, jobs);
             ChainRule rule = new ChainRule(session.job, export.settings(), earlier, settled);
+            Supplier<Set<String>> known = Suppliers.memoize(() -> rule.knownSources(each.all()));
             if (rule.needsFinding()) {
                 steps.add(overlaps(path, earlier)
                         .thenCompose(same -> same
                                 ? completedFuture(ChainRule.Finding.SAME)
                                 : ifLost(
-                                        findByContent(rule, path, filesOf(shards, rule.knownSources(each.all()))),
+                                        findByContent(rule, path, filesOf(shards, known.get())),
                                         () -> completedFuture(ChainRule.Finding.MANIFEST_LOST)))
                         .thenApply(finding -> refuse(shards, rule.refusal(finding))));
             }
             if (path != null) {
-                steps.add(shapes.objections(new FolderRule(rule, path), shards));
+                steps.add(shapes.objections(new FolderRule(rule, path), shards, shard -> pagesExcept(shard, known.get())));
             }
         }
         return steps;
@@ -218,9 +220,14 @@ record OnlyCopies(Session session, Map<Integer, Decision.Basis> bases) {
 
     private List<Task.Files> filesOf(List<Integer> shards, Set<String> exceptSpans) {
         return shards.stream()
-                .flatMap(shard -> source(shard).pages().stream()
-                        .filter(page -> !exceptSpans.contains(page.span().id()))
+                .flatMap(shard -> pagesExcept(shard, exceptSpans).stream()
                         .map(page -> new Task.Files(new Chunk(shard, page.span(), 0), page.sha256(), null)))
+                .toList();
+    }
+
+    private List<Page> pagesExcept(int shard, Set<String> spans) {
+        return source(shard).pages().stream()
+                .filter(page -> !spans.contains(page.span().id()))
                 .toList();
     }
 

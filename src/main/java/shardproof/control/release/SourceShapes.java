@@ -16,10 +16,10 @@ import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.control.session.Futures;
 import shardproof.control.session.Session;
-import shardproof.job.FileShape;
 import shardproof.job.Job;
-import shardproof.rules.Decision;
+import shardproof.manifest.Page;
 import shardproof.rules.FolderRule;
+import shardproof.task.Result;
 import shardproof.task.Task;
 
 /** Gathers the facts for the {@link FolderRule}s of one export. A shard's files are looked at once for rules that ask alike. */
@@ -31,45 +31,43 @@ final class SourceShapes {
 
     private final Session session;
     private final Job.Source export;
-    private final IntFunction<Decision.Source> sources;
-    private final Map<Question, CompletableFuture<List<FileShape>>> asked = new HashMap<>();
+    private final Map<Task.FindShapes, CompletableFuture<Result.Shapes>> asked = new HashMap<>();
 
-    private record Question(int shard, List<String> optional) {}
-
-    SourceShapes(Session session, Job.Source export, IntFunction<Decision.Source> sources) {
+    SourceShapes(Session session, Job.Source export) {
         this.session = session;
         this.export = export;
-        this.sources = sources;
     }
 
-    /** The earlier archive is listed only if some file's shape leaves a doubt. */
-    CompletableFuture<Map<Integer, Refusal>> objections(FolderRule rule, List<Integer> shards) {
+    /**
+     * The earlier archive is listed only if some file's shape leaves a doubt.
+     *
+     * @param pages for a shard, those of its source that may be that archive
+     */
+    CompletableFuture<Map<Integer, Refusal>> objections(
+            FolderRule rule, List<Integer> shards, IntFunction<List<Page>> pages) {
         Supplier<CompletableFuture<Boolean>> whole = Suppliers.memoize(() -> OnlyCopies.ifLost(
                 ArchiveFolder.isWhole(session, rule.earlier()), () -> completedFuture(!rule.isInPlace())));
-        List<String> optional = rule.optionalColumns();
-        List<Integer> concerned = rule.concerned(shards);
+        Map<Integer, Refusal> found = new TreeMap<>();
         return Futures.each(
-                        concerned,
-                        shard -> OnlyCopies.ifLost(
-                                        asked.computeIfAbsent(new Question(shard, optional), this::shapes)
-                                                .thenApply(shapes -> Optional.ofNullable(rule.refusal(shapes))),
-                                        () -> completedFuture(Optional.of(LOST)))
-                                .thenCompose(doubt -> doubt.isEmpty()
-                                        ? completedFuture(doubt)
-                                        : whole.get().thenApply(isWhole -> doubt.filter(_ -> !isWhole)))
-                                .thenApply(refusal -> Map.entry(shard, refusal)))
-                .thenApply(judged -> {
-                    Map<Integer, Refusal> found = new TreeMap<>();
-                    judged.forEach(each -> each.getValue().ifPresent(refusal -> found.put(each.getKey(), refusal)));
-                    return found;
-                });
+                        rule.concerned(shards),
+                        shard -> doubt(rule, pages.apply(shard)).thenCompose(doubt -> doubt.isEmpty()
+                                ? Futures.done()
+                                : whole.get().thenAccept(isWhole -> {
+                                    if (!isWhole) {
+                                        found.put(shard, doubt.get());
+                                    }
+                                })))
+                .thenApply(done -> found);
     }
 
-    private CompletableFuture<List<FileShape>> shapes(Question question) {
-        return Futures.each(
-                        Lists.partition(sources.apply(question.shard()).pages(), PAGES_PER_TASK),
-                        pages -> session.run(new Task.FindShapes(export, pages, question.optional())))
-                .thenApply(parts ->
-                        parts.stream().flatMap(part -> part.shapes().stream()).toList());
+    private CompletableFuture<Optional<Refusal>> doubt(FolderRule rule, List<Page> pages) {
+        List<String> optional = rule.optionalColumns();
+        return OnlyCopies.ifLost(
+                Futures.each(
+                                Lists.partition(pages, PAGES_PER_TASK),
+                                some -> asked.computeIfAbsent(new Task.FindShapes(export, some, optional), session::run))
+                        .thenApply(parts -> Optional.ofNullable(rule.refusal(
+                                parts.stream().flatMap(part -> part.shapes().stream()).toList()))),
+                () -> completedFuture(Optional.of(LOST)));
     }
 }
