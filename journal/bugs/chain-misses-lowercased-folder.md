@@ -6,8 +6,8 @@
 
 **Cause.** The rule had just been narrowed to folders that are named after the column, and it compared the exact name.
 
-**Fix.** It ignores case. A folder under a wholly other name, which the operator declares uncompared, is still missed and is a known issue. Refusing every such folder would stop unrelated tables for good after an erasure; that was not tried.
+**Fix.** It ignores case. A later fix covers [a folder under any other name](chain-guesses-folders-from-pattern.md) too.
 
 **Cost.** None.
 
-**Test.** `ChainRuleTest#andOnlyIfItsFoldersCouldHoldTheColumn`.
+**Test.** `FolderRuleTest#elsewhereItTakesAFolderThatCouldHoldTheColumn`.

@@ -14,6 +14,10 @@
 
 **A failed attempt.** Every archive of the same columns with more rows than the release was refused, unless a digest showed other rows. That mended the open case, but `soDoesOneWithMoreRows` failed: a sound second table lost its list of keys for good. Nothing in the ledger separates the two, since it has only a count and a sum. An exact fix would read the other job's archive, with that job's layout and keys, and look each `extra` row up there. It has not been built.
 
+**Why no lookup ends it.** A copy with one altered row and another table that shares five of six rows are the same bytes, and `anotherTableWithTheSameKeysAndCountsGetsItsList` demands a list for them. So no rule can
+recognise every damaged copy and keep every other table's list. A lookup could mend the other two cases, at the price of a second job's reads inside a run. No row is at risk in any of the three, since the keys
+are marked to be kept, and the shard is refused once the released archive is not whole.
+
 **Cost.** One more read of the shard, only where the counts fit, and one listing of the other archive for a MISMATCH. A table of the same columns gets no list of `extra` keys between a compaction of the released archive and its next `verify`.
 
-**Test.** `RewrittenCopyTest`, whose last case is expected to fail
+**Test.** `RewrittenCopyTest`. Its `releasedRowsAreKnownUnderAnyExport`, `andInADamagedCopy` and `andUnderAnotherShardRule` are expected to fail.

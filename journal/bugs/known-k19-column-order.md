@@ -10,6 +10,8 @@
 
 **Wrong turns.** A snapshot no longer has the former job, so taking the order from replayed entries would let replicas differ. A search in the migration itself would change what entries of format 3 record. At first only runs searched, so `audit --bundle` still refused, as a later tester (a model) found.
 
+**Still open.** A hash can only be tried against each order, and 20 columns have over 10^18. So no search finds every order.
+
 **Cost.** If the order that is found changes how rows are hashed, the job's verdicts are voided once.
 
-**Test.** `ReleasesOfOldReadersTest.aReleaseUnderAnotherColumnOrderIsAudited` and `andSoIsItsBundle`
+**Test.** `ReleasesOfOldReadersTest.aReleaseUnderAnotherColumnOrderIsAudited` and `andSoIsItsBundle`. `OpenFormerOrdersTest` is expected to fail.

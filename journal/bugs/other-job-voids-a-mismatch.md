@@ -16,4 +16,7 @@ release's entry names the lists that pass, and the ledger voids the others.
 **Cost.** A release searches the manifests behind such lists, if there are any. The advice also reaches lists that a new run would have found unrelated. An unrelated
 list is still voided if its shard's count of rows fits a copy by chance, if its manifest is lost, or if it is recorded during that release.
 
+**Why the count stays.** The two jobs hash under different secrets, so only a new read of the other job's archive tells a copy from a table with as many rows. That read is what the next `verify` does, and it gives the list back. To
+leave the list standing until then would show released keys as `extra`, and to read inside the release would make a deletion wait for another job's store. `OtherListsTest.theListOfAnotherTableWithAsManyRowsStands` is expected to fail.
+
 **Test.** `OtherListsTest`, and `FencedEntriesTest.aReleaseFromAnotherArchiveLeavesAMismatch` and `anotherJobsMisplacedRowOnlyAddsAdvice`.

@@ -11,5 +11,6 @@
 **Wrong turns.** To let any later verdict with more rows stand for them would miss an archive that was moved out and filled anew.
 
 **Cost.** One comparison of manifests for each such shard, once the archive has changed. If the archive was compacted between the certificate and the release, a job that leaves a column out stays refused until it compares it.
+No rule can end that. The ledger has only a count and a sum of the certified rows, which show nothing of a larger set. So a compaction leaves the same facts as an archive that was moved out and filled anew with more rows.
 
-**Test.** `ChainRuleTest.aFolderColumnIsKnownByTheJobsOwnName`, `OnlyCopiesTest.certifiedRowsGoWithALaterReleaseThatStillHadTheirFiles`
+**Test.** `ChainRuleTest.aFolderColumnIsKnownByTheJobsOwnName`, `OnlyCopiesTest.certifiedRowsGoWithALaterReleaseThatStillHadTheirFiles`. Its `orWithOneThatHadThemInOtherFiles` is expected to fail.

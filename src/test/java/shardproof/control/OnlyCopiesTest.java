@@ -530,6 +530,20 @@ class OnlyCopiesTest extends OnSite {
     }
 
     @Test
+    @KnownBug("an expired archive with a column in its folders stops every table that has just its other columns")
+    void norOneThatLacksOnlyTheColumnOfItsFolders() throws IOException {
+        site.write("export/all", List.of(Row.of(0, 1).withBody("text")));
+        site.write("kept/text/all", withoutBody(1));
+        checkState(release(job("notes", FAITHFUL, "path: export/", "path: 'kept/{body}/'")) == null);
+        site.delete("kept");
+        site.write("titles/all", withoutBody(7));
+        site.write("cold/all", withoutBody(7));
+
+        assertThat(release(job("titles", COLUMNS, "path: titles/", "path: cold/")))
+                .isNull();
+    }
+
+    @Test
     void andALostManifestStopsNoOtherTable() throws IOException {
         site.write("export/all", withoutBody(7));
         site.write("cold/all", withoutBody(7));

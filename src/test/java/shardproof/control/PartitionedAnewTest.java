@@ -179,7 +179,8 @@ class PartitionedAnewTest extends OnSite {
         releaseAndLose("");
         write("other/1", "cold", "title, author");
 
-        assertThat(release("other", "title, author", "path: other/", "cold", "")).isNull();
+        assertThat(release("other", "title, author", "path: other/", "cold", ""))
+                .isNull();
     }
 
     private void certifyAndLoseSource(String settings) throws IOException {

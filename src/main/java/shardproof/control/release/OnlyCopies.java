@@ -200,7 +200,8 @@ record OnlyCopies(Session session, Map<Integer, Decision.Basis> bases) {
                         .thenApply(finding -> refuse(shards, rule.refusal(finding))));
             }
             if (path != null) {
-                steps.add(shapes.objections(new FolderRule(rule, path), shards, shard -> pagesExcept(shard, known.get())));
+                steps.add(shapes.objections(
+                        new FolderRule(rule, path), shards, shard -> pagesExcept(shard, known.get())));
             }
         }
         return steps;

@@ -50,13 +50,14 @@ final class SourceShapes {
         Map<Integer, Refusal> found = new TreeMap<>();
         return Futures.each(
                         rule.concerned(shards),
-                        shard -> doubt(rule, pages.apply(shard)).thenCompose(doubt -> doubt.isEmpty()
-                                ? Futures.done()
-                                : whole.get().thenAccept(isWhole -> {
-                                    if (!isWhole) {
-                                        found.put(shard, doubt.get());
-                                    }
-                                })))
+                        shard -> doubt(rule, pages.apply(shard))
+                                .thenCompose(doubt -> doubt.isEmpty()
+                                        ? Futures.done()
+                                        : whole.get().thenAccept(isWhole -> {
+                                            if (!isWhole) {
+                                                found.put(shard, doubt.get());
+                                            }
+                                        })))
                 .thenApply(done -> found);
     }
 
@@ -65,9 +66,11 @@ final class SourceShapes {
         return OnlyCopies.ifLost(
                 Futures.each(
                                 Lists.partition(pages, PAGES_PER_TASK),
-                                some -> asked.computeIfAbsent(new Task.FindShapes(export, some, optional), session::run))
-                        .thenApply(parts -> Optional.ofNullable(rule.refusal(
-                                parts.stream().flatMap(part -> part.shapes().stream()).toList()))),
+                                some -> asked.computeIfAbsent(
+                                        new Task.FindShapes(export, some, optional), session::run))
+                        .thenApply(parts -> Optional.ofNullable(rule.refusal(parts.stream()
+                                .flatMap(part -> part.shapes().stream())
+                                .toList()))),
                 () -> completedFuture(Optional.of(LOST)));
     }
 }
