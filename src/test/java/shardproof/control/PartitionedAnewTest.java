@@ -6,9 +6,11 @@ import static shardproof.control.Site.verdicts;
 import static shardproof.reconcile.Verdict.VERIFIED;
 
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,6 +20,9 @@ import shardproof.common.Code;
 import shardproof.common.KnownBug;
 import shardproof.format.TestColumn;
 import shardproof.format.TestFile;
+import shardproof.store.S3Server;
+import shardproof.store.Store;
+import shardproof.store.Stores;
 
 /** A released archive has been rewritten with its column {@code body} in the names of folders, and a job is to move it on. */
 class PartitionedAnewTest extends OnSite {
@@ -92,6 +97,26 @@ class PartitionedAnewTest extends OnSite {
         assertThat(release("twin", ALL, "path: 'other/{*}/'", "cold", OPTIONAL)).isNull();
         site.delete("other");
         assertThat(site.release(0, null).code()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @Tag("slow")
+    @Tag("tools")
+    void footersAreReadFromS3Too(boolean holdColumn) throws IOException {
+        try (S3Server minio = S3Server.minio()) {
+            Store store = Stores.open(minio.environment());
+            try (var service = LocalService.open(site.path("state"), store, 2)) {
+                site.use(service);
+                releaseAndLose(OPTIONAL);
+                byte[] file = file(holdColumn ? ALL : "title");
+                store.write(minio.root() + "other/1/a.parquet", MemorySegment.ofArray(file), Store.Durability.SYNCED);
+                site.write("cold/all", file);
+
+                assertThat(release("other", ALL, "path: '" + minio.root() + "other/'", "cold", OPTIONAL))
+                        .isEqualTo(holdColumn ? null : Code.RELEASED_ROWS_AT_RISK);
+            }
+        }
     }
 
     @ParameterizedTest

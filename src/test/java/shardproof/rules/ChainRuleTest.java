@@ -106,6 +106,9 @@ class ChainRuleTest {
         var side = new SideSettings(null, Map.of("id", "number"), List.of("note"), List.of());
 
         assertThat(lost(other, side, cleared(JOB, JOB))).isNull();
+        assertThat(ChainRule.sharesColumn(other, side, cleared(JOB, JOB))).isFalse();
+        assertThat(ChainRule.sharesColumn(other, SideSettings.NONE, cleared(JOB, JOB)))
+                .isTrue();
     }
 
     @Test

@@ -71,7 +71,8 @@ class FolderRuleTest {
 
         assertThat(refusal(wider, "/other/", five, 2)).contains("column title");
         assertThat(refusal(wider, "/other/", five, 1)).isNull();
-        assertThat(refusal(moving(ID, YEAR, BODY), "/other/", five, 1)).isNotNull();
+        assertThat(refusal(wider.withColumns(wider.columns(), List.of("later")), "/other/", five, 1))
+                .isNotNull();
         assertThat(new FolderRule(new ChainRule(wider, leavingNote, five), "/other/").refusal(shapes(1)))
                 .isNotNull();
     }
