@@ -15,6 +15,6 @@ ask, and a kept job may always grow by an eighth, so that a repair is not refuse
 **Cost.** The forecast errs high for small shards: about 13 KB each, and 2.7 KB a chunk, which is fitted to the 400 MB of a job of 120 million files. A heap of 1,300 MB takes one such job.
 
 **Left.** The leader goes by its own heap. Restores, audits of copies, a live archive's growth and the history can pass the budget. One listing [ends when it outgrows the budget](listing-fills-heap.md),
-but many large ones at once can still exhaust the other half.
+and all of these meet [a ceiling](growth-passes-the-budget.md).
 
 **Tests.** `ManyJobsTest` and `FullServiceTest`.

@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,7 +37,8 @@ final class Drivers {
 
     /** Cancels all that the old driver began. */
     JobDriver replace(String job) {
-        JobDriver driver = new JobDriver(sessions.apply(ledger.state(job)));
+        JobDriver driver = new JobDriver(
+                sessions.apply(ledger.state(job)), () -> Maps.transformValues(byJob, JobDriver::listingHeapBytes));
         JobDriver old = byJob.put(job, driver);
         if (old != null) {
             driver.session.succeed(old.session);

@@ -1,9 +1,11 @@
 package shardproof.control;
 
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import shardproof.api.Caller;
@@ -13,6 +15,7 @@ import shardproof.api.Request;
 import shardproof.control.listing.ChangeDetector;
 import shardproof.control.listing.Findings;
 import shardproof.control.listing.Housekeeping;
+import shardproof.control.listing.ListingPass;
 import shardproof.control.listing.ListingSnapshot;
 import shardproof.control.release.ReleaseCheck;
 import shardproof.control.session.Futures;
@@ -40,9 +43,9 @@ final class JobDriver {
     private boolean tidying;
     private long ticksSinceListing;
 
-    JobDriver(Session session) {
+    JobDriver(Session session, Supplier<Map<String, Long>> listingHeaps) {
         this.session = session;
-        this.detector = new ChangeDetector(session);
+        this.detector = new ChangeDetector(session, listingHeaps);
         findings = new Findings(session);
         session.onFinding(findings::report);
         session.ledger.listen(JobLog::event);
@@ -70,6 +73,11 @@ final class JobDriver {
 
     CompletableFuture<Reply.Checked> check(Caller caller, Request.Check request) {
         return ReleaseCheck.run(session, detector, request, caller);
+    }
+
+    long listingHeapBytes() {
+        ListingPass pass = detector.pass();
+        return pass == null ? 0 : pass.heapBytes();
     }
 
     /** Returns the progress of the run under way, if there is one. */

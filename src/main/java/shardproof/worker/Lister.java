@@ -34,6 +34,9 @@ final class Lister {
     /** A task hands back the rest of its range after this many files that no known chunk accounts for, just within 8 pages of S3. */
     private static final int MAX_NEW_FILES = 7980;
 
+    /** Or sooner, if their paths are so long that several tasks at once would fill a small heap. */
+    private static final int MAX_NEW_PATH_CHARS = 2 << 20;
+
     private static final int REST_PARTS = 16;
     private static final int MAX_STRAYS = 100;
 
@@ -59,6 +62,7 @@ final class Lister {
     private final Map<Integer, Integer> dataFiles = new TreeMap<>();
     private final RangeSums sums = new RangeSums();
     private int newFiles;
+    private long newPathChars;
     private int knownUntil;
     private boolean stopped;
 
@@ -154,7 +158,9 @@ final class Lister {
         } else if (!(role instanceof FileRole.PassedOver)) {
             strays.add(file.path());
         }
-        stopped = ++newFiles >= MAX_NEW_FILES && files.size() >= knownUntil;
+        newFiles++;
+        newPathChars += file.path().length();
+        stopped = (newFiles >= MAX_NEW_FILES || newPathChars >= MAX_NEW_PATH_CHARS) && files.size() >= knownUntil;
         return !stopped;
     }
 

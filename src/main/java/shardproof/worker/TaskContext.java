@@ -115,7 +115,7 @@ public final class TaskContext {
         capacity = Math.clamp(
                 heapBytes / 4 / Summary.leastTableBytes(job.shardCount()),
                 1,
-                remote ? REMOTE_TASKS_PER_SLOT * slots : slots + 1);
+                Math.min(mostTasks(heapBytes), remote ? REMOTE_TASKS_PER_SLOT * slots : slots + 1));
         budgetBytes = Math.clamp(heapBytes / 2 / capacity, LEAST_BUDGET_BYTES, MOST_BUDGET_BYTES);
         buffers = new Buffers(folder, Math.min(MOST_BUFFER_BYTES, budgetBytes / 2));
         helpers = new Semaphore(slots - 1);
@@ -142,6 +142,11 @@ public final class TaskContext {
         capacity = shares * whole.capacity;
         budgetBytes = Math.max(LEAST_BUDGET_BYTES, whole.budgetBytes / shares);
         buffers = new Buffers(folder, Math.min(MOST_BUFFER_BYTES, budgetBytes / 2));
+    }
+
+    /** How many tasks get the smallest budget from half of this heap, however many cores there are. */
+    static int mostTasks(long heapBytes) {
+        return Math.clamp(heapBytes / 2 / LEAST_BUDGET_BYTES, 1, Integer.MAX_VALUE);
     }
 
     public String revision() {

@@ -87,7 +87,7 @@ public final class Worker implements AutoCloseable {
         this.store = store;
         this.folder = folder;
         this.slots = slots;
-        this.capacity = slots;
+        this.capacity = Math.min(slots, TaskContext.mostTasks(HEAP_BYTES));
     }
 
     /** Starts a worker that keeps {@code slots} cores busy, and copies large files to {@code folder}. */

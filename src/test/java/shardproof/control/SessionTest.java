@@ -44,6 +44,8 @@ import shardproof.workstore.Ref;
 
 /** What a session does during a listing, a tick at a time. */
 class SessionTest extends OnSite {
+    private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
     private final Ledger ledger = new Ledger();
     private final Scheduler scheduler = new Scheduler(Runnable::run);
     private final List<String> entries = new ArrayList<>();
@@ -122,7 +124,7 @@ class SessionTest extends OnSite {
             session = next;
         }
 
-        var _ = new ListingPass(session, session::run, List.of(), true).run();
+        var _ = new ListingPass(session, session::run, List.of(), true, Map::of).run();
         assertThat(offLoop).isEmpty();
         majority.complete(null);
         offLoop.forEach(Runnable::run);
@@ -166,7 +168,7 @@ class SessionTest extends OnSite {
 
     @Test
     void aListingsRangesAreCutOffTheLoop() {
-        CompletableFuture<Void> listing = new ListingPass(session, session::run, List.of(), true).run();
+        CompletableFuture<Void> listing = new ListingPass(session, session::run, List.of(), true, Map::of).run();
         Request.Poll poll = new Request.Poll("worker", "worker", "", 1, 4, 4, List.of(), Map.of(), null);
         CompletableFuture<Reply.Assigned> reply = scheduler.poll(poll);
         assertThat(reply).isNotDone();
@@ -178,9 +180,67 @@ class SessionTest extends OnSite {
     }
 
     @Test
-    void aListingEndsOnceItHasOutgrownWhatAnyJobMayTake() {
-        CompletableFuture<Void> listing = listChunksFor(Runtime.getRuntime().maxMemory());
+    void aRangeOfKnownFilesIsShorterIfTheirPathsAreLong() {
+        String folder = site.path("archive") + "/" + "x".repeat(3000) + "/";
+        List<Chunk> chunks = IntStream.range(0, 3)
+                .mapToObj(number -> folder + number)
+                .map(path -> new Chunk(FileRole.ARCHIVE, new Span(path, 1500, path + "a", path + "z"), 9))
+                .toList();
+        session.commit(new Command.Plan("notes", List.of(), chunks)).join();
+        var _ = new ListingPass(session, session::run, List.of(), false, Map::of).run();
+        offLoop.forEach(Runnable::run);
 
+        var reply = scheduler.poll(new Request.Poll("worker", "worker", "", 1, 9, 9, List.of(), Map.of(), null));
+        assertThat(reply.resultNow().tasks())
+                .map(assignment -> ((Task.ListFiles) assignment.task()).known().size())
+                .contains(1)
+                .allMatch(known -> known <= 1);
+    }
+
+    @Test
+    void aListingEndsOnceItHasOutgrownWhatAnyJobMayTake() {
+        assertControlFull(listChunksFor(HEAP_BYTES));
+    }
+
+    @Test
+    void aLargeListingEndsIfOthersHaveTakenItsRoom() {
+        submit(site.job().withName("other"));
+
+        assertThat(listChunksFor(HEAP_BYTES / 5, Map.of("other", HEAP_BYTES / 2)))
+                .isCompleted();
+        assertControlFull(listChunksFor(HEAP_BYTES / 3, Map.of("other", HEAP_BYTES / 2)));
+    }
+
+    @Test
+    void aSmallListingGoesOnBesideAnyOther() {
+        submit(site.job().withName("other"));
+
+        assertThat(listChunksFor(HeapBudget.STEP_BYTES, Map.of("other", HEAP_BYTES)))
+                .isCompleted();
+    }
+
+    @Test
+    void slowGrowthPassesTheBudgetButNotTheCeiling() {
+        fillLedgerTo(HEAP_BYTES / 2);
+        assertThat(listChunksFor(HeapBudget.STEP_BYTES)).isCompleted();
+
+        fillLedgerTo(HEAP_BYTES / 4 * 3);
+        assertControlFull(listChunksFor(HeapBudget.STEP_BYTES));
+        assertThat(listChunksFor(0)).as("a job that has not grown").isCompleted();
+    }
+
+    private void fillLedgerTo(long heapBytes) {
+        while (HEAP_BYTES / 2 - new HeapBudget(ledger).freeBytes() <= heapBytes) {
+            submit(HeavyJobs.of(site.job(), "filler-" + ledger.jobNames().size()));
+        }
+    }
+
+    private void submit(Job job) {
+        Run run = new Run(List.of(0), false, false, session.environment.stamp("ann"));
+        ledger.apply(Ledger.encode(new Command.Submit(new JobContext(job.name(), job, "key"), run)));
+    }
+
+    private static void assertControlFull(CompletableFuture<Void> listing) {
         assertThat(listing).isCompletedExceptionally();
         assertThat(TaskFailedException.of(listing.exceptionNow()))
                 .isInstanceOfSatisfying(
@@ -192,17 +252,22 @@ class SessionTest extends OnSite {
 
     @Test
     void theLargestJobThatIsAdmittedIsListed() {
-        assertThat(listChunksFor(Runtime.getRuntime().maxMemory() / 2)).isCompleted();
+        assertThat(listChunksFor(HEAP_BYTES / 2)).isCompleted();
     }
 
     /** Lists an archive whose chunks are forecast to take so much. They share one long path, and so really take little. */
     private CompletableFuture<Void> listChunksFor(long heapBytes) {
+        return listChunksFor(heapBytes, Map.of());
+    }
+
+    private CompletableFuture<Void> listChunksFor(long heapBytes, Map<String, Long> otherListings) {
         Task.Files chunk = files("/" + "x".repeat(1 << 20));
         List<Task.Files> chunks = Collections.nCopies((int) (heapBytes / HeapBudget.bytes(chunk.chunk())), chunk);
         var listed =
                 new Result.Listed(chunks, Map.of(), List.of(), 0, List.of(), Map.of(), ListingFindings.NONE, List.of());
-        CompletableFuture<Void> listing =
-                new ListingPass(session, _ -> CompletableFuture.completedFuture(listed), List.of(), false).run();
+        CompletableFuture<Void> listing = new ListingPass(
+                        session, _ -> CompletableFuture.completedFuture(listed), List.of(), false, () -> otherListings)
+                .run();
         while (!offLoop.isEmpty()) {
             offLoop.removeFirst().run();
         }

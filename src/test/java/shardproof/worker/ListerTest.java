@@ -60,6 +60,29 @@ class ListerTest {
         assertThat(list(first)).startsWith(first.getFirst()).map(Span::files).containsExactly(16, 16, 8);
     }
 
+    @Test
+    void aTaskHandsBackTheRestOnceItHoldsMegabytesOfPaths() throws IOException {
+        Path deep = Files.createDirectories(root.resolve("archive/" + ("x".repeat(249) + "/").repeat(12)));
+        for (int file = 0; file < 1000; file++) {
+            Files.createFile(deep.resolve("part-" + file));
+        }
+
+        assertThat(list(List.of()))
+                .singleElement()
+                .satisfies(span -> assertThat(span.files()).isBetween(600, 700));
+    }
+
+    @Test
+    void manyCoresOnASmallHeapRunNoMoreTasksThanFitIntoHalfOfIt() throws IOException {
+        try (Store store = Stores.open()) {
+            var small = new TaskContext(context(), store, root.resolve("spool"), 32, 100 << 20);
+            var ordinary = new TaskContext(context(), store, root.resolve("spool"), 32, 32L * (512 << 20));
+
+            assertThat(small.capacity * small.budgetBytes).isLessThanOrEqualTo(50 << 20);
+            assertThat(ordinary.capacity).isEqualTo(33);
+        }
+    }
+
     private void write(int number, int size) throws IOException {
         Path path = root.resolve("archive/part-" + (100 + number));
         MoreFiles.createParentDirectories(path);
@@ -68,7 +91,7 @@ class ListerTest {
         }
     }
 
-    private List<Span> list(List<Span> scanned) throws IOException {
+    private Reply.Context context() throws IOException {
         Path job = Files.writeString(root.resolve("job.yaml"), """
                 name: notes
                 columns: {id: int}
@@ -78,7 +101,11 @@ class ListerTest {
                 archive: {path: archive/}
                 """);
         String key = Base64.getEncoder().encodeToString(new byte[RowScanner.HASH_KEY_BYTES]);
-        var context = new Reply.Context(new JobContext("id", JobFile.load(job).job(), key), "1", root + "/work/");
+        return new Reply.Context(new JobContext("id", JobFile.load(job).job(), key), "1", root + "/work/");
+    }
+
+    private List<Span> list(List<Span> scanned) throws IOException {
+        Reply.Context context = context();
         List<Task.Known> known =
                 scanned.stream().map(span -> new Task.Known(span, true)).toList();
         var task =

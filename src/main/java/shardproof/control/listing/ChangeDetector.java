@@ -5,6 +5,7 @@ import com.google.common.collect.MultimapBuilder;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -40,6 +41,7 @@ public final class ChangeDetector {
 
     private final Session session;
     private final ViewCheck views;
+    private final Supplier<Map<String, Long>> listingHeaps;
     private final Set<Integer> keep = new TreeSet<>();
     private final Set<String> callers = new TreeSet<>();
     private Scope wanted = new Scope(false, false);
@@ -59,7 +61,9 @@ public final class ChangeDetector {
         public static final Scope ALL = new Scope(true, true);
     }
 
-    public ChangeDetector(Session session) {
+    /** {@code listingHeaps} gives the {@link ListingPass#heapBytes} of each job's listing. */
+    public ChangeDetector(Session session, Supplier<Map<String, Long>> listingHeaps) {
+        this.listingHeaps = listingHeaps;
         this.session = session;
         views = new ViewCheck(session);
         if (!session.environment.oneProcess()) {
@@ -146,11 +150,15 @@ public final class ChangeDetector {
 
     /** Lists and records. It starts again if a work object is lost, a live archive's file vanishes unread, or a refusal was one worker's own. */
     private CompletableFuture<ListingSnapshot> list(List<Integer> owners, Scope scope, String by, int attempt) {
-        ListingPass started = new ListingPass(session, new RangeLister(session, views)::list, owners, scope.sources());
+        ListingPass started =
+                new ListingPass(session, new RangeLister(session, views)::list, owners, scope.sources(), listingHeaps);
         pass = started;
         CompletableFuture<Void> listed = views.compare().thenCompose(compared -> started.run());
         return listed.thenCompose(done -> record(started, scope, by)).exceptionallyCompose(failure -> {
             Result.Trouble trouble = TaskFailedException.of(failure);
+            if (started.isOutOfRoom()) {
+                return voidOutgrown(started, by).thenCompose(voided -> CompletableFuture.failedFuture(failure));
+            }
             if (attempt < MAX_LISTINGS && trouble instanceof Result.Lost lost) {
                 return session.forgetObjects(Set.copyOf(lost.names()))
                         .thenCompose(forgotten -> list(owners, scope, by, attempt + 1));
@@ -241,6 +249,32 @@ public final class ChangeDetector {
         return Futures.inTurn(
                 List.copyOf(byCause.keySet()),
                 cause -> session.commit(new Command.Invalidate(session.job.name(), byCause.get(cause), cause, stamp)));
+    }
+
+    /** New files are what leaves a listing without room, and those that it has seen void as they would in a whole one. */
+    private CompletableFuture<Void> voidOutgrown(ListingPass part, String by) {
+        JobState state = session.state();
+        List<Integer> changed = session.job.shards().stream()
+                .filter(shard -> state.shard(shard).standing() != null)
+                .filter(shard -> part.withUnknownChunks.contains(FileRole.ARCHIVE)
+                        || showsOtherSource(part, shard, state.shard(shard)))
+                .toList();
+        String cause = "files are new or changed, and there is no memory to list them all";
+        return changed.isEmpty()
+                ? Futures.done()
+                : session.commit(
+                        new Command.Invalidate(session.job.name(), changed, cause, session.environment.stamp(by)));
+    }
+
+    /** The deletion of released files changes their chunks too, but never adds to their number. */
+    private static boolean showsOtherSource(ListingPass part, int shard, ShardState state) {
+        return part.withUnknownChunks.contains(shard)
+                && (!state.sourceIsReleased()
+                        || part.digests.getOrDefault(shard, Digest.EMPTY).count()
+                                > Objects.requireNonNull(state.release())
+                                        .source()
+                                        .files()
+                                        .count());
     }
 
     /** The digest by which a shard's source counts. */

@@ -9,18 +9,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.control.session.Futures;
 import shardproof.control.session.HeapBudget;
 import shardproof.control.session.Session;
-import shardproof.control.session.TaskFailedException;
 import shardproof.job.FileRole;
 import shardproof.job.Layout;
 import shardproof.job.ListingRefusals;
@@ -35,6 +35,7 @@ import shardproof.task.Task;
 public final class ListingPass {
     private static final int LEAST_RANGE_FILES = 2000;
     private static final int MOST_RANGE_FILES = 20_000;
+    private static final int MOST_RANGE_PATH_CHARS = 4 << 20;
     private static final int RANGES_PER_SLOT = 4;
     private static final int MAX_STRAYS = 1000;
 
@@ -45,19 +46,23 @@ public final class ListingPass {
             MultimapBuilder.treeKeys().arrayListValues().build();
     final Map<Integer, Digest> digests = new TreeMap<>();
 
+    /** Like the digests, these owners include what a listing saw before it was refused for lack of memory. */
+    final Set<Integer> withUnknownChunks = new TreeSet<>();
+
     private final Session session;
     private final Function<Task.ListFiles, CompletableFuture<Result.Listed>> lister;
     private final List<Integer> keep;
     private final boolean withSources;
     private final String id;
+    private final ListingMemory memory;
     private final Map<Integer, Integer> dataFiles = new TreeMap<>();
     private final ListingRefusals refusals = new ListingRefusals();
     private final List<String> strays = new ArrayList<>();
+    private Set<Chunk> knownChunks = Set.of();
     private long strayCount;
     private long knownBytes;
     private long files;
     private long bytes;
-    private long heapGrowthBytes;
     private long freeHeapBytes;
     private int busyRanges;
     private boolean scansAhead;
@@ -70,12 +75,17 @@ public final class ListingPass {
     /** A folder's first ranges, and the known chunks that are no part's own. */
     private record Cut(String folder, List<Part> parts, List<Task.Known> unplaced) {}
 
-    /** {@code keep} names the owners whose unscanned chunks get a list of files. Without {@code withSources}, only the archive is listed. */
+    /**
+     * {@code keep} names the owners whose unscanned chunks get a list of files. Without {@code withSources}, only the archive
+     * is listed. {@code underWay} gives the {@link #heapBytes} of each job's listing.
+     */
     public ListingPass(
             Session session,
             Function<Task.ListFiles, CompletableFuture<Result.Listed>> lister,
             List<Integer> keep,
-            boolean withSources) {
+            boolean withSources,
+            Supplier<Map<String, Long>> underWay) {
+        memory = new ListingMemory(session, underWay);
         this.lister = lister;
         this.withSources = withSources;
         this.session = session;
@@ -91,7 +101,8 @@ public final class ListingPass {
     private CompletableFuture<Void> listAll() {
         List<Chunk> known = session.ledger.chunks(session.job.name());
         knownBytes = known.stream().mapToLong(Chunk::bytes).sum();
-        heapGrowthBytes = -HeapBudget.bytes(known);
+        knownChunks = Set.copyOf(known);
+        memory.begin(known);
         long knownFiles =
                 known.stream().mapToLong(chunk -> chunk.span().files()).sum();
         int rangeFiles = Math.clamp(knownFiles / wantedRanges(), LEAST_RANGE_FILES, MOST_RANGE_FILES);
@@ -103,8 +114,9 @@ public final class ListingPass {
                         .map(folder -> cut(folder, known, scanned, rangeFiles))
                         .toList())
                 .thenCompose(cuts -> Futures.each(cuts, cut -> list(cut.folder(), cut.parts(), cut.unplaced())))
+                .thenRun(memory::end)
                 // The archive is scanned last, so only its chunks can leave workers idle.
-                .thenCompose(listed -> FinerChunks.of(session, chunks.get(FileRole.ARCHIVE), Set.copyOf(known), bytes))
+                .thenCompose(listed -> FinerChunks.of(session, chunks.get(FileRole.ARCHIVE), knownChunks, bytes))
                 .thenAccept(archive -> {
                     chunks.replaceValues(FileRole.ARCHIVE, archive);
                     // Replies come in any order, and tasks built from these lists must not depend on it.
@@ -135,6 +147,15 @@ public final class ListingPass {
         return bytes;
     }
 
+    /** The forecast of the heap that the chunks so far will take. */
+    public long heapBytes() {
+        return memory.heldBytes();
+    }
+
+    boolean isOutOfRoom() {
+        return memory.isRefused();
+    }
+
     /** How many files of a shard's source should hold rows. */
     int dataFiles(int shard) {
         return dataFiles.getOrDefault(shard, 0);
@@ -160,17 +181,20 @@ public final class ListingPass {
         List<Task.Known> since = new ArrayList<>();
         String after = null;
         int count = 0;
+        long pathChars = 0;
         for (Task.Known each : known) {
             count += each.span().files();
             since.add(each);
             String bound = each.span().last();
-            if (count >= rangeFiles
+            pathChars += (long) each.span().files() * bound.length();
+            if ((count >= rangeFiles || pathChars >= MOST_RANGE_PATH_CHARS)
                     && bound.startsWith(folder)
                     && (after == null || PathRange.precedes(after, bound))) {
                 parts.add(place(new PathRange(after, bound), since, unplaced));
                 since.clear();
                 after = bound;
                 count = 0;
+                pathChars = 0;
             }
         }
         parts.add(place(new PathRange(after, null), since, unplaced));
@@ -218,11 +242,12 @@ public final class ListingPass {
     }
 
     private void add(Result.Listed listed) {
-        heapGrowthBytes += HeapBudget.bytes(Lists.transform(listed.chunks(), Task.Files::chunk));
-        String shortage = HeapBudget.listingRefusal(session.job, heapGrowthBytes);
-        if (shortage != null) {
-            throw new TaskFailedException(Result.Refused.of(new Refusal(Code.CONTROL_FULL, shortage)));
-        }
+        listed.chunks().stream()
+                .map(Task.Files::chunk)
+                .filter(chunk -> !knownChunks.contains(chunk))
+                .forEach(chunk -> withUnknownChunks.add(chunk.owner()));
+        listed.digests().forEach((owner, digest) -> digests.merge(owner, digest, Digest::plus));
+        memory.add(Lists.transform(listed.chunks(), Task.Files::chunk));
         for (Task.Files each : listed.chunks()) {
             Result.Scanned scanned = session.scans.scanned(each.chunk());
             chunks.put(
@@ -231,12 +256,11 @@ public final class ListingPass {
             files += each.chunk().span().files();
             bytes += each.chunk().bytes();
         }
-        listed.digests().forEach((owner, digest) -> digests.merge(owner, digest, Digest::plus));
         listed.strays().stream().limit(MAX_STRAYS - strays.size()).forEach(strays::add);
         strayCount += listed.strayCount();
         listed.dataFiles().forEach((shard, count) -> dataFiles.merge(shard, count, Integer::sum));
         refusals.add(listed.findings());
-        if (heapGrowthBytes > freeHeapBytes) {
+        if (memory.growthBytes() > freeHeapBytes) {
             return;
         }
         long fineBytes = FinerChunks.bytes(Math.max(bytes, knownBytes), session.scheduler.slots());

@@ -5,6 +5,7 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Event;
@@ -19,7 +20,8 @@ import shardproof.task.Result;
 /**
  * Forecasts the heap that the ledger's jobs take once every shard is verified and released, and holds it to half the
  * heap. The other half is for listings, requests and the collector. Only a new job, or one that grows by much, is ever
- * refused: a job that is kept can always be repaired, released and audited.
+ * refused by that budget, so a job that is kept can be repaired, released and audited. What passes the budget in other ways
+ * meets a ceiling of three quarters of the heap, beyond which a cluster would fail all its jobs.
  */
 public final class HeapBudget {
     /** A shard's state, its offenders or its release, and the statements' fixed parts. */
@@ -39,6 +41,11 @@ public final class HeapBudget {
     private static final long SLACK_BYTES = 1 << 20;
 
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+    private static final long CEILING_BYTES = HEAP_BYTES / 4 * 3;
+
+    /** Adding up all jobs takes a while, so a listing is held against the ceiling only each time that it has grown by this. */
+    public static final long STEP_BYTES = HEAP_BYTES / 64;
 
     private static final LoadingCache<Job, Size> SIZES =
             CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(Size::of));
@@ -96,6 +103,17 @@ public final class HeapBudget {
                         .formatted(job.name(), (2 * growthBytes) >> 20, HEAP_BYTES >> 20);
     }
 
+    /** Why a cluster can take no more of this job, if the named jobs come to have chunks of so many bytes. */
+    public @Nullable String ceilingRefusal(Job job, Map<String, Long> listedBytes) {
+        return beyondCeiling(job, usedBytes(listedBytes));
+    }
+
+    /** Why a cluster cannot take this job from a bundle, or as a copy, beside those that need {@code pendingBytes}. */
+    public @Nullable String restoreRefusal(Job job, long pendingBytes) {
+        long growth = growth(job);
+        return growth <= 0 ? null : beyondCeiling(job, usedBytes() + pendingBytes + growth);
+    }
+
     /** It is negative if the jobs already take more than they should. */
     public long freeBytes() {
         return HEAP_BYTES / 2 - usedBytes();
@@ -119,11 +137,27 @@ public final class HeapBudget {
                 .formatted(job.name(), Math.ceilDiv(2 * neededBytes, 1 << 20), HEAP_BYTES >> 20);
     }
 
+    private static @Nullable String beyondCeiling(Job job, long neededBytes) {
+        return neededBytes <= CEILING_BYTES
+                ? null
+                : ("there is no memory for the job %s: with it, all jobs and their listings need a heap of %d MiB, and the"
+                                + " service has %d MiB. Wait for other listings and audits, forget a job, or raise -Xmx in"
+                                + " SHARDPROOF_JAVA_OPTS on every control node")
+                        .formatted(job.name(), Math.ceilDiv(2 * neededBytes, 1 << 20), HEAP_BYTES >> 20);
+    }
+
     private long usedBytes() {
+        return usedBytes(Map.of());
+    }
+
+    private long usedBytes(Map<String, Long> listedBytes) {
         // No job may be removed between these reads.
         synchronized (ledger) {
             return ledger.states().stream()
-                    .mapToLong(job -> bytes(job, ledger.chunks(job.job().name())))
+                    .mapToLong(job -> bytes(job, List.of())
+                            + Math.max(
+                                    bytes(ledger.chunks(job.job().name())),
+                                    listedBytes.getOrDefault(job.job().name(), 0L)))
                     .sum();
         }
     }
