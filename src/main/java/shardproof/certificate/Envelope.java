@@ -50,6 +50,11 @@ public final class Envelope {
                         : "it was not signed with this deployment's key");
     }
 
+    /** The statement, without a look at its signatures. It serves advice, and no decision. */
+    public static String claimed(String text) throws BadEvidenceException {
+        return new String(base64(parse(text), "payload"), UTF_8);
+    }
+
     static String text(byte[] payload, byte[] publicKey, byte[] signature) {
         Base64.Encoder base64 = Base64.getEncoder();
         return """

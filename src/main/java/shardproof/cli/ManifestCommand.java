@@ -28,6 +28,9 @@ import shardproof.store.Stores;
             "With --out, export signed evidence for an auditor instead."
         })
 final class ManifestCommand extends JobCommand {
+    static final String BEYOND_THE_RANGE = "The job has a range, and its manifest also names source files with rows"
+            + " outside it, which were not compared. Delete only the files that `release` prints.";
+
     enum Side {
         SOURCE,
         ARCHIVE
@@ -65,6 +68,9 @@ final class ManifestCommand extends JobCommand {
         try (Connection service = where.read()) {
             List<ShardStatus> verdicts = service.status(job, shards).shards();
             if (folder == null) {
+                if (job.range() != null && side != Side.ARCHIVE) {
+                    remark(BEYOND_THE_RANGE);
+                }
                 return print(verdicts, new ServiceEvidence(service));
             }
             EvidenceExport.save(service, job.name(), verdicts, folder);

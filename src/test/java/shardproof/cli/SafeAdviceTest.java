@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -99,6 +100,22 @@ class SafeAdviceTest {
         site.write("arc/a.parquet", "SELECT 1 AS id, 2024 AS year");
         site.describe("year: int", SOURCE, "path: arc/", "range: {column: year, from: 2025}");
         assertThat(site.verify().path("reason").asString()).contains("outside the range", "so keep it");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void underARangeNeitherCheckNorManifestPassesForAListToDelete(boolean ranged) throws IOException, SQLException {
+        site.write("src/shard=0/a.parquet", ranged ? row(1) + " UNION ALL " + row(20) : row(1));
+        site.write("arc/a.parquet", row(1));
+        site.describe("body: string", SOURCE, "path: arc/", ranged ? "range: {column: id, before: 10}" : "");
+        site.run("verify", site.job()).expect(0);
+        Path saved = site.root().resolve("saved");
+        site.run("certificate", site.job(), "--shard", 0, "--out", saved).expect(0);
+
+        for (Result result : List.of(site.run("check", saved, "--shard", 0), site.run("manifest", site.job()))) {
+            assertThat(result.expect(0).err().contains("only the files that `release` prints"))
+                    .isEqualTo(ranged);
+        }
     }
 
     @Test
