@@ -16,4 +16,4 @@
 
 **Cost.** With one side local and one on S3, a check reads the archive's manifest once for each 250,000 source files, and more often on a worker with little memory. A snapshot of the source is refused as its archive. So is a byte copy between a network mount and a store with whole seconds, if a file was copied within a second of being written.
 
-**Test.** `TwinRuleTest`, and `ServedFolderTest`, two of whose cases are expected to fail. The network mount in those tests is simulated.
+**Test.** `TwinRuleTest`, and `ServedFolderTest`, three of whose cases are expected to fail. The network mount in those tests is simulated.

@@ -11,4 +11,4 @@
 **Why the rest stays.** The request is the only sign of a folder that Spark wrote under a file's name. A hidden folder changes no listing when it arrives, so an answer that was kept
 would miss a late one. Files with a writer's name, such as `part-00000.parquet`, cost nothing.
 
-**Test.** `BlindSpotsTest.aPlainlyNamedFileOnMinioCostsOneRequest`.
+**Test.** `BlindSpotsTest.aPlainlyNamedFileOnMinioCostsOneRequest`, and `OpenListingCostsTest.minioIsNotAskedAboutEachFile`, which is expected to fail.

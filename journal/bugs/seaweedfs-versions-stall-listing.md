@@ -11,4 +11,7 @@ folders where something does, and the wait for a page grows as in any listing.
 
 **Cost.** Up to two more requests for each folder. Where such folders are spread over a large side, the time still grows with the square of its folders.
 
-**Test.** `BlindSpotsTest.versionsAreListedOnlyWhereDeletedKeysEndAFolder`.
+**Why the rest stays.** Asking for each such folder's versions by itself would not help. In the source of 4.18, every such request reads all entries of each folder above its prefix,
+so the time would grow with the number of such folders times that of all. The requests for each folder are the only sign of files behind empty folders and deleted keys.
+
+**Test.** `BlindSpotsTest.versionsAreListedOnlyWhereDeletedKeysEndAFolder`, and two cases of `OpenListingCostsTest`, which are expected to fail.

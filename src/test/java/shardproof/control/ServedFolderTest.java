@@ -129,6 +129,16 @@ class ServedFolderTest extends OnSite {
         assertThat(release(BUCKET, timed(_ -> Instant.EPOCH))).isEqualTo(Code.SIDES_OVERLAP);
     }
 
+    @Test
+    @KnownBug(
+            "a gateway with whole seconds is missed if the files lie on the worker's own disk and it answers from a cache")
+    void andOneThatReportsThatDisksTimesInWholeSeconds() throws IOException {
+        setTimes(WRITTEN);
+        site.store.volumes.put(site.path("source") + "/", "ext4 /dev/sda1 /");
+
+        assertThat(release(BUCKET, timed(time -> time.truncatedTo(SECONDS)))).isEqualTo(Code.SIDES_OVERLAP);
+    }
+
     /** An upload can fall into its file's second, but a gateway to this machine's own disk would be seen. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -22,6 +22,7 @@ import software.amazon.awssdk.auth.credentials.AwsCredentials;
 final class S3Client implements AutoCloseable {
     private static final int MOST_IN_FLIGHT = 1020;
     private static final int MOST_REDIRECTS = 5;
+    private static final String PROBED_FOLDER = "shardproof-probe/";
     private static final long SLOWEST_UPLOAD_BYTES_A_SECOND = 1 << 20;
 
     private final S3Settings.Resolved settings;
@@ -50,6 +51,9 @@ final class S3Client implements AutoCloseable {
         final CircuitBreaker breaker;
         volatile Location location;
         volatile Vendor vendor = Vendor.UNKNOWN;
+        volatile boolean knownByHeaders;
+        volatile boolean served;
+        volatile boolean askedForError;
 
         Bucket(S3Path root, Location location) {
             this.location = location;
@@ -57,10 +61,20 @@ final class S3Client implements AutoCloseable {
             breaker = new CircuitBreaker(root, () -> probe(root), policy);
         }
 
+        /** An answer that shows nothing must not undo one that has. */
+        void recognise(Response response) {
+            Vendor shown = response.isSuccess() ? Vendor.of(response) : Vendor.ofError(response);
+            if (shown != Vendor.UNKNOWN) {
+                vendor = shown;
+                if (response.isSuccess()) {
+                    knownByHeaders = true;
+                }
+            }
+        }
+
         /** A probe does not wait its turn. Any answer but a passing fault shows that the store is up. */
         private Response probe(S3Path root) throws IOException {
-            S3Request request =
-                    S3Request.listing(new S3Path(root.bucket(), "shardproof-probe/"), 1, Map.of(), Map.of());
+            S3Request request = S3Request.listing(new S3Path(root.bucket(), PROBED_FOLDER), 1, Map.of(), Map.of());
             Response response = sendOnce(request, location, credentials.current(), policy.stall(), null);
             S3Error error = S3Error.of(response);
             if (error.isPassing() && !error.isThrottling()) {
@@ -91,9 +105,23 @@ final class S3Client implements AutoCloseable {
         return Vendor.isAmazons(settings.endpoint());
     }
 
-    /** Unknown until the bucket has answered. */
+    /** Unknown until the bucket has answered. If its headers do not tell, it is asked once for an absent object. */
     Vendor vendor(S3Path path) throws IOException {
-        return bucket(path).vendor;
+        Bucket bucket = bucket(path);
+        if (bucket.served && bucket.vendor == Vendor.UNKNOWN && !bucket.askedForError) {
+            try {
+                call(S3Request.of("GET", new S3Path(path.bucket(), PROBED_FOLDER + "absent"), Map.of()));
+            } catch (NoSuchFileException | S3Error.Rejected e) {
+                // The error has been searched for the server's ids, as every error is.
+            }
+            bucket.askedForError = true;
+        }
+        return bucket.vendor;
+    }
+
+    /** If not, a proxy may be dropping the server's other headers too. */
+    boolean isKnownByHeaders(S3Path path) throws IOException {
+        return bucket(path).knownByHeaders;
     }
 
     Optional<String> throttling() {
@@ -185,12 +213,13 @@ final class S3Client implements AutoCloseable {
             // An answer that begins this late shows an overload, well before the request is given up and sent again.
             boolean late = response.waited().compareTo(timeout.dividedBy(3).plus(uploadTime(request))) > 0;
             load = late ? Load.LATE : response.status() == 503 ? Load.TURNED_AWAY : Load.FINE;
+            if (!bucket.knownByHeaders) {
+                bucket.recognise(response);
+            }
             if (response.isSuccess()) {
                 bucket.throttling.served();
                 endpointKnown = true;
-                if (bucket.vendor == Vendor.UNKNOWN) {
-                    bucket.vendor = Vendor.of(response);
-                }
+                bucket.served = true;
             } else if (isThrottled(request, S3Error.of(response))) {
                 load = Load.TURNED_AWAY;
                 bucket.throttling.pause(S3Error.of(response).cause(), beganNanos);

@@ -57,11 +57,10 @@ record S3Error(int status, String code, String message, Optional<String> region)
     }
 
     static S3Error of(Response response) {
-        String text = new String(response.body(), 0, Math.min(response.body().length, SEARCHED_BYTES), UTF_8);
         Optional<String> region = response.header("x-amz-bucket-region")
-                .or(() -> Optional.of(element(text, "Region")))
+                .or(() -> Optional.of(element(response, "Region")))
                 .filter(name -> name.matches("[a-z0-9-]{1,40}"));
-        return new S3Error(response.status(), element(text, "Code"), element(text, "Message"), region);
+        return new S3Error(response.status(), element(response, "Code"), element(response, "Message"), region);
     }
 
     String cause() {
@@ -101,7 +100,8 @@ record S3Error(int status, String code, String message, Optional<String> region)
     }
 
     /** Proxies answer in HTML or plain text, so an error is searched, not parsed. */
-    private static String element(String error, String name) {
+    static String element(Response response, String name) {
+        String error = new String(response.body(), 0, Math.min(response.body().length, SEARCHED_BYTES), UTF_8);
         Matcher matcher = Pattern.compile("<" + name + ">([^<]{0,300})").matcher(error);
         return matcher.find() ? CharMatcher.javaIsoControl().replaceFrom(matcher.group(1), ' ') : "";
     }

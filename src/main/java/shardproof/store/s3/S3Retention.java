@@ -153,7 +153,7 @@ final class S3Retention implements Retention {
 
     private boolean announces(S3Path path) throws IOException {
         Vendor vendor = client.vendor(path);
-        return vendor == Vendor.AMAZON || vendor == Vendor.MINIO;
+        return client.isKnownByHeaders(path) && (vendor == Vendor.AMAZON || vendor == Vendor.MINIO);
     }
 
     private Map<String, String> tags(S3Path path) throws IOException {

@@ -5,7 +5,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import shardproof.store.s3.HttpTransport.Response;
 
-/** Whose server answers for a bucket, by its headers. */
+/** Whose server answers for a bucket, by its headers or its errors. */
 enum Vendor {
     AMAZON,
     MINIO,
@@ -32,16 +32,29 @@ enum Vendor {
         if (server.equals("AmazonS3")) {
             return AMAZON;
         }
-        String id = response.header("x-amz-request-id").orElse("");
-        if (server.startsWith("MinIO")
-                || MINIO_IDS
-                        .matcher(id + " " + response.header("x-amz-id-2").orElse(""))
-                        .matches()) {
+        if (server.startsWith("MinIO")) {
             return MINIO;
         }
-        boolean seaweedFs = server.startsWith("SeaweedFS")
-                || SEAWEEDFS_ID.matcher(id).matches()
-                || response.headers().keySet().stream().anyMatch(name -> name.startsWith("seaweed-"));
-        return seaweedFs ? SEAWEEDFS : UNKNOWN;
+        if (server.startsWith("SeaweedFS")) {
+            return SEAWEEDFS;
+        }
+        Vendor byIds = ofIds(
+                response.header("x-amz-request-id").orElse(""),
+                response.header("x-amz-id-2").orElse(""));
+        return byIds == UNKNOWN && response.headers().keySet().stream().anyMatch(name -> name.startsWith("seaweed-"))
+                ? SEAWEEDFS
+                : byIds;
+    }
+
+    /** The body of an error repeats the ids, and passes even a proxy that drops their headers. */
+    static Vendor ofError(Response response) {
+        return ofIds(S3Error.element(response, "RequestId"), S3Error.element(response, "HostId"));
+    }
+
+    private static Vendor ofIds(String request, String host) {
+        if (MINIO_IDS.matcher(request + " " + host).matches()) {
+            return MINIO;
+        }
+        return SEAWEEDFS_ID.matcher(request).matches() ? SEAWEEDFS : UNKNOWN;
     }
 }

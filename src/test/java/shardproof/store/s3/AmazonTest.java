@@ -358,7 +358,7 @@ class AmazonTest {
     void aPageMayTakeManyStallsToBegin() throws IOException {
         serve(request -> {
             Thread.sleep(
-                    request.query().get("prefix").equals("in/")
+                    "in/".equals(request.query().get("prefix"))
                             ? IMPATIENT.stall().multipliedBy(9)
                             : Duration.ZERO);
             return bucket.answer(request);

@@ -22,6 +22,10 @@ final class BucketAdmin implements AutoCloseable {
                 Addresses.Resolver.system());
     }
 
+    HttpTransport.Response call(S3Request request) throws IOException {
+        return client.call(request);
+    }
+
     /** Returns the new bucket as a folder. */
     String create() throws IOException {
         String root = "s3://b" + UUID.randomUUID() + "/";

@@ -305,6 +305,9 @@ class S3FaultsTest {
         // Stands in for a store that cannot get past deleted versions in one request.
         Map<String, Request> postponed = new ConcurrentHashMap<>();
         proxy.apply((request, s3) -> {
+            if (!request.isListing()) {
+                return s3.ask(request);
+            }
             String token = Integer.toString(postponed.size());
             if (request.target().contains("continuation-token=" + token + "&")) {
                 return s3.ask(postponed.get(token));

@@ -1,7 +1,9 @@
 package shardproof.store.s3;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -11,7 +13,10 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -27,6 +32,8 @@ import shardproof.store.UnknownExpiryException;
 @Tag("tools")
 class SeaweedFsStoreTest extends S3Contract {
     private static final int FILER_PORT_OFFSET = 6;
+    private static final String ABORTS_UPLOADS =
+            "<AbortIncompleteMultipartUpload><DaysAfterInitiation>7</DaysAfterInitiation></AbortIncompleteMultipartUpload>";
 
     @Override
     S3Server startServer() throws IOException {
@@ -92,19 +99,43 @@ class SeaweedFsStoreTest extends S3Contract {
                 .hasMessageContaining(folder);
     }
 
+    @Test
+    @KnownBug("on SeaweedFS, a rule that only aborts uploads looks like one that has replaced a harmful rule")
+    void aRuleThatOnlyAbortsUploadsKeepsTheFiles() throws IOException {
+        StoredFile file = fileUnder(ABORTS_UPLOADS);
+
+        assertThatCode(() -> store.retention(folder).expires(file)).doesNotThrowAnyException();
+    }
+
+    @Test
+    @KnownBug("on SeaweedFS, a rule for another prefix looks like one that was moved there")
+    void aRuleForAnotherPrefixKeepsTheFiles() throws IOException {
+        StoredFile file = fileUnder(expires("logs/"));
+
+        assertThatCode(() -> store.retention(folder).expires(file)).doesNotThrowAnyException();
+    }
+
+    /** Why the two bugs above stay open. */
+    @Test
+    void aHarmlessRuleGivesTheSameAnswersAsOneThatReplacedAHarmfulRule() throws IOException, InterruptedException {
+        for (String harmless : List.of(ABORTS_UPLOADS, expires("logs/"))) {
+            List<Object> sound = answersAbout(fileUnder(harmless));
+            assertThat(filer("GET", "x?metadata=true")).contains("\"TtlSec\":0");
+
+            List<Object> doomed = answersAbout(fileUnder(expires(""), harmless));
+            assertThat(filer("GET", "x?metadata=true")).contains("\"TtlSec\":604800");
+
+            assertThat(doomed).isEqualTo(sound);
+        }
+    }
+
     /** The file is written through the filer, which stamps it as {@code fs.configure -ttl} does. */
     @Test
     @KnownBug("SeaweedFS's own lifetimes, as set by fs.configure, show in no answer of S3")
     void aFileWithALifetimeOfTheFilersIsNotKnownToLast() throws IOException, InterruptedException {
-        String filer = "http://127.0.0.1:%d/buckets/%sx"
-                .formatted(server.endpoint().getPort() + FILER_PORT_OFFSET, folder.substring("s3://".length()));
-        try (HttpClient http = HttpClient.newHttpClient()) {
-            var write = HttpRequest.newBuilder(URI.create(filer + "?ttl=7d")).PUT(BodyPublishers.ofString("x"));
-            http.send(write.build(), BodyHandlers.discarding());
-            var ask = HttpRequest.newBuilder(URI.create(filer + "?metadata=true"));
-            String record = http.send(ask.build(), BodyHandlers.ofString()).body();
-            checkState(record.contains("\"TtlSec\":604800"), record);
-        }
+        filer("PUT", "x?ttl=7d");
+        String record = filer("GET", "x?metadata=true");
+        checkState(record.contains("\"TtlSec\":604800"), record);
         StoredFile file = list(PathRange.ALL).getFirst();
 
         assertThatThrownBy(() -> store.retention(folder).expires(file)).isInstanceOf(UnknownExpiryException.class);
@@ -118,5 +149,59 @@ class SeaweedFsStoreTest extends S3Contract {
         assertThat(names(PathRange.ALL))
                 .as("SeaweedFS itself renames it on writing")
                 .containsExactly("back/slash");
+    }
+
+    private static String expires(String prefix) {
+        return "<Filter><Prefix>" + prefix + "</Prefix></Filter><Expiration><Days>7</Days></Expiration>";
+    }
+
+    /** Writes the file {@code x} into a new bucket, which then gets each of the rules in turn. */
+    private StoredFile fileUnder(String... rules) throws IOException {
+        try (BucketAdmin admin = new BucketAdmin(server)) {
+            folder = admin.create();
+            write("x", "first");
+            for (String rule : rules) {
+                admin.configure(
+                        folder,
+                        "lifecycle",
+                        "<LifecycleConfiguration><Rule><Status>Enabled</Status>" + rule
+                                + "</Rule></LifecycleConfiguration>");
+            }
+        }
+        return list(PathRange.ALL).getFirst();
+    }
+
+    /** The headers and bodies, but for times and ids. */
+    private List<Object> answersAbout(StoredFile file) throws IOException {
+        S3Path path = S3Path.parse(file.path());
+        List<Object> answers = new ArrayList<>();
+        try (BucketAdmin admin = new BucketAdmin(server)) {
+            for (S3Request request : List.of(
+                    new S3Request("GET", S3Path.parse(folder), Map.of("lifecycle", ""), Map.of(), null),
+                    new S3Request("GET", path, Map.of("tagging", ""), Map.of(), null),
+                    S3Request.of("HEAD", path, Map.of()),
+                    S3Request.of("GET", path, Map.of()))) {
+                HttpTransport.Response answer = admin.call(request);
+                Map<String, String> headers = new HashMap<>(answer.headers());
+                headers.keySet().removeAll(List.of("date", "last-modified", "x-amz-request-id"));
+                answers.addAll(List.of(headers, new String(answer.body(), UTF_8)));
+            }
+        }
+        return answers;
+    }
+
+    /** Asks the filer's own port about a file of the present folder. */
+    private String filer(String method, String target) throws IOException, InterruptedException {
+        String url = "http://127.0.0.1:%d/buckets/%s%s"
+                .formatted(server.endpoint().getPort() + FILER_PORT_OFFSET, folder.substring("s3://".length()), target);
+        var body = method.equals("PUT") ? BodyPublishers.ofString("x") : BodyPublishers.noBody();
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            return http.send(
+                            HttpRequest.newBuilder(URI.create(url))
+                                    .method(method, body)
+                                    .build(),
+                            BodyHandlers.ofString())
+                    .body();
+        }
     }
 }
