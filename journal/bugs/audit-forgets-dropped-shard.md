@@ -6,10 +6,11 @@
 
 **Cause.** The audit accounted only for the shards that the job has now.
 
-**Fix.** If the job has a map, a certified shard beyond its count is `unaccounted`.
+**Fix.** A certified shard beyond the job's count is `unaccounted` if the map lacks one of its values, and otherwise [until the shards that got them are VERIFIED](edit-hides-certified-rows.md).
 
-**Wrong turns.** Naming every dropped shard would fail all audits of a table that was exported again under a smaller modulus, where no row loses its shard.
+**Wrong turns.** Naming every dropped shard would fail all audits of a table that was exported again under a smaller modulus. The first fix named it in any job with a map, even one that gave all its values to others.
+It also knew only recorded checks, so it passed a shard that 0.5.0 had checked, as the tester of the operator's tools (a model) found. Now any VERIFIED of that time counts in a job that has passed a check.
 
-**Cost.** If a map gives that shard's values to others, an audit of all shards still exits with 3, and only `--shards` passes.
+**Cost.** The map of such an old VERIFIED is not known, so that shard has to be verified once more before it may leave.
 
-**Test.** `UnreleasedLossesTest.aCheckedShardThatLeavesTheMapStaysUnaccounted`
+**Test.** `UnreleasedLossesTest.aCheckedShardThatLeavesTheMapStaysUnaccounted`, and in `CertifiedRowsTest`, `soIsAShardThatHasGivenAllItsValuesToAnother` and `andOneThatAnEarlierVersionHadChecked`.

@@ -11,6 +11,6 @@ that equals only the release is then `unaccounted`. Such an export has format 3,
 
 **Wrong turns.** Whole permits in a bundle would need their manifests too, or the gate would take those for lost and refuse sound jobs.
 
-**Cost.** Ledger format 5. A bundle from before the check still knows nothing of it, and `audit --bundle` covers no shard without a release.
+**Cost.** Ledger format 5. A bundle from before the check still knows nothing of it. A shard without a release is [another bug](bundle-audit-passes-checked-shard.md).
 
 **Test.** `UnreleasedLossesTest.norDoesAnAuditAfterARestore` and `StoredFormatsTest.whatFormat5AddedIsKept`

@@ -7,7 +7,7 @@
 **Cause.** The JDK's HTTP server does not look at a connection between a request and its reply, and offers a handler no way to.
 
 **Fix.** While an operator's request waits, the node reads the connection's channel without blocking, which shows an end of stream or a reset. The gate asks each second, and
-last just before it commits. Every other change asks once the log has let it begin. A follower that has passed a request on hangs up on the leader in turn. TCP keep-alive
+last just before it commits. Every other change asks once the log has let it begin, and [again after it has stored a shard map](leaver-recorded-after-its-map.md). A follower that has passed a request on hangs up on the leader in turn. TCP keep-alive
 finds a machine that is dead or cut off within 20 s. What the check's listing has shown is still recorded, since a void must never be dropped.
 
 | Option that lost | Why |

@@ -8,6 +8,6 @@
 
 **Fix.** A permit whose verdict is older than the release no longer counts. Generations cannot tell, since a restored backup uses its numbers again.
 
-**Cost.** It trusts the two states' clocks. A new state whose clock stands before the lost one's release misses the later wave.
+**Cost.** It trusts the two states' clocks. That now holds only [for a backup of the releasing state](restore-drops-check-after-release.md).
 
 **Test.** `ReleaseOrderTest#onlyACheckThatIsNotOlderThanARestoredReleaseShowsALaterWave`.

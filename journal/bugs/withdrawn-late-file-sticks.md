@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** None of its own. `UnreleasedLossesTest#verifyMissesNoLaterWave` has the same state.
+**Test.** `CertifiedRowsTest#soDoesTheirWithdrawal`, which is expected to fail. `UnreleasedLossesTest#verifyMissesNoLaterWave` has the same state, and needs the other answer.

@@ -156,7 +156,7 @@ public final class AuditRule {
                 : null;
     }
 
-    private static boolean hadRows(ShardState state) {
+    static boolean hadRows(ShardState state) {
         ShardState.Verified verified = state.verified();
         return verified != null && (verified.rows() == null || verified.rows().count() > 0);
     }

@@ -1,5 +1,6 @@
 package shardproof.rules;
 
+import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Streams;
@@ -11,6 +12,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.certificate.BadEvidenceException;
@@ -35,6 +37,11 @@ public final class PermitCoverage {
     private static final String OTHER_JOB =
             ". Verify and release them under another job name, and audit this job with --shards";
 
+    private static final Refusal UNRECORDED = new Refusal(
+            Code.UNACCOUNTED,
+            "an earlier version may have passed a check of the shard, and its source is gone or has left the job without a"
+                    + " release, so no audit covers its rows. Give the job this shard and its source again, and verify it");
+
     private final Job job;
     private final List<ShardState> shards;
     private final ListMultimap<Integer, Permit> permits;
@@ -58,6 +65,27 @@ public final class PermitCoverage {
             String gap = permit.basis().source().rows().count() == 0 || isCarriedOn(permit) ? null : gap(permit);
             if (gap != null) {
                 found.put(permit.shard(), new Refusal(Code.UNACCOUNTED, "the shard was certified for deletion" + gap));
+            }
+        }
+        return found;
+    }
+
+    /**
+     * The same for a job that has passed a check. Up to 0.5.0, nothing recorded for which shard, nor under which terms, so
+     * any VERIFIED of that time counts. Only a later one has left its listing in the shard's trail.
+     */
+    public SortedMap<Integer, Refusal> withUnrecordedChecks(IntFunction<Trail> trails) {
+        SortedMap<Integer, Refusal> found = refusals();
+        for (int shard : ContiguousSet.closedOpen(0, shards.size())) {
+            ShardState state = shards.get(shard);
+            boolean gone =
+                    shard < job.shardCount() ? Long.valueOf(0).equals(state.dataFiles()) : job.mapSha256() != null;
+            if (gone
+                    && AuditRule.hadRows(state)
+                    && state.release() == null
+                    && !permits.containsKey(shard)
+                    && trails.apply(shard).intact() == null) {
+                found.put(shard, UNRECORDED);
             }
         }
         return found;

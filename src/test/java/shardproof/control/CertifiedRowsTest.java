@@ -33,6 +33,7 @@ import shardproof.control.WatchedStore.Moment;
 import shardproof.evidence.Bundle;
 import shardproof.job.JobFile;
 import shardproof.ledger.Command;
+import shardproof.rules.Decision;
 
 /** What an audit of all shards says once a certificate has been followed by an edit, another export or a bundle. */
 class CertifiedRowsTest extends OnSite {
@@ -135,6 +136,30 @@ class CertifiedRowsTest extends OnSite {
 
         assertThat(verdicts(audit())).containsExactly(VERIFIED);
         assertThat(verdicts(auditBundle(bundle()))).containsExactly(VERIFIED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void andOneThatAnEarlierVersionHadChecked(boolean checked) throws Exception {
+        site.write("map.csv", "value,shard\n0,0\n3,0\n1,1\n4,1\n2,2\n5,2\n");
+        site.write("job.yaml", MAPPED);
+        site.verify(0, 1);
+        requirePassed(site.release(0, null));
+        Decision other = site.shardState(1).decision();
+        var old = new Decision(
+                2, site.shardState(2).generation(), VERIFIED, null, null, other.basis(), null, other.statement(), 2);
+        site.append(new Command.Decide("notes", List.of(old), new Command.Stamp("ana", "2026-01-05T10:00:00Z")), 3);
+        if (checked) {
+            site.append(new Command.Pass("notes"), 3);
+        }
+        for (String gone : List.of("source/shard=2", archive(2), archive(5))) {
+            site.delete(gone);
+        }
+        site.write("map.csv", "value,shard\n0,0\n3,0\n1,1\n4,1\n");
+        requireVerified(site.verifyAs(MAPPED.replace("count: 3", "count: 2")));
+
+        assertThat(codes(audit()).getLast()).isEqualTo(checked ? Code.UNACCOUNTED : null);
+        assertThat(codes(auditBundle(bundle())).getLast()).isEqualTo(checked ? Code.UNACCOUNTED : null);
     }
 
     @Test

@@ -107,6 +107,28 @@ class PermitCoverageTest {
         assertThat(moved(0, unplacing, verified(AFTER))).isEmpty();
     }
 
+    @Test
+    void aVerdictOfAnEarlierVersionMayHavePassedACheck() {
+        ShardState inPlace = Samples.pending().withVerified("root", ROWS);
+        ShardState gone = inPlace.withListing(OTHER_FILES, null, 0L);
+        List<ShardState> shards = List.of(inPlace, gone, inPlace, Samples.pending());
+        Trail recent = Trail.NONE.found(new Trail.Intact("root", FILES));
+
+        assertThat(unrecorded(AFTER, shards, Trail.NONE)).containsExactly(1, 2);
+        assertThat(unrecorded(JOB, shards, Trail.NONE)).containsExactly(1);
+        assertThat(unrecorded(AFTER, shards, recent)).isEmpty();
+        assertThat(unrecorded(JOB, shards, Trail.NONE, permit(1, JOB, basis(FILES, ROWS))))
+                .isEmpty();
+        assertThat(unrecorded(JOB, List.of(gone.withReleases(List.of(Samples.release(JOB)), null), gone), Trail.NONE))
+                .containsExactly(1);
+    }
+
+    private static Set<Integer> unrecorded(Job job, List<ShardState> shards, Trail trail, Permit... permits) {
+        return new PermitCoverage(job, shards, List.of(permits), _ -> ShardRule.Fates.NONE)
+                .withUnrecordedChecks(_ -> trail)
+                .keySet();
+    }
+
     private static @Nullable String gap(Job then, Job now) {
         Refusal refusal = refusals(now, List.of(REPLACED, REPLACED), Map.of(), permit(0, then, basis(FILES, ROWS)))
                 .get(0);

@@ -83,8 +83,9 @@ public final class MapEdits {
 
     /** Why no audit of the job covers rows that it has certified, by shard. It may read the evidence area. */
     public static SortedMap<Integer, Refusal> uncovered(JobState kept, EvidenceStore evidence) {
-        return new PermitCoverage(kept.job(), kept.shards(), kept.permits(), then -> fates(then, kept, evidence))
-                .refusals();
+        var coverage =
+                new PermitCoverage(kept.job(), kept.shards(), kept.permits(), then -> fates(then, kept, evidence));
+        return kept.checked() ? coverage.withUnrecordedChecks(kept.trails()::of) : coverage.refusals();
     }
 
     private static ShardRule.Fates fates(Placing from, JobState kept, EvidenceStore evidence) {
