@@ -128,9 +128,11 @@ record ArchiveShape(String pattern, List<String> columns) {
         }
     }
 
+    /** The folder {@code name=} holds the empty string. Any other label by itself is a plain name. */
     private static List<Sighting> values(String label, List<Sighting> sightings) {
         return sightings.stream()
-                .filter(each -> each.text().startsWith(label) && each.text().length() > label.length())
+                .filter(each -> each.text().startsWith(label)
+                        && (label.endsWith("=") || each.text().length() > label.length()))
                 .map(each -> new Sighting(each.file(), each.text().substring(label.length())))
                 .toList();
     }
