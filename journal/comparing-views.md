@@ -12,7 +12,7 @@ its last look, and reports no listing, identity or fault once one of them is gon
 It holds for each range of a listing (`RangeLister`) and for the archive's expiry (`SecondOpinion`). Beside the leader one more worker is asked, since the leader may share the first one's machine.
 Nodes compare 64 sums of a range's names and versions. Where the sums of two differ, both name
 the files of those parts, twice by turns. What one saw before and after the other missed it becomes a sign for a look by all nodes, eight at a time. If there is none, or all agree by now, the files have just changed, and the first worker lists
-the range again, since it may only just have caught up. Otherwise the signs stay in every later look, or the stale worker would be admitted again.
+the range again, since it may only just have caught up. That listing is [held against](bugs/flapping-worker-releases.md) what each witness sees just before and just after it. Otherwise the signs stay in every later look, or the stale worker would be admitted again.
 
 **The vote** on a sign is between the nodes that see it, and those that see its folder without it and lack no mount.
 
@@ -24,9 +24,12 @@ the range again, since it may only just have caught up. Otherwise the signs stay
 
 A look counts only with a [quorum](bugs/stall-readmits-stale-worker.md). No side wins without the leader, since most workers may share one wrong setting. It cannot vote a file away, since it may share a machine, and so a failed mount, with a worker.
 
+**A leader that has seen a folder is required** for its look, its ranges and its expiry dates, whatever the number of workers. It shows the folder to
+the followers, whose `Lookout` remembers it too. If it loses the folder while most control nodes see it, [it hands over](bugs/workers-believed-in-a-later-outage.md).
+
 **Options that lost.**
 - A second worker for each range, and the leader only for a top folder's first: [two workers on one copy](bugs/workers-share-an-older-copy.md) confirm each other.
-- Requiring the leader of any number of workers, once it has seen the input: one hung mount or expired key on one control node would stop a sound cluster for good.
+- Letting two or more workers go on without a leader that has seen the input: they may share a copy while the real store is down.
 - Comparing endpoints: one server has many names, and `localhost` names many servers.
 - Giving only a run's second listing to another worker: one listing is enough to void, and two workers can lack the same mount.
 - Asking the leader alone: it may lack the mount too, or have no access to the input at all.
@@ -34,7 +37,7 @@ A look counts only with a [quorum](bugs/stall-readmits-stale-worker.md). No side
 - Comparing first files once: they change all the time while released files are deleted.
 
 **Costs.** One more round trip to every worker before each listing, and up to four while a worker's view differs. On S3
-each costs every node one listing request for each top folder. Every range is listed three times, one after the other, and once by the leader, 16 ranges at a time, so more workers no longer speed a listing up beyond that. If the leader has no view, every worker lists every range. A listing waits up to
+each costs every node one listing request for each top folder. Every range is listed three times, one after the other, and once by the leader, 16 ranges at a time, so more workers no longer speed a listing up beyond that. If the leader has never had a view, every worker lists every range. A listing waits up to
 5 s for a worker that has just died or hangs. If a failed mount uncovers other files, no view can be preferred, and the job is refused
 until that worker is mended or stopped.
 

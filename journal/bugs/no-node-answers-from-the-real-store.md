@@ -17,10 +17,11 @@ Give the sound cluster's store the files of the faulty one's copy. Then every no
 any rule decides both alike. A job names a bucket and no server, and nothing else says which store is the real one. Refusing both would end every
 cluster whose control nodes cannot reach the input, which 0.5.0 serves. Making that cluster wait was [a bug of its own](walled-leader-stalls-lone-worker.md).
 
-The same holds for a leader that loses an input which it has seen. There a choice exists, since a sound cluster would only wait until that leader is mended or
-restarted. A lone worker waits, and so do workers that the leader has contradicted. Two or more that agree, and were right at its last look, go on: otherwise one
-control node's hung mount would stop them all. They pass wrongly only if they all read a copy, the real store has changed since that look, and it is down.
+The same holds for any number of workers. It does not hold once the leader has seen the input, and [that case is fixed](workers-believed-in-a-later-outage.md).
+A control node forgets what it has seen when its process ends, so the bug returns if the node that leads has restarted during the outage, or was down or
+without access whenever a leader showed it the folder. Keeping that memory on disk was considered and not built. The restart is the only way in which an operator can
+say that the control nodes are to do without an input, and a cluster that has withdrawn their keys would otherwise wait for good.
 
 **Cost.** None.
 
-**Test.** `OpenOlderCopiesTest.aLateSourceFileCountsDuringAnOutage` and `aLateSourceFileCountsDuringALaterOutage`, which are expected to fail. `WorkerViewsTest.aLeaderThatNeverReachesTheInputStallsNoLoneWorker` is the sound cluster.
+**Test.** `OpenOlderCopiesTest.aLateSourceFileCountsDuringAnOutage` and `aLateSourceFileCountsAfterARestartDuringAnOutage`, which are expected to fail. `WorkerViewsTest.aLeaderThatNeverReachesTheInputStallsNoLoneWorker` is the sound cluster.

@@ -6,8 +6,8 @@
 
 **Cause.** `SecondOpinion` took the leader's silence for agreement. Listings had the right test, and this second use of the same rule lacked it.
 
-**Fix.** If the leader should see the archive, and neither it nor another worker has answered, the check ends without a permission.
+**Fix.** If the leader should see the archive, and has not answered, the check ends without a permission. Only if it [may not ask](leader-may-not-ask-about-expiry.md) do two or more workers stand in for it.
 
 **Cost.** A cluster with one worker, whose control nodes may list the archive but not read its lifecycle rules, permits no deletion. The message names the cure.
 
-**Test.** `WorkerViewsTest#aLoneWorkersWordOnExpiryNeedsTheLeaders`.
+**Test.** `WorkerViewsTest#theWorkersWordOnExpiryNeedsTheLeaders`.

@@ -4,10 +4,11 @@
 
 **How it showed.** Two workers read a staging store. The real archive was empty, and answered the leader after 8 s. `verify --release` released both shards.
 
-**Cause.** The look ended before that answer, and a bucket that had answered as empty did not count as one that the leader sees.
+**Cause.** The look ended before that answer, and a bucket that had answered as empty did not count as one that the leader sees. A first fix mended only the latter, which left the shards PENDING
+for more than 420 s. Every look still ended, or began anew, 5 s after the workers had answered, so the leader's answer never came in time. That also stalled a sound lone worker.
 
-**Fix.** The leader confirms a bucket that it finds empty too. The wrong release is gone, but the script is no pass: after 420 s both shards were still PENDING, and not refused. That is a known issue.
+**Fix.** The leader confirms a bucket that it finds empty too. A look waits for a leader that has seen the folder, and does not begin anew while the leader is still looking.
 
-**Cost.** None.
+**Cost.** Each look takes as long as the leader needs for it.
 
-**Test.** `ViewRuleTest` has the rule. The slow store has no test.
+**Test.** `WorkerViewsTest.aSlowLeaderThatFindsTheArchiveEmptyHasTheRunRefused` and `aLeaderThatIsSlowStallsNoWorker`.

@@ -12,10 +12,12 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.store.Stores;
 import shardproof.task.Result.Seen;
+import shardproof.task.Result.Surveyed;
 import shardproof.task.Signs;
 
 /**
@@ -232,6 +234,43 @@ public final class ViewRule {
                         Sets.difference(Sets.intersection(turns.get(first), turns.get(first + 2)), turns.get(first + 1))
                                 .stream())
                 .toList();
+    }
+
+    /**
+     * Whether a listing of a changing range is borne out by what another node saw just before and just after it. Nothing that
+     * its worker has said at other times counts, since one endpoint may lead to several copies.
+     *
+     * @param named the parts whose files all three have named
+     * @param holdsRows by path. Other files, such as a writer's temporary ones, may come and go unconfirmed.
+     * @param isKnown whether the listing takes the file at a path for unchanged since an earlier one
+     */
+    public static boolean isBorneOut(
+            Surveyed before,
+            Surveyed listed,
+            Surveyed after,
+            List<Integer> named,
+            Predicate<String> holdsRows,
+            Predicate<String> isKnown) {
+        Set<String> earlier = Set.copyOf(before.signs());
+        Set<String> own = Set.copyOf(listed.signs());
+        Set<String> later = Set.copyOf(after.signs());
+        Set<String> changing = paths(Sets.symmetricDifference(earlier, later));
+        return IntStream.range(0, listed.sums().size())
+                        .filter(part -> !named.contains(part))
+                        .allMatch(part -> Stream.of(before, after)
+                                .anyMatch(other -> other.sums()
+                                        .get(part)
+                                        .equals(listed.sums().get(part))))
+                && own.containsAll(Sets.intersection(earlier, later))
+                && Sets.difference(Sets.intersection(paths(earlier), paths(later)), paths(own)).stream()
+                        .noneMatch(holdsRows)
+                && paths(Sets.difference(own, Sets.union(earlier, later))).stream()
+                        .filter(holdsRows)
+                        .allMatch(path -> changing.contains(path) && !isKnown.test(path));
+    }
+
+    private static Set<String> paths(Set<String> signs) {
+        return signs.stream().map(Signs::path).collect(Collectors.toSet());
     }
 
     /** @param unknown whether some workers have failed to look, and the leader cannot say that the fault is theirs */

@@ -40,6 +40,7 @@ public sealed interface Result {
      * @param rest ranges that tile what is left
      * @param dataFiles by shard, how many of the source's files should hold rows
      * @param sums of all the files that it has seen, as in {@link Surveyed}
+     * @param signs likewise
      */
     @JsonTypeName("listed")
     record Listed(
@@ -50,8 +51,27 @@ public sealed interface Result {
             List<PathRange> rest,
             Map<Integer, Integer> dataFiles,
             ListingFindings findings,
-            List<Long> sums)
-            implements Result {}
+            List<Long> sums,
+            List<String> signs)
+            implements Result {
+        public Listed(
+                List<Task.Files> chunks,
+                Map<Integer, Digest> digests,
+                List<String> strays,
+                long strayCount,
+                List<PathRange> rest,
+                Map<Integer, Integer> dataFiles,
+                ListingFindings findings,
+                List<Long> sums) {
+            this(chunks, digests, strays, strayCount, rest, dataFiles, findings, sums, List.of());
+        }
+
+        /** The same as the start of a longer range, which {@code later} tile. */
+        public Listed followedBy(List<PathRange> later) {
+            List<PathRange> left = Stream.concat(rest.stream(), later.stream()).toList();
+            return new Listed(chunks, digests, strays, strayCount, left, dataFiles, findings, sums);
+        }
+    }
 
     @JsonTypeName("parts")
     record Parts(List<Task.Files> chunks) implements Result {}

@@ -44,15 +44,28 @@ public sealed interface Task<R extends Result> {
      * @param known chunks that may start in the range, and keep their bounds if their files are unchanged
      * @param keep the owners for whose unscanned chunks a list of files is stored
      * @param bytesSeen a lower bound on the job's size, by which new chunks are sized
+     * @param named as in {@link Survey}
      */
     @JsonTypeName("list-files")
-    record ListFiles(String pass, String folder, PathRange range, List<Known> known, List<Integer> keep, long bytesSeen)
+    record ListFiles(
+            String pass,
+            String folder,
+            PathRange range,
+            List<Known> known,
+            List<Integer> keep,
+            long bytesSeen,
+            List<Integer> named)
             implements Task<Result.Listed> {
         /** Chunks are small enough for every core to have many, and large enough for their results to stay few. */
         private static final int CHUNKS_PER_JOB = 256;
 
         private static final long LEAST_CHUNK_BYTES = 16 << 20;
         private static final long MOST_CHUNK_BYTES = 4L << 30;
+
+        public ListFiles(
+                String pass, String folder, PathRange range, List<Known> known, List<Integer> keep, long bytesSeen) {
+            this(pass, folder, range, known, keep, bytesSeen, List.of());
+        }
 
         /** The size of new chunks, once this task has itself listed {@code listedBytes}. */
         public long chunkBytes(long listedBytes) {

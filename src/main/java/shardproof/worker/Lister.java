@@ -60,7 +60,7 @@ final class Lister {
     private final List<String> strays = new ArrayList<>();
     private final List<StoredFile> skipped = new ArrayList<>();
     private final Map<Integer, Integer> dataFiles = new TreeMap<>();
-    private final RangeSums sums = new RangeSums();
+    private final RangeSums sums;
     private int newFiles;
     private long newPathChars;
     private int knownUntil;
@@ -78,6 +78,7 @@ final class Lister {
         this.task = task;
         knownByFirst = Multimaps.index(task.known(), known -> known.span().first());
         keep = Set.copyOf(task.keep());
+        sums = new RangeSums(task.named());
         check = new ListingCheck(context.layout, context.store);
     }
 
@@ -98,7 +99,8 @@ final class Lister {
                 stopped ? rest() : List.of(),
                 dataFiles,
                 findings,
-                sums.sums());
+                sums.sums(),
+                sums.signs());
     }
 
     /** What cannot be listed is a refusal, unless the fault is the worker's own or the store is down. */

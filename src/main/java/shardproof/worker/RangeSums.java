@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
+import java.util.ArrayList;
 import java.util.List;
 import shardproof.store.StoredFile;
 import shardproof.task.Signs;
@@ -12,13 +13,29 @@ import shardproof.task.Signs;
 final class RangeSums {
     private static final int PARTS = 64;
 
-    private final long[] sums = new long[PARTS];
+    /** More than a range holds, unless another node sees only a sliver of that range. */
+    private static final int MOST_SIGNS = 50_000;
 
-    /** Returns the file's part. */
-    int add(StoredFile file) {
+    private final long[] sums = new long[PARTS];
+    private final List<Integer> named;
+    private final List<String> signs = new ArrayList<>();
+
+    RangeSums(List<Integer> named) {
+        this.named = named;
+    }
+
+    void add(StoredFile file) {
         int part = Math.floorMod(hash(file.path()), PARTS);
-        sums[part] += hash(Signs.ofVersion(file));
-        return part;
+        String sign = Signs.ofVersion(file);
+        sums[part] += hash(sign);
+        if (named.contains(part) && signs.size() < MOST_SIGNS) {
+            signs.add(sign);
+        }
+    }
+
+    /** The files of the named parts. */
+    List<String> signs() {
+        return signs;
     }
 
     List<Long> sums() {

@@ -33,9 +33,6 @@ import shardproof.workstore.ReadAhead;
  * afterwards, so a worker reports no absence once it has lost one that it had then.
  */
 public final class Sight {
-    /** More than a range holds, unless another node sees only a sliver of that range. */
-    private static final int MOST_SIGNS = 50_000;
-
     private final Store store;
     private final List<String> roots;
 
@@ -82,20 +79,17 @@ public final class Sight {
     }
 
     public static Result.Surveyed survey(Listing listing, Task.Survey task, Runnable afterFile) throws IOException {
-        RangeSums sums = new RangeSums();
-        List<String> signs = new ArrayList<>();
+        RangeSums sums = new RangeSums(task.named());
         try {
             listing.visit(task.folder(), task.range(), file -> {
-                if (task.named().contains(sums.add(file)) && signs.size() < MOST_SIGNS) {
-                    signs.add(Signs.ofVersion(file));
-                }
+                sums.add(file);
                 afterFile.run();
                 return true;
             });
         } catch (NoSuchBucketException e) {
             // It has no files. Whether it may be absent is for the listing to say.
         }
-        return new Result.Surveyed(sums.sums(), signs);
+        return new Result.Surveyed(sums.sums(), sums.signs());
     }
 
     /** A worker's survey, which fails as its listing would. */

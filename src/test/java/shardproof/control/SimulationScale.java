@@ -35,7 +35,8 @@ record SimulationScale(long factor) {
                         listed.rest(),
                         listed.dataFiles(),
                         listed.findings(),
-                        listed.sums());
+                        listed.sums(),
+                        listed.signs());
             case Result.Parts parts -> new Result.Parts(magnify(parts.chunks()));
             case Result other -> other;
         };

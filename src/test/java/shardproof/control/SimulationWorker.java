@@ -178,7 +178,8 @@ final class SimulationWorker {
         store.paths(task.folder()).stream()
                 .filter(path -> events.oneIn(filesPerChunk))
                 .forEach(path -> known.add(new Task.Known(new Span("", 1, path, path), false)));
-        return new Task.ListFiles(task.pass(), task.folder(), task.range(), known, task.keep(), task.bytesSeen());
+        return new Task.ListFiles(
+                task.pass(), task.folder(), task.range(), known, task.keep(), task.bytesSeen(), task.named());
     }
 
     private static String name(Assignment assignment) {

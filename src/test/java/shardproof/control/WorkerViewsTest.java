@@ -15,6 +15,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -480,6 +482,48 @@ class WorkerViewsTest extends OnSite {
         assertThat(verdicts(status)).containsOnly(REFUSED);
         assertThat(reason(status, 1)).contains(LATE);
         assertThat(status.comparedAt()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWorkerWhoseEndpointGivesItsListingsToAnOlderCopyReleasesNothing(boolean lostFile) throws IOException {
+        join("odd", odd);
+        site.verify();
+        Predicate<String> lost = path -> lostFile && path.endsWith(Site.archive(4));
+        if (!lostFile) {
+            site.write(LATE, List.of(Row.of(1, 9)));
+        }
+        site.store.hides = lost;
+        // Whenever it is asked about a difference, the real store answers.
+        ThreadLocal<Boolean> onCopy = ThreadLocal.withInitial(() -> false);
+        beforeTask = (_, task) -> onCopy.set(task instanceof Task.ListFiles);
+        odd.hides = path -> onCopy.get() ? path.endsWith(LATE) : lost.test(path);
+
+        assertThatThrownBy(() -> site.release(1, null)).hasMessageContaining("keep listing this folder differently");
+        assertThat(site.history(1)).hasSize(1);
+    }
+
+    @Test
+    void anExportThatIsStillBeingWrittenHoldsUpNoOtherShard() {
+        joinMany("sound", 2, sound);
+        site.verify();
+        // No two listings are alike: files arrive, one grows, and a temporary one comes and goes.
+        AtomicInteger written = new AtomicInteger();
+        for (WatchedStore store : List.of(sound, site.store)) {
+            store.always(Moment.BEFORE_LISTING, "/source/", () -> {
+                synchronized (written) {
+                    int count = written.incrementAndGet();
+                    for (int file = 0; file < 20; file++) {
+                        site.write("source/shard=2/new-" + count + "-" + file, "rows");
+                    }
+                    site.write("source/shard=2/open", "x".repeat(count));
+                    site.write("source/shard=2/." + count + ".crc", "");
+                    Files.deleteIfExists(site.path("source/shard=2/." + (count - 1) + ".crc"));
+                }
+            });
+        }
+
+        assertThat(site.release(1, null).refusal()).isNull();
     }
 
     @Test

@@ -2,14 +2,19 @@ package shardproof.rules;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import shardproof.rules.ViewRule.Views;
+import shardproof.store.StoredFile;
 import shardproof.task.Result.Seen;
+import shardproof.task.Result.Surveyed;
+import shardproof.task.Signs;
 
 class ViewRuleTest {
     private static final String TOP = "/data/";
@@ -297,10 +302,53 @@ class ViewRuleTest {
     }
 
     @Test
+    void aListingIsBorneOutIfItLiesBetweenTwoOfAnotherNode() {
+        assertThat(isBorneOut("1a 1gone", "1a 1gone 1new", "1a 1new 1newer")).isTrue();
+        assertThat(isBorneOut("1a 1gone", "1a", "1a 1new")).isTrue();
+
+        assertThat(isBorneOut("1a 1late", "1a", "1a 1late")).isFalse();
+        assertThat(isBorneOut("1a", "1a 1lost", "1a 1new")).isFalse();
+        assertThat(isBorneOut("2a", "1a", "2a")).isFalse();
+    }
+
+    @Test
+    void aFileThatIsBeingWrittenMayHaveAnyVersionButAKnownOne() {
+        assertThat(isBorneOut("1a", "2a", "3a")).isTrue();
+
+        assertThat(isBorneOut("1a", "", "3a")).isFalse();
+        assertThat(isBorneOut("2known", "1known", "3known")).isFalse();
+    }
+
+    @Test
+    void filesWithoutRowsMayComeAndGoBetweenTwoListings() {
+        assertThat(isBorneOut("1a", "1a 1.tmp", "1a")).isTrue();
+        assertThat(isBorneOut("1.tmp", "", "2.tmp")).isTrue();
+
+        assertThat(isBorneOut("1.tmp", "", "1.tmp")).isFalse();
+    }
+
+    @Test
+    void aPartThatIsNotNamedMustHaveOneOfTheOtherNodesSums() {
+        Surveyed before = new Surveyed(List.of(1L, 10L), List.of());
+        Surveyed after = new Surveyed(List.of(3L, 30L), List.of());
+
+        assertThat(LongStream.of(10, 20, 30)
+                        .filter(sum -> ViewRule.isBorneOut(
+                                before,
+                                new Surveyed(List.of(2L, sum), List.of()),
+                                after,
+                                List.of(0),
+                                _ -> true,
+                                _ -> true)))
+                .containsExactly(10L, 30L);
+    }
+
+    @Test
     void aLeaderThatSeesOnlyOtherFoldersMakesNoQuorumForThisOne() {
         Seen partly = new Seen(Set.of(ELSEWHERE), Set.of(), Map.of(TOP, "denied"));
 
         assertThat(isQuorum(partly, 0, FULL)).isFalse();
+        assertThat(isQuorumUnseen(partly, 1, FULL)).isFalse();
     }
 
     @Test
@@ -374,6 +422,27 @@ class ViewRuleTest {
         assertThat(blind(EMPTY, FAILING, FAILING)).containsOnlyKeys("first");
         assertThat(blind(EMPTY, FAILING, null).get("first")).contains("no other node can confirm");
         assertThat(blind(EMPTY, EMPTY, FAILING)).isEmpty();
+    }
+
+    private static boolean isBorneOut(String before, String listed, String after) {
+        return ViewRule.isBorneOut(
+                surveyed(before),
+                surveyed(listed),
+                surveyed(after),
+                List.of(0),
+                path -> !path.startsWith("."),
+                "known"::equals);
+    }
+
+    /** Each file is one digit for its version, and its path. */
+    private static Surveyed surveyed(String files) {
+        return new Surveyed(
+                List.of((long) files.hashCode()),
+                Splitter.on(' ')
+                        .omitEmptyStrings()
+                        .splitToStream(files)
+                        .map(file -> Signs.ofVersion(new StoredFile(file.substring(1), 1, file.substring(0, 1), true)))
+                        .toList());
     }
 
     private static boolean isQuorum(@Nullable Seen leader, int silent, Seen... workers) {

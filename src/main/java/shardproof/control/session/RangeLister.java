@@ -1,5 +1,6 @@
 package shardproof.control.session;
 
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -14,9 +15,13 @@ import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.control.schedule.Placement;
+import shardproof.job.FileRole;
+import shardproof.job.Layout;
+import shardproof.manifest.Span;
 import shardproof.rules.ViewRule;
 import shardproof.store.Listing;
 import shardproof.store.PathRange;
+import shardproof.store.StoredFile;
 import shardproof.task.Result;
 import shardproof.task.Task;
 import shardproof.worker.Sight;
@@ -76,9 +81,7 @@ public final class RangeLister {
         if (!views.hasCompared(task.folder())) {
             return afterComparing();
         }
-        PathRange covered = listed.rest().isEmpty()
-                ? task.range()
-                : new PathRange(task.range().after(), listed.rest().getFirst().after());
+        PathRange covered = covered(task, listed);
         Task.Survey survey = new Task.Survey(task.pass(), task.folder(), covered, List.of());
         return askLeader(survey, leaderListing).thenCompose(own -> {
             if (own.failure() == null) {
@@ -117,7 +120,7 @@ public final class RangeLister {
                         witness -> isExplained(task.folder(), covered, parts(listed, witness), lister, witness))
                 .thenCompose(explained -> explained.contains(false)
                         ? CompletableFuture.completedFuture(Optional.empty())
-                        : listAgain(task, lister));
+                        : listAgain(task, listed, lister, witnesses));
     }
 
     private CompletableFuture<List<Witness>> witnesses(
@@ -191,16 +194,76 @@ public final class RangeLister {
                 });
     }
 
-    /** Either files have changed meanwhile, or the lister has only just caught up with them. Its next answer is right in both cases. */
-    private CompletableFuture<Optional<Result.Listed>> listAgain(Task.ListFiles task, String lister) {
+    /**
+     * Either files have changed meanwhile, or the lister has only just caught up with them, and perhaps not for good. They may
+     * never stop changing, so its next answer is held against what each witness sees just before and just after it.
+     */
+    private CompletableFuture<Optional<Result.Listed>> listAgain(
+            Task.ListFiles task, Result.Listed first, String lister, List<Witness> witnesses) {
+        List<Integer> differing = witnesses.stream()
+                .flatMap(witness -> parts(first, witness).stream())
+                .distinct()
+                .toList();
+        // In a busy range the next writes fall into other parts.
+        List<Integer> named = differing.size() <= FIRST_NAMED_PARTS
+                ? differing
+                : IntStream.range(0, first.sums().size()).boxed().toList();
         Task.ListFiles again = new Task.ListFiles(
                 session.environment.randomId(),
                 task.folder(),
-                task.range(),
+                covered(task, first),
                 task.known(),
                 task.keep(),
-                task.bytesSeen());
-        return views.watch(session.tasks.runIfPlaced(again, Placement.on(lister)));
+                task.bytesSeen(),
+                named);
+        return askEach(witnesses, again, again.range())
+                .thenCompose(before -> views.watch(session.tasks.runIfPlaced(again, Placement.on(lister)))
+                        .thenCompose(answer -> answer.isEmpty()
+                                ? CompletableFuture.completedFuture(answer)
+                                : askEach(witnesses, again, covered(again, answer.get()))
+                                        .thenApply(after ->
+                                                answer.filter(listed -> isBorneOut(again, before, listed, after)))))
+                .thenApply(answer -> answer.map(listed -> listed.followedBy(first.rest())));
+    }
+
+    private CompletableFuture<List<Optional<Result.Surveyed>>> askEach(
+            List<Witness> witnesses, Task.ListFiles task, PathRange range) {
+        Task.Survey survey = new Task.Survey(session.environment.randomId(), task.folder(), range, task.named());
+        return Futures.each(witnesses, witness -> views.watch(witness.ask().apply(survey)));
+    }
+
+    private boolean isBorneOut(
+            Task.ListFiles task,
+            List<Optional<Result.Surveyed>> before,
+            Result.Listed listed,
+            List<Optional<Result.Surveyed>> after) {
+        Layout layout = new Layout(session.job);
+        List<Span> unchanged = listed.chunks().stream()
+                .map(files -> files.chunk().span())
+                .filter(span ->
+                        task.known().stream().anyMatch(known -> known.span().equals(span)))
+                .toList();
+        Result.Surveyed own = new Result.Surveyed(listed.sums(), listed.signs());
+        return Streams.zip(
+                        before.stream(),
+                        after.stream(),
+                        (earlier, later) -> earlier.isPresent()
+                                && later.isPresent()
+                                && ViewRule.isBorneOut(
+                                        earlier.get(),
+                                        own,
+                                        later.get(),
+                                        task.named(),
+                                        path -> layout.classify(new StoredFile(path, 1, "", true))
+                                                instanceof FileRole.Data,
+                                        path -> unchanged.stream().anyMatch(span -> span.holds(path))))
+                .allMatch(Boolean::booleanValue);
+    }
+
+    private static PathRange covered(Task.ListFiles task, Result.Listed listed) {
+        return listed.rest().isEmpty()
+                ? task.range()
+                : new PathRange(task.range().after(), listed.rest().getFirst().after());
     }
 
     private CompletableFuture<LeaderView.Word<Result.Surveyed>> askLeader(Task.Survey survey, Listing listing) {
