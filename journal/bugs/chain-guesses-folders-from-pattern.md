@@ -21,6 +21,7 @@ two such folders in every path.
 | It also had a column renamed, so that it lacks more columns than it has folders, or half of them | Another table |
 | Its own job, which was certified but not released, drops the column and reads it under the old source path | A job whose two sides were written anew |
 | That job keeps the column optional, and writes back into its archive folder | A second export from before the column was added |
+| The column was optional, and only some of a shard's files were partitioned anew, within the archive's folder | [Old files in a half-deleted migration](optional-column-stops-migration.md) |
 
 **Cost.** The protocol is raised for the new task. A check reads the pages of a source that could be an earlier archive, and its footers if an earlier column is optional. A table with most columns of an earlier archive, and with such
 folders, waits while that archive is not whole. If it never is again, that table has to spell out its folders or do without them.

@@ -175,7 +175,8 @@ public record ChainRule(Job job, SideSettings source, Clearance earlier, boolean
 
     /** Where nothing is known, only a job that could read that archive's files is stopped. */
     private boolean heedsDoubts() {
-        return !settled && columns().couldRead();
+        EarlierColumns columns = columns();
+        return !settled && (columns.couldRead() || columns.couldReadRenamed());
     }
 
     EarlierColumns columns() {

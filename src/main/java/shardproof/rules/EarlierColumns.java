@@ -77,7 +77,30 @@ final class EarlierColumns {
 
     /** Whether this side has a name for each column that the earlier archive's files must have. */
     boolean couldRead() {
-        return certain(earlier).allMatch(column -> isInFolders(column) || !Collections.disjoint(known, names(column)));
+        return countUnnamed() == 0;
+    }
+
+    /**
+     * Whether it has, if a rewrite gave a few of them new names. Many tables have a column that nobody compares, so that takes
+     * a side that leaves out an earlier column by its own name, or that has no column of its own.
+     */
+    boolean couldReadRenamed() {
+        boolean leavesOut = all().stream().anyMatch(this::isLeftOut);
+        long newNames = (leavesOut ? known.stream() : unexplained().stream())
+                .filter(name -> !name.endsWith("=") && !allNames.contains(name))
+                .count();
+        return areFew(countUnnamed(), newNames) && (leavesOut || fitsArchive());
+    }
+
+    /** Whether so many of the archive's required columns have room, and are under half. Any two tables may share a few. */
+    boolean areFew(long missing, long room) {
+        return missing <= room && 2 * missing < certain(earlier).count();
+    }
+
+    private long countUnnamed() {
+        return certain(earlier)
+                .filter(column -> !isInFolders(column) && Collections.disjoint(known, names(column)))
+                .count();
     }
 
     /** Whether the earlier archive has every column that this side must have. */

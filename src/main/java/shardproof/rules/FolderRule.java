@@ -43,7 +43,7 @@ public final class FolderRule {
             return List.of();
         }
         if (isInPlace()) {
-            return shards;
+            return yieldsToKnownFile() ? sharingRows(shards) : shards;
         }
         return earlier.kind().grounds() == Clearance.Grounds.VERDICT || chain.isRedone(path)
                 ? List.of()
@@ -61,6 +61,14 @@ public final class FolderRule {
     /** Whether the pattern leads into the earlier archive's folder. Then a lost manifest leaves the doubt too. */
     public boolean isInPlace() {
         return ChainRule.hasArchive(earlier, Locations.topFolder(path));
+    }
+
+    /**
+     * Whether a source passes that still has a file in which the earlier rows were last seen. Old files lack an optional
+     * column as a matter of course, and a migration's own deletions keep its source from being whole.
+     */
+    public boolean yieldsToKnownFile() {
+        return isInPlace() && unrequired().noneMatch(this::isCertain);
     }
 
     /** Why a {@link #concerned} shard may not go whose files have these shapes; null if it may. */
@@ -106,14 +114,13 @@ public final class FolderRule {
 
     /**
      * Whether a file with columns that the archive lacked could still have its rows: it has most of the archive's columns,
-     * and a folder for each of the others. Any two tables may share a few columns.
+     * and a folder for each of the others.
      */
     private boolean couldBeWidened(List<Column> absent, FileShape shape) {
         long missing = absent.stream()
                 .filter(column -> isCertain(column) && !isSpeltOut(column) && !columns.isLeftOut(column))
                 .count();
-        return missing <= shape.unreadFolders()
-                && 2 * missing < EarlierColumns.certain(earlier).count();
+        return columns.areFew(missing, shape.unreadFolders());
     }
 
     /** Hive and Athena write a folder's name in lower case. */

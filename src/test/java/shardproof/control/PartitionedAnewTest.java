@@ -80,6 +80,54 @@ class PartitionedAnewTest extends OnSite {
         assertThat(release(job)).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
     }
 
+    @ParameterizedTest
+    @CsvSource({"title, content", "headline, body"})
+    void andIfItStayedInTheFilesAndAColumnWasRenamed(String title, String body) throws IOException {
+        releaseAndLose("");
+        site.write("compact/all", file(title + ", " + body));
+        site.write("cold/all", file(title));
+
+        assertThat(release("move", title, "path: compact/, uncompared: [" + body + "]", "cold", ""))
+                .isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @Test
+    void andIfAnOptionalOneMovedWithinTheArchivesOwnFolder() throws IOException {
+        releaseAndLose(OPTIONAL);
+        write("kept/text", "cold", "title");
+        site.verify();
+
+        assertThat(release("move", ALL, "path: kept/", "cold", OPTIONAL)).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @Test
+    void aFaithfulMigrationOfFilesThatLackAnOptionalColumnGoesOnAfterItsFirstDeletion() throws IOException {
+        write("export", "kept/2024", "title");
+        for (String folder : List.of("export", "kept/2025", "cold")) {
+            site.write(folder + "/later", List.of(Row.of(0, 2)));
+        }
+        checkState(release("notes", ALL, "path: export/", "kept", OPTIONAL) == null);
+        site.write("cold/all", file("title"));
+        checkState(release("move", ALL, "path: kept/", "cold", OPTIONAL) == null);
+        site.delete("kept/2025/later");
+
+        assertThat(site.release(0, null).refusal()).isNull();
+    }
+
+    @Test
+    @KnownBug("an optional column is not missed in an archive of which only a part was partitioned anew, in place")
+    void anOptionalColumnIsKeptBesideAFileThatWasLeftAlone() throws IOException {
+        write("export", "kept", ALL);
+        for (String folder : List.of("export", "kept", "cold")) {
+            site.write(folder + "/old", List.of(Row.of(0, 2)));
+        }
+        checkState(release("notes", ALL, "path: export/", "kept", OPTIONAL) == null);
+        site.delete("kept/all");
+        write("kept/text", "cold", "title");
+
+        assertThat(release("move", ALL, "path: kept/", "cold", OPTIONAL)).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
     @Test
     void aJobThatReadsTheFoldersMayGoOn() throws IOException {
         releaseAndLose(OPTIONAL);

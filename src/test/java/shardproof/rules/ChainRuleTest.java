@@ -101,6 +101,28 @@ class ChainRuleTest {
     }
 
     @Test
+    void butOneIsThatLeavesOutANameWhichAColumnMayHaveBeenGiven() {
+        Clearance earlier = cleared(JOB, JOB);
+        Job wider = JOB.withColumns(List.of(ID, YEAR, LATER), List.of());
+        Job keyOnly = JOB.withColumns(List.of(ID), List.of());
+        Job renamed = JOB.withColumns(List.of(ID, LATER), List.of());
+
+        assertThat(new ChainRule(renamed, leaving("year"), earlier).refusal(VANISHED))
+                .isNotNull();
+        assertThat(new ChainRule(renamed.withColumns(wider.columns(), List.of("later")), leaving("day="), earlier)
+                        .refusal(VANISHED))
+                .isNull();
+        assertThat(new ChainRule(WITHOUT_BODY, leaving("text"), earlier).refusal(VANISHED))
+                .isNotNull();
+        assertThat(new ChainRule(WITHOUT_BODY, leaving("day="), earlier).refusal(VANISHED))
+                .isNull();
+        assertThat(new ChainRule(wider, leaving("text"), earlier).refusal(VANISHED))
+                .isNull();
+        assertThat(new ChainRule(keyOnly, leaving("year"), earlier).refusal(VANISHED))
+                .isNull();
+    }
+
+    @Test
     void norIsOneWithNoColumnInCommonByAnything() {
         Job other = JOB.withColumns(List.of(ID), List.of());
         var side = new SideSettings(null, Map.of("id", "number"), List.of("note"), List.of());

@@ -54,6 +54,19 @@ class FolderRuleTest {
     }
 
     @Test
+    void oneThatWasOptionalLeavesOnlyADoubtThatAKnownFileEnds() {
+        assertThat(refusal(OPTIONAL_BODY, "/archive/", WAS_OPTIONAL, 1, "body")).contains("column body");
+        assertThat(rule(OPTIONAL_BODY, "/archive/", WAS_OPTIONAL).concerned(SHARDS))
+                .containsExactly(0);
+        assertThat(rule(OPTIONAL_BODY, "/archive/", WAS_OPTIONAL).yieldsToKnownFile())
+                .isTrue();
+        assertThat(rule(OPTIONAL_BODY, "/archive/", RELEASED).yieldsToKnownFile())
+                .isFalse();
+        assertThat(rule(OPTIONAL_BODY, "/other/", WAS_OPTIONAL).yieldsToKnownFile())
+                .isFalse();
+    }
+
+    @Test
     void elsewhereItTakesAFolderThatCouldHoldTheColumn() {
         assertThat(refusal(WITHOUT_BODY, "/other/day=1/{shard}/", RELEASED, 0)).isNull();
         assertThat(refusal(WITHOUT_BODY, "/other/", RELEASED, 1)).contains("no folder of /file", "without {*}");

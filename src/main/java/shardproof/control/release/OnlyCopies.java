@@ -221,8 +221,13 @@ record OnlyCopies(Session session, Map<Integer, Decision.Basis> bases) {
 
     private List<Task.Files> filesOf(List<Integer> shards, Set<String> exceptSpans) {
         return shards.stream()
-                .flatMap(shard -> pagesExcept(shard, exceptSpans).stream()
-                        .map(page -> new Task.Files(new Chunk(shard, page.span(), 0), page.sha256(), null)))
+                .flatMap(shard -> filesOf(shard, pagesExcept(shard, exceptSpans)).stream())
+                .toList();
+    }
+
+    static List<Task.Files> filesOf(int shard, List<Page> pages) {
+        return pages.stream()
+                .map(page -> new Task.Files(new Chunk(shard, page.span(), 0), page.sha256(), null))
                 .toList();
     }
 

@@ -48,17 +48,29 @@ final class SourceShapes {
         Supplier<CompletableFuture<Boolean>> whole = Suppliers.memoize(() -> OnlyCopies.ifLost(
                 ArchiveFolder.isWhole(session, rule.earlier()), () -> completedFuture(!rule.isInPlace())));
         Map<Integer, Refusal> found = new TreeMap<>();
-        return Futures.each(
-                        rule.concerned(shards),
-                        shard -> doubt(rule, pages.apply(shard))
-                                .thenCompose(doubt -> doubt.isEmpty()
-                                        ? Futures.done()
-                                        : whole.get().thenAccept(isWhole -> {
-                                            if (!isWhole) {
-                                                found.put(shard, doubt.get());
-                                            }
-                                        })))
+        return Futures.each(rule.concerned(shards), shard -> {
+                    List<Page> own = pages.apply(shard);
+                    return doubt(rule, own)
+                            .thenCompose(doubt -> doubt.isEmpty()
+                                    ? Futures.done()
+                                    : whole.get()
+                                            .thenCompose(isWhole -> isWhole || !rule.yieldsToKnownFile()
+                                                    ? completedFuture(isWhole)
+                                                    : hasKnownFile(rule, shard, own))
+                                            .thenAccept(excused -> {
+                                                if (!excused) {
+                                                    found.put(shard, doubt.get());
+                                                }
+                                            }));
+                })
                 .thenApply(done -> found);
+    }
+
+    private CompletableFuture<Boolean> hasKnownFile(FolderRule rule, int shard, List<Page> pages) {
+        List<String> nodes = List.copyOf(rule.earlier().lastSeen().keySet());
+        var search = new Task.Recognize(List.of(), nodes, OnlyCopies.filesOf(shard, pages), Task.Recognize.By.CONTENT);
+        return OnlyCopies.ifLost(
+                session.run(search).thenApply(found -> !found.paths().isEmpty()), () -> completedFuture(false));
     }
 
     private CompletableFuture<Optional<Refusal>> doubt(FolderRule rule, List<Page> pages) {
