@@ -24,6 +24,7 @@ import org.slf4j.event.Level;
 import shardproof.api.Role;
 import shardproof.cluster.access.Authenticator;
 import shardproof.cluster.access.Credential;
+import shardproof.cluster.access.PeerRevocations;
 import shardproof.cluster.http.ApiServer;
 import shardproof.common.BadInputException;
 import shardproof.control.ControlService;
@@ -128,7 +129,7 @@ public final class ControlNode implements Closeable {
                         credential.validFrom(),
                         credential.keyManager(),
                         authenticator.peerTrust(),
-                        authenticator.revoked()::contains,
+                        new PeerRevocations(authenticator.revoked(), backend.recorded),
                         store,
                         markFolder,
                         config.recover()),

@@ -43,9 +43,29 @@ class RevocationNoticesTest {
         assertThat(askAloneAsTheRevokedNode()).isEqualTo(HTTP_UNAUTHORIZED);
     }
 
+    /** The marks are gone too, so the two nodes elect no leader from whose ledger the new one could learn. */
     @Test
-    @KnownBug(
-            "a control node accepts a revoked node if its folder, its list and the work store all lack the revocation")
+    void aPeerTellsWhatAWipedWorkStoreCannot() throws IOException, InterruptedException {
+        revokeAndRestoreAnOldList();
+        FileTrees.deleteIfExists(root.resolve("work"));
+        List<Member> again = onFreePorts();
+        Member blank = again.getFirst();
+        Member peer = again.get(1);
+
+        try (var _ = start(peer, again, root.resolve(peer.name()));
+                var _ = start(blank, again, root.resolve("new-disk"))) {
+            while (!get(blank, Routes.NODE, credentials().of(peer)).body().contains("no high-water mark")) {
+                Thread.sleep(100);
+            }
+
+            assertThat(ask(blank, Routes.NODE, credentials().of(again.getLast())))
+                    .isEqualTo(HTTP_UNAUTHORIZED);
+        }
+        assertThat(new RecordedRevocations(root.resolve("new-disk")).names()).isEmpty();
+    }
+
+    @Test
+    @KnownBug("a control node accepts a revoked node if its folder, its list and the work store lack the revocation, and no peer answers")
     void norDoesOneWhoseWorkStoreWasWipedToo() throws IOException, InterruptedException {
         revokeAndRestoreAnOldList();
         FileTrees.deleteIfExists(notice("c"));
@@ -86,7 +106,8 @@ class RevocationNoticesTest {
                 }
             }
             Authority.open(credentials().folder()).revoke("c");
-            while (Files.notExists(notice("c"))) {
+            while (Files.notExists(notice("c"))
+                    || new RecordedRevocations(root.resolve("b")).names().isEmpty()) {
                 Thread.sleep(50);
             }
         }
@@ -112,6 +133,11 @@ class RevocationNoticesTest {
     }
 
     private static int ask(Member node, String path, Credential caller) throws IOException, InterruptedException {
+        return get(node, path, caller).statusCode();
+    }
+
+    private static HttpResponse<String> get(Member node, String path, Credential caller)
+            throws IOException, InterruptedException {
         HttpRequest request = HttpRequest.newBuilder(URI.create(node.url() + path))
                 .header("Authorization", "Bearer " + caller.token().secret())
                 .build();
@@ -119,7 +145,7 @@ class RevocationNoticesTest {
                 .sslContext(caller.clientTls())
                 .proxy(HttpClient.Builder.NO_PROXY)
                 .build()) {
-            return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
+            return http.send(request, HttpResponse.BodyHandlers.ofString());
         }
     }
 

@@ -23,7 +23,7 @@ public final class RecordedRevocations {
     record Stored(List<String> names) {}
 
     private final Path file;
-    private Set<String> names;
+    private volatile Set<String> names;
 
     /** A copy that is missing or damaged holds no names, until the ledger has given them again. */
     public RecordedRevocations(Path nodeFolder) throws IOException {
@@ -37,7 +37,7 @@ public final class RecordedRevocations {
         }
     }
 
-    public synchronized Set<String> names() {
+    public Set<String> names() {
         return names;
     }
 

@@ -1,10 +1,13 @@
 package shardproof.cluster.access;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,7 +25,9 @@ public final class RevocationList {
     private final Credential control;
     private final Path file;
     private Set<String> names = Set.of();
+    private final Map<String, Set<String>> suspectsBySource = new HashMap<>();
     private Set<String> suspects = Set.of();
+    private boolean current;
     private long readAtNanos = System.nanoTime();
     private @Nullable String problem;
     private boolean unreadable;
@@ -55,11 +60,21 @@ public final class RevocationList {
         return refused().contains(name);
     }
 
-    /** Refuses these names too, in place of the earlier suspects. */
+    /** Refuses these names too, in place of those that the source gave earlier, until this node's own ledger is current. */
     synchronized void suspect(Set<String> latest, String source) {
+        if (current) {
+            return;
+        }
         Sets.difference(latest, Sets.union(names, suspects))
                 .forEach(name -> LOG.info("The credential {} is revoked, according to {}", name, source));
-        suspects = Set.copyOf(latest);
+        suspectsBySource.put(source, Set.copyOf(latest));
+        suspects = ImmutableSet.copyOf(Iterables.concat(suspectsBySource.values()));
+    }
+
+    /** The ledger has caught up, and this list has its names, so no other word counts any more. */
+    synchronized void endSuspicion() {
+        current = true;
+        suspects = Set.of();
     }
 
     /** Adds names that are known from elsewhere, such as the ledger. */

@@ -50,10 +50,10 @@ public final class RevocationNotices implements Closeable {
     }
 
     /** Takes the names of a ledger that has caught up, which the list must already have. */
-    public synchronized void follow(Set<String> ledgerNames) {
+    public void follow(Set<String> ledgerNames) {
         recorded = ledgerNames;
         current = true;
-        list.suspect(Set.of(), folder);
+        list.endSuspicion();
     }
 
     @Override
@@ -71,7 +71,7 @@ public final class RevocationNotices implements Closeable {
                 posted.add(file.path().substring(folder.length()));
                 return true;
             });
-            heed(posted);
+            list.suspect(posted, folder);
             for (String name : Sets.difference(recorded, posted)) {
                 store.write(folder + name, MemorySegment.ofArray(new byte[0]), Store.Durability.SYNCED);
             }
@@ -79,12 +79,6 @@ public final class RevocationNotices implements Closeable {
             LOG.debug("The notices in {} are tried again later", folder, e);
         } finally {
             tried.countDown();
-        }
-    }
-
-    private synchronized void heed(Set<String> posted) {
-        if (!current) {
-            list.suspect(posted, folder);
         }
     }
 }

@@ -10,7 +10,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.function.Predicate;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +24,7 @@ import shardproof.store.Store;
  * @param release nodes that differ in it do not hear each other
  * @param issued orders the credentials of this node's name
  * @param trustManager must trust control nodes only
- * @param revoked whether a control node's credential is revoked by now; {@code trustManager} must refuse such a node too
+ * @param revoked {@code trustManager} must refuse the same nodes
  * @param markFolder a folder of {@code workStore} that all control nodes share, ending in a slash
  * @param recover normally null
  */
@@ -39,7 +38,7 @@ public record ReplicaConfig(
         Instant issued,
         KeyManager keyManager,
         TrustManager trustManager,
-        Predicate<String> revoked,
+        Revocations revoked,
         Store workStore,
         String markFolder,
         @Nullable Recovery recover) {

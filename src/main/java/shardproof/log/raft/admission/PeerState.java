@@ -1,5 +1,6 @@
 package shardproof.log.raft.admission;
 
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import shardproof.log.raft.Epoch;
@@ -14,6 +15,7 @@ import shardproof.log.raft.Position;
  * @param barrier an entry that the node, as leader, appended and committed after it was asked to
  * @param sharesStore whether the node has seen that a majority uses its work store
  * @param doubtedTerm see {@link shardproof.log.raft.HostedMachine#doubtedTerm}
+ * @param revoked see {@link shardproof.log.raft.Revocations#recorded}
  */
 public record PeerState(
         String name,
@@ -28,7 +30,8 @@ public record PeerState(
         Presence presence,
         boolean sharesStore,
         StoreAccess storeAccess,
-        long doubtedTerm) {
+        long doubtedTerm,
+        Set<String> revoked) {
     public boolean hasReachedItsTerm() {
         return floor != null && term >= floor.term();
     }

@@ -157,7 +157,7 @@ public final class Peers implements AutoCloseable {
         return peer == null ? 0 : peer.drops();
     }
 
-    /** The states of those that answer in time. */
+    /** The states of those that answer in time, but for any that another of them shows to be revoked. */
     public List<PeerState> askAll(PeerStateRequest.@Nullable CatchUp catchUp) {
         return ask(config.others(), catchUp);
     }
@@ -178,14 +178,18 @@ public final class Peers implements AutoCloseable {
                 requireNonNull(channels.get(names.get(i))).overdue();
             }
         }
-        return answers.stream()
+        List<PeerState> heard = answers.stream()
                 .flatMap(answer -> answer.getNow(Optional.empty()).stream())
+                .toList();
+        heard.forEach(peer -> config.revoked().hear(peer.name(), peer.revoked()));
+        return heard.stream()
+                .filter(peer -> !config.revoked().refuses(peer.name()))
                 .toList();
     }
 
     public synchronized CompletableFuture<Optional<PeerState>> ask(
             String name, PeerStateRequest.@Nullable CatchUp catchUp) {
-        if (closed || !config.others().contains(name) || config.revoked().test(name)) {
+        if (closed || !config.others().contains(name) || config.revoked().refuses(name)) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
         PeerChannel peer = channels.computeIfAbsent(

@@ -12,6 +12,7 @@ import shardproof.log.raft.Epoch;
 import shardproof.log.raft.HostedMachine;
 import shardproof.log.raft.Position;
 import shardproof.log.raft.ReplicaConfig;
+import shardproof.log.raft.Revocations;
 import shardproof.log.raft.admission.Floor;
 import shardproof.log.raft.admission.HighWaterMarkStore;
 import shardproof.log.raft.admission.PeerState;
@@ -32,6 +33,7 @@ final class Replica implements AutoCloseable {
     private final Epoch epoch;
     private final HighWaterMarkStore marks;
     private final HostedMachine machine;
+    private final Revocations revoked;
     private final VoteFence fence;
     private final RatisServer ratis;
     private volatile boolean open;
@@ -53,6 +55,7 @@ final class Replica implements AutoCloseable {
         this.epoch = folder.member().epoch();
         this.marks = marks;
         this.machine = machine;
+        this.revoked = config.revoked();
         this.fence = new VoteFence(peers, marks, epoch, () -> ratis().info().getCurrentTerm());
         this.ratis = new RatisServer(
                 config,
@@ -186,6 +189,7 @@ final class Replica implements AutoCloseable {
                 marks.presence(),
                 marks.isShared(),
                 marks.access(),
-                machine.doubtedTerm());
+                machine.doubtedTerm(),
+                revoked.recorded());
     }
 }

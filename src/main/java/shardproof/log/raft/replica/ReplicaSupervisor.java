@@ -286,7 +286,7 @@ final class ReplicaSupervisor {
     }
 
     private List<String> revokedNodes() {
-        return config.names().stream().filter(config.revoked()).toList();
+        return config.names().stream().filter(config.revoked()::refuses).toList();
     }
 
     private String obstacleWhileOpen(List<PeerState> states) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -95,7 +96,8 @@ class AdmissionTest {
                 new Presence("b", 0, UUID.randomUUID()),
                 false,
                 StoreAccess.UNKNOWN,
-                0);
+                0,
+                Set.of());
         assertThat(Admission.superseding(2, report("a", 2, new Position(2, 9)), List.of(stray)))
                 .isEmpty();
     }
@@ -125,6 +127,7 @@ class AdmissionTest {
                 new Presence(name, 0, UUID.randomUUID()),
                 false,
                 StoreAccess.UNKNOWN,
-                0);
+                0,
+                Set.of());
     }
 }

@@ -70,6 +70,7 @@ class RecoveryRuleTest {
                 presence,
                 true,
                 StoreAccess.UNKNOWN,
-                0);
+                0,
+                Set.of());
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -74,7 +75,8 @@ class LeadershipCheckTest {
                 new Presence("peer", 0, UUID.randomUUID()),
                 true,
                 StoreAccess.UNKNOWN,
-                0);
+                0,
+                Set.of());
         return LeadershipCheck.wouldFollow(report, EPOCH, 5);
     }
 }
