@@ -61,8 +61,8 @@ before it was settled. If they show it then, B can lose its disk, be admitted by
 **K31, if A's mark was deleted.** Let B and C start after the deletion. In a second history A had reported a void with B while C was cut off, and B's disk then went back. Only A's mark told the two apart, so B and C see
 the same bytes in both, and must wait.
 
-If B and C still run when the marks are deleted, they know more. Their own new marks are no substitute, since nothing in those says that A's was missing, and A may lead again later (`STAND_IN`). With anchors a cure looks possible:
-the leader could write a mark on A's behalf, for an entry that it commits after its new anchor. That is a new way to be admitted, for the sake of availability alone, and it is neither modelled nor built.
+If B and C still run when the marks are deleted, they know more. Their own new marks are no substitute, since nothing in those says that A's was missing, and A may lead again later (`STAND_IN`). With anchors,
+the leader can write a mark on A's behalf, for an entry that it commits after a new anchor. It does so [if A is revoked](bugs/revoked-node-blocks-restarts.md). Otherwise that mark would [leave A's votes uncovered](bugs/known-k31-missing-marks.md).
 
 | Variant, with three nodes and one entry | States | Result |
 |---|---|---|

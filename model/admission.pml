@@ -19,6 +19,8 @@
  *   INHERIT        a new leader shows its log without a mark of its own, if an earlier leader has reported all of it
  *   WIPE           the marks are deleted, and each node then marks what it holds. Old writes of every node may land
  *                  afterwards. They name anchors that are gone, but one may be of a version that wrote no anchors.
+ *   DEPUTY         the marks are deleted, and a node never writes its own again. A leader writes an anchor, has a majority
+ *                  acknowledge an entry after that, and marks this entry for the node. It must cover all that was deleted.
  *
  * Each of these must fail:
  *   NO_FENCE       a node trusts its disk
@@ -42,6 +44,7 @@
  *   NO_ANCHOR      with WIPE: a mark counts without its anchor, or the anchor's write may land again too
  *   STAND_IN       with WIPE: the running nodes' new marks stand in for that of an absent node
  *   OLD_MARK       with WIPE: a node writes again the mark that it had
+ *   NO_BACKERS     with DEPUTY: the leader marks an entry that it has committed before it wrote the anchor
  */
 
 #define MAJORITY (N / 2 + 1)
@@ -90,6 +93,9 @@ byte inFlight;
 /* Whether the wipe has come, and a write that needs no anchor; and the nodes that have had no complete mark since. */
 bool wiped, landed;
 byte unmarked;
+
+/* The leader that has written an anchor for another node, who has followed it since, and the position that was deleted. */
+byte deputy = NOBODY, backers, deleted;
 
 /* Whether the poller failed to read the marks. */
 bool unread;
@@ -156,6 +162,8 @@ inline stepDown(n) {
   confirmers[n] = 0;
   marked[n] = 0;
   witnesses[n] = 0;
+  backers = (deputy == n -> 0 : backers);
+  deputy = (deputy == n -> NOBODY : deputy);
   for (k : 1 .. 3) { holders[n * 4 + k] = 0 } skip
 }
 
@@ -227,6 +235,7 @@ inline forget(n) {
   stepDown(me); voted[me] = (voted[me] && term[p] == term[me]); term[me] = term[p]; log[me] = log[p]; \
   for (k : 1 .. LENGTH(log[p])) { holders[p * 4 + k] = holders[p * 4 + k] | BIT(me) }; \
   witnesses[p] = (marked[p] -> witnesses[p] | BIT(me) : 0); \
+  backers = (deputy == p -> backers | BIT(me) : backers); \
   checkCaughtUp(me) }
 
 #define ASK_BARRIER(p) d_step { \
@@ -336,6 +345,12 @@ inline commit(i) {
 #define ALL_MARKED (!unmarked)
 #endif
 
+#ifdef NO_BACKERS
+#define IS_BACKED true
+#else
+#define IS_BACKED (COUNT(backers | BIT(me)) >= MAJORITY)
+#endif
+
 #define EACH(ACTION) :: ACTION(0) :: ACTION(1) :: ACTION(2) :: ACTION(3) :: ACTION(4)
 
 active [N] proctype node() {
@@ -397,6 +412,15 @@ end:
   :: d_step { unmarked & BIT(me) && poller == NOBODY && IS_SOUND(me) ->
        unmarked = unmarked & ~BIT(me); markLast = MAX(markLast, REWRITTEN) }
   :: d_step { unmarked & BIT(me) && poller == NOBODY && OLD_WRITE_COUNTS -> unmarked = unmarked & ~BIT(me); landed = true }
+#endif
+
+#ifdef DEPUTY
+  /* The node may even go on leading, which a revoked one cannot. */
+  :: d_step { me == 0 && !wiped -> wiped = true; deleted = markLast; markLast = 0; unmarked = BIT(N - 1); endPoll() }
+  :: d_step { unmarked && leads[me] && deputy == NOBODY -> deputy = me }
+  :: d_step { deputy == me && IS_BACKED && IS_HELD(LENGTH(log[me]), MAJORITY) && poller == NOBODY ->
+       markLast = MAX(markLast, POSITION(log[me])); assert(markLast >= deleted);
+       unmarked = 0; deputy = NOBODY; backers = 0; deleted = 0 }
 #endif
 
 #ifdef LATE

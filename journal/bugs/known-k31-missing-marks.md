@@ -6,6 +6,15 @@
 
 **Cause.** Only its owner writes a mark again, and admission needs the mark of every absent node.
 
-**Open.** Letting the running nodes' new marks stand in for it loses a reported entry in the model (`STAND_IN`), and [no cure is safe](../marks-that-cannot-mislead.md#the-silences-that-stay) if the nodes restart before they have noticed the deletion. For a later restart that page sketches one, which was not built. The waiting nodes name the mark and the cure.
+**Open, in two orders.** If the nodes restart before they have noticed the deletion, [no cure is safe](../marks-that-cannot-mislead.md#the-silences-that-stay). Letting the running nodes' new marks stand in loses a reported entry in the model (`STAND_IN`).
 
-**Test.** `SilenceCauseTest`, and `OpenSilencesTest.aMajorityRestartsWithoutTheMarkOfAnAbsentNode`, which is marked as a known bug.
+If they restart later, their leader could have written a mark for the absent node. That was modelled and built, and is used [for a revoked node](revoked-node-blocks-restarts.md), which has no other cure. For a node that may come back it is not safe:
+
+1. A returns, with a mark that is still incomplete. It may then vote in any term that it has seen, because an incomplete mark keeps everybody from being admitted by the marks. The leader's mark for it has removed that bar.
+2. A elects B in a term more than four beyond every mark. B's vote for itself needs no mark.
+3. B loses its disk, A goes away, and the marks admit B with a floor below that term. C can now elect B in the same term again, with other entries than A holds.
+
+A cure would also have to cover a candidate's own vote, and keep such a mark from counting when its node is present. That changes every election, and needs terms in the model of a wipe. It was not built, since the wait costs no answer its truth, and ends when the node returns or is replaced.
+The waiting nodes name the mark and that cure.
+
+**Test.** `SilenceCauseTest`, and in `OpenSilencesTest` `aMajorityRestartsWithoutTheMarkOfAnAbsentNode` and `soDoesOneThatHasNoticedTheDeletion`, which are marked as known bugs.

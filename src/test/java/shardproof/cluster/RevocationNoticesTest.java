@@ -65,7 +65,8 @@ class RevocationNoticesTest {
     }
 
     @Test
-    @KnownBug("a control node accepts a revoked node if its folder, its list and the work store lack the revocation, and no peer answers")
+    @KnownBug(
+            "a control node accepts a revoked node if its folder, its list and the work store lack the revocation, and no peer answers")
     void norDoesOneWhoseWorkStoreWasWipedToo() throws IOException, InterruptedException {
         revokeAndRestoreAnOldList();
         FileTrees.deleteIfExists(notice("c"));

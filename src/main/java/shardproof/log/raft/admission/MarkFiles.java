@@ -77,12 +77,19 @@ final class MarkFiles {
     }
 
     private final ReplicaConfig config;
+    private final String owner;
     private final String prefix;
     private final Pattern markName;
     private final Pattern presenceName;
     private volatile @Nullable Anchor anchor;
 
     MarkFiles(ReplicaConfig config) {
+        this(config, config.name());
+    }
+
+    /** The files are written under the name of {@code owner}. */
+    MarkFiles(ReplicaConfig config, String owner) {
+        this.owner = owner;
         this.config = config;
         prefix = config.markFolder() + "log-" + config.group();
         markName = Pattern.compile(Pattern.quote(prefix) + "(?:" + EPOCH + "(?<epoch>\\d{1,18}))?/(?<node>[^/~]+)"
@@ -108,16 +115,21 @@ final class MarkFiles {
     /** Only one thread may call. */
     void write(Mark mark) throws IOException {
         Position entry = mark.position();
-        String name = config.name() + "~" + entry.term() + "~" + entry.index() + "~"
+        String name = owner + "~" + entry.term() + "~" + entry.index() + "~"
                 + (mark.term() == null
                         ? INCOMPLETE
                         : mark.term() + "_" + anchorIn(mark.epoch()).id());
         write(folder(mark.epoch()) + name + ".json", mark);
     }
 
+    /** Writes the anchor of this epoch's complete marks now, and not only with the first of them. */
+    void writeAnchor(long epoch) throws IOException {
+        var _ = anchorIn(epoch);
+    }
+
     /** The path of the anchor that complete marks are now given, if there is one. */
     Optional<String> anchor() {
-        return Optional.ofNullable(anchor).map(held -> path(config.name(), held));
+        return Optional.ofNullable(anchor).map(held -> path(owner, held));
     }
 
     /** Has the next complete mark begin with a new anchor. */
@@ -131,7 +143,7 @@ final class MarkFiles {
 
     /** Nobody reads this file. */
     void writeProbe() throws IOException {
-        write(prefix + "/" + config.name() + ".probe", config.name());
+        write(prefix + "/" + owner + ".probe", owner);
     }
 
     void delete(Presence presence) throws IOException {
@@ -140,7 +152,7 @@ final class MarkFiles {
 
     /** Whether this node has a file that {@link #prune} may come to delete. */
     boolean hasSurplus(Found found) {
-        return found.of(config.name()).size() > 1 || !idleAnchors(found).isEmpty();
+        return found.of(owner).size() > 1 || !idleAnchors(found).isEmpty();
     }
 
     /**
@@ -153,8 +165,8 @@ final class MarkFiles {
                 config.workStore().delete(idle);
             }
         }
-        List<File> before = earlier.of(config.name());
-        List<File> own = now.of(config.name());
+        List<File> before = earlier.of(owner);
+        List<File> own = now.of(owner);
         if (before.isEmpty() || !own.contains(before.getLast()) || now.isAdrift(before.getLast())) {
             return;
         }
@@ -169,7 +181,7 @@ final class MarkFiles {
     /** Those of this node that no mark names, nor will. */
     private List<String> idleAnchors(Found found) {
         return found.anchors().stream()
-                .filter(path -> path.startsWith("/" + config.name() + "~", path.lastIndexOf('/')))
+                .filter(path -> path.startsWith("/" + owner + "~", path.lastIndexOf('/')))
                 .filter(path -> !anchor().equals(Optional.of(path)))
                 .filter(path -> found.files().stream().noneMatch(file -> path.equals(file.anchor())))
                 .toList();
@@ -181,8 +193,7 @@ final class MarkFiles {
         if (held == null || held.epoch() != epoch) {
             held = new Anchor(
                     epoch, HexFormat.of().toHexDigits(UUID.randomUUID().getLeastSignificantBits()));
-            config.workStore()
-                    .writeOnce(path(config.name(), held), MemorySegment.ofArray(Checksummed.encode(held.id())));
+            config.workStore().writeOnce(path(owner, held), MemorySegment.ofArray(Checksummed.encode(held.id())));
             anchor = held;
         }
         return held;

@@ -15,7 +15,7 @@ import shardproof.log.raft.Position;
  * @param barrier an entry that the node, as leader, appended and committed after it was asked to
  * @param sharesStore whether the node has seen that a majority uses its work store
  * @param doubtedTerm see {@link shardproof.log.raft.HostedMachine#doubtedTerm}
- * @param revoked see {@link shardproof.log.raft.Revocations#recorded}
+ * @param revoked the names that its ledger has revoked, and with which it has no connection left
  */
 public record PeerState(
         String name,

@@ -20,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.ratis.grpc.GrpcUtil;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
 import org.apache.ratis.thirdparty.io.grpc.Context;
@@ -125,10 +126,14 @@ public final class Peers implements AutoCloseable {
         return Optional.empty();
     }
 
-    /** A sentence for each peer that runs and will not hear this node, each followed by a space. */
+    /** A sentence for each peer that is revoked, or that runs and will not hear this node, each followed by a space. */
     public String refusals() {
-        return refusals.entrySet().stream()
-                .map(refusal -> refusal.getKey() + " refuses this node: " + refusal.getValue() + ". ")
+        return Stream.concat(
+                        config.others().stream()
+                                .filter(config.revoked()::refuses)
+                                .map(name -> name + " is revoked, so it can neither come back nor be replaced. "),
+                        refusals.entrySet().stream()
+                                .map(refusal -> refusal.getKey() + " refuses this node: " + refusal.getValue() + ". "))
                 .collect(joining());
     }
 

@@ -1,9 +1,13 @@
 package shardproof.log.raft.replica;
 
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +38,10 @@ final class Replica implements AutoCloseable {
     private final HighWaterMarkStore marks;
     private final HostedMachine machine;
     private final Revocations revoked;
+
+    /** A connection to these nodes may outlast their revocation, until the disk is loaded anew. */
+    private final Set<String> trustedAtLoad;
+
     private final VoteFence fence;
     private final RatisServer ratis;
     private volatile boolean open;
@@ -56,6 +64,8 @@ final class Replica implements AutoCloseable {
         this.marks = marks;
         this.machine = machine;
         this.revoked = config.revoked();
+        trustedAtLoad =
+                config.names().stream().filter(node -> !revoked.refuses(node)).collect(toSet());
         this.fence = new VoteFence(peers, marks, epoch, () -> ratis().info().getCurrentTerm());
         this.ratis = new RatisServer(
                 config,
@@ -190,6 +200,6 @@ final class Replica implements AutoCloseable {
                 marks.isShared(),
                 marks.access(),
                 machine.doubtedTerm(),
-                revoked.recorded());
+                Set.copyOf(Sets.difference(revoked.recorded(), trustedAtLoad)));
     }
 }

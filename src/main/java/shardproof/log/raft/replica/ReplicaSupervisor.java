@@ -24,6 +24,7 @@ import shardproof.log.raft.ReplicaConfig;
 import shardproof.log.raft.admission.Admission;
 import shardproof.log.raft.admission.Floor;
 import shardproof.log.raft.admission.HighWaterMarkStore;
+import shardproof.log.raft.admission.MarkDeputy;
 import shardproof.log.raft.admission.PeerState;
 import shardproof.log.raft.admission.PeerStateRequest;
 import shardproof.log.raft.admission.Peers;
@@ -68,6 +69,7 @@ final class ReplicaSupervisor {
     private final ElectionBackOff backOff = new ElectionBackOff(Ticker.systemTicker());
     private final AdmissionSeeker seeker;
     private final PeerConnections connections;
+    private final MarkDeputy deputy;
     private @Nullable RestartState restartState;
     private @Nullable Position previousLast;
     private List<String> revokedAtLoad = List.of();
@@ -95,6 +97,7 @@ final class ReplicaSupervisor {
         this.minSnapshotGapBytes = minSnapshotGapBytes;
         seeker = new AdmissionSeeker(config, peers, marks, machine);
         connections = new PeerConnections(config, peers);
+        deputy = new MarkDeputy(config);
     }
 
     @Nullable
@@ -254,6 +257,13 @@ final class ReplicaSupervisor {
             return seekAdmission(current, states);
         }
         seeker.opened();
+        if (ratis.leads(own.term())) {
+            deputy.fillIn(
+                    own,
+                    states,
+                    marks.recent(),
+                    () -> ratis.commit(own.term(), List.of()).position());
+        }
         say(obstacleWhileOpen(states));
         boolean inTouch = states.size() + 1 >= config.majority();
         Duration rounds = STUCK_ELECTION.plus(extra.multipliedBy(STUCK_ROUNDS));

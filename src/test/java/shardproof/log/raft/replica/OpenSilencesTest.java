@@ -46,6 +46,25 @@ class OpenSilencesTest {
     }
 
     @Test
+    @KnownBug("a restart waits for an absent node whose mark was deleted, though the others have written theirs again")
+    void soDoesOneThatHasNoticedTheDeletion() throws IOException {
+        try (var cluster = started()) {
+            Node absent = cluster.nodes.getFirst();
+            absent.stop();
+            cluster.write("release");
+            cluster.wipeWork();
+            for (Node node : cluster.besides(absent)) {
+                cluster.await("a new mark", () -> cluster.marks(node).stream().anyMatch(mark -> mark.term() != null));
+            }
+            cluster.stop();
+            for (Node node : cluster.besides(absent)) {
+                node.start();
+            }
+            assertAnswers(cluster, "gives no high-water mark");
+        }
+    }
+
+    @Test
     @KnownBug("an old majority that cannot read the work store answers reads after a recovery")
     void anOldMajorityStopsAlthoughItCannotReadTheWorkStore() throws IOException {
         try (var cluster = started()) {

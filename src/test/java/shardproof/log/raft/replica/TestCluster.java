@@ -41,6 +41,7 @@ import shardproof.log.NotLeaderException;
 import shardproof.log.raft.Checksummed;
 import shardproof.log.raft.Recovery;
 import shardproof.log.raft.ReplicaConfig;
+import shardproof.log.raft.Revocations;
 import shardproof.log.raft.admission.Mark;
 import shardproof.store.Listing;
 import shardproof.store.Store;
@@ -119,7 +120,17 @@ public final class TestCluster implements AutoCloseable {
                     issued,
                     keys.keys(),
                     keys.trust(),
-                    revoked::contains,
+                    new Revocations() {
+                        @Override
+                        public boolean refuses(String node) {
+                            return revoked.contains(node);
+                        }
+
+                        @Override
+                        public Set<String> recorded() {
+                            return Set.copyOf(revoked);
+                        }
+                    },
                     storeOf(this),
                     markFolder,
                     recover);
@@ -325,8 +336,13 @@ public final class TestCluster implements AutoCloseable {
     }
 
     List<Mark> marks(Node node) {
+        return marks(node, 0);
+    }
+
+    List<Mark> marks(Node node, int epoch) {
         List<Mark> marks = new ArrayList<>();
-        try (var files = Files.newDirectoryStream(markFolder(), node.name + "*.json")) {
+        Path folder = epoch == 0 ? markFolder() : Path.of(markFolder() + "-epoch-" + epoch);
+        try (var files = Files.newDirectoryStream(folder, node.name + "*.json")) {
             for (Path file : files) {
                 Checksummed.decode("", Files.readAllBytes(file), Mark.class).ifPresent(marks::add);
             }

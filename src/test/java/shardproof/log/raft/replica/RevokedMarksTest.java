@@ -1,0 +1,105 @@
+package shardproof.log.raft.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import shardproof.log.raft.replica.TestCluster.Node;
+
+/** A revoked node cannot be replaced, so the others must do without a mark of its own once the work store is wiped. */
+@Tag("slow")
+@Execution(CONCURRENT)
+class RevokedMarksTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void theOthersRestartAfterAWipeEvenIfOneHasLostItsDisk() throws IOException {
+        try (var cluster = new TestCluster(root, 3)) {
+            Node revoked = revokeTheLeader(cluster);
+            cluster.write("release");
+            cluster.wipeWork();
+            cluster.await("new marks", () -> cluster.nodes.stream().allMatch(node -> isAnchored(cluster, node)));
+            cluster.stop();
+
+            cluster.besides(revoked).getFirst().wipe();
+            for (Node node : cluster.besides(revoked)) {
+                node.start();
+            }
+
+            assertThat(cluster.agreed()).containsExactly("verdict", "release");
+        }
+    }
+
+    @Test
+    void aWipeThatNobodyHasSeenTakesOneRecoveryAndNoMore() throws IOException {
+        try (var cluster = new TestCluster(root, 3)) {
+            Node revoked = revokeTheLeader(cluster);
+            Node newest = cluster.write("release");
+            Node other = cluster.besides(revoked, newest).getFirst();
+            cluster.stop();
+            cluster.wipeWork();
+            other.wipe();
+            other.start();
+            newest.start();
+            other.awaitDetail("gives no high-water mark");
+            assertThat(other.replica.health().detail()).contains(revoked.name + " is revoked", "--recover");
+
+            newest.stop();
+            newest.start("the store was wiped", revoked);
+            cluster.write("recovered");
+            cluster.await(
+                    "the marks of the new epoch",
+                    () -> cluster.nodes.stream()
+                            .allMatch(node -> cluster.marks(node, 1).stream().anyMatch(mark -> mark.term() != null)));
+            other.stop();
+            other.start();
+
+            assertThat(cluster.agreed()).contains("verdict", "release", "recovered");
+        }
+    }
+
+    /** It may be voting elsewhere, in terms that only its own mark would cover. */
+    @Test
+    void aNodeThatIsOnlyAbsentIsGivenNoMark() throws IOException {
+        try (var cluster = new TestCluster(root, 5)) {
+            Node revoked = revokeTheLeader(cluster);
+            Node absent = cluster.besides(revoked).getFirst();
+            absent.stop();
+            cluster.write("release");
+            cluster.wipeWork();
+
+            cluster.await(
+                    "the revoked node's mark", () -> !cluster.marks(revoked).isEmpty());
+            cluster.write("later");
+
+            assertThat(cluster.marks(absent)).isEmpty();
+        }
+    }
+
+    /** A write that was under way at the wipe names an anchor that is gone. */
+    private static boolean isAnchored(TestCluster cluster, Node node) {
+        String[] names =
+                Objects.requireNonNullElse(cluster.markFolder().toFile().list(), new String[0]);
+        return Stream.of(names)
+                .filter(name -> name.startsWith(node.name + "~") && name.endsWith(".anchor"))
+                .map(anchor -> "_" + anchor.substring(node.name.length() + 1).replace(".anchor", ".json"))
+                .anyMatch(ending -> Stream.of(names).anyMatch(name -> name.endsWith(ending)));
+    }
+
+    private static Node revokeTheLeader(TestCluster cluster) throws IOException {
+        Node leader = cluster.start().write("verdict");
+        cluster.agreed();
+        cluster.awaitMarks();
+        leader.stop();
+        cluster.revoked.add(leader.name);
+        return leader;
+    }
+}
