@@ -23,6 +23,7 @@ import shardproof.store.PathRange;
  */
 final class FolderWalk {
     private static final int REQUESTS = 16;
+    private static final String VERSIONS = ".versions";
 
     /**
      * @param folders those that were entered, with the top one
@@ -67,7 +68,9 @@ final class FolderWalk {
         if (versioned) {
             // A range that begins after the folder's last entry needs that entry too, to ask what follows it.
             entries = entries.isEmpty() && marker != null ? entriesAfter(folder, null) : entries;
-            if (entries.isEmpty() || !(isBeyond(entries.getLast()) || isLast(folder, entries.getLast()))) {
+            if (!entries.isEmpty() && isBeyond(entries.getLast())) {
+                entries.addAll(keysFiledAfter(folder, entries.getLast()));
+            } else if (entries.isEmpty() || !isLast(folder, entries.getLast())) {
                 uncertain.add(folder);
             }
         }
@@ -109,6 +112,21 @@ final class FolderWalk {
         return entry.endsWith("/") ? range.within(entry) != null : range.holdsInFolderOrder(entry);
     }
 
+    /** The range's keys that begin this later entry's name and are filed after it, as {@code a} is after {@code a-1}. */
+    private List<String> keysFiledAfter(String folder, String entry) throws IOException {
+        List<String> keys = new ArrayList<>();
+        for (int end = folder.length() + 1; end < entry.length(); end++) {
+            String key = entry.substring(0, end);
+            if (PathRange.FOLDER_ORDER.compare(entry, key + VERSIONS) < 0
+                    && isInRange(key)
+                    && entries(page(folder, S3Cursor.justBefore(key + VERSIONS), 1))
+                            .anyMatch(key::equals)) {
+                keys.add(key);
+            }
+        }
+        return keys;
+    }
+
     /**
      * A page that is full with this entry is called truncated if anything follows, even a deleted key. The page must begin
      * right at the name under which the entry is filed, which for a key with versions ends in {@code .versions}.
@@ -116,12 +134,12 @@ final class FolderWalk {
     private boolean isLast(String folder, String entry) throws IOException {
         List<String> names = entry.endsWith("/")
                 ? List.of(entry.substring(0, entry.length() - 1))
-                : List.of(entry + ".versions", entry);
+                : List.of(entry + VERSIONS, entry);
         for (String name : names) {
             Page page = page(folder, S3Cursor.justBefore(name), 1);
             if (entries(page).anyMatch(entry::equals)) {
                 return page.xml.text("IsTruncated").orElse("").equals("false")
-                        && (!name.startsWith(entry + ".") || leadsToItsVersions(folder, entry));
+                        && (!name.equals(entry + VERSIONS) || leadsToItsVersions(folder, entry));
             }
         }
         return false;

@@ -193,6 +193,25 @@ class BlindSpotsTest {
         }
     }
 
+    /** The key {@code a} belongs to the first range, but is filed as {@code a.versions}, after keys of the second. */
+    @Test
+    void seaweedFsHidesAKeyThatIsFiledBeyondItsRange() throws IOException {
+        try (Store store = Stores.open(seaweedFs.environment())) {
+            String top = bucket(seaweedFs, true) + "t/";
+            var range = new PathRange(null, write(store, top + "a-0"));
+            write(store, top + "a-1");
+            write(store, top + "a");
+            assertThat(blindSpots(store, top, range)).isEmpty();
+
+            deleteMany(store, top + "a-", 0, 20_100);
+
+            List<String> shown = new ArrayList<>();
+            store.listing().visit(top, range, file -> shown.add(file.path()));
+            assertThat(shown).containsExactly(top + "a-0");
+            assertThat(blindSpots(store, top, range)).containsExactly(top);
+        }
+    }
+
     /** Each folder keeps an entry that no listing shows, since SeaweedFS removes a wholly empty one after a while. */
     @Test
     void seaweedFsHidesTheKeysBehindManyEmptyFolders() throws IOException {
