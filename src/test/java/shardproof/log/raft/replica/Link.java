@@ -1,5 +1,6 @@
 package shardproof.log.raft.replica;
 
+import com.google.common.util.concurrent.AtomicLongMap;
 import com.google.common.util.concurrent.RateLimiter;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -8,6 +9,8 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -18,6 +21,11 @@ final class Link implements AutoCloseable {
 
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+    private final Set<Socket> forgotten = ConcurrentHashMap.newKeySet();
+
+    /** The bytes that each caller has been sent. */
+    private final AtomicLongMap<Socket> answered = AtomicLongMap.create();
+
     private final AtomicBoolean stalling = new AtomicBoolean();
     private volatile InetSocketAddress target;
     private volatile boolean frozen;
@@ -45,6 +53,14 @@ final class Link implements AutoCloseable {
     /** That one connection carries nothing more, and stays open. */
     void stallNextLargeTransfer() {
         stalling.set(true);
+    }
+
+    /** The present connections carry nothing more and stay open, except the one that gets the most bytes back. */
+    void forgetAllButTheMostAnswered() {
+        answered.clear();
+        TestCluster.sleep(3000);
+        Socket spared = Collections.max(sockets, Comparator.comparingLong(answered::get));
+        sockets.stream().filter(socket -> !socket.equals(spared)).forEach(forgotten::add);
     }
 
     /** Each connection holds its bytes once it has carried that many under the allowance, until that is raised. */
@@ -109,7 +125,9 @@ final class Link implements AutoCloseable {
             byte[] buffer = new byte[1 << 16];
             long carried = 0;
             for (int bytes; (bytes = from.getInputStream().read(buffer)) > 0; ) {
-                if (bytes > LARGE_BYTES && stalling.getAndSet(false)) {
+                if (forgotten.contains(from)
+                        || forgotten.contains(to)
+                        || (bytes > LARGE_BYTES && stalling.getAndSet(false))) {
                     from.getInputStream().transferTo(OutputStream.nullOutputStream());
                     return;
                 }
@@ -127,6 +145,9 @@ final class Link implements AutoCloseable {
                     bandwidth.acquire(bytes);
                 }
                 to.getOutputStream().write(buffer, 0, bytes);
+                if (sockets.contains(to)) {
+                    answered.addAndGet(to, bytes);
+                }
             }
         } catch (IOException | InterruptedException ended) {
             // Closing both ends passes it on.
