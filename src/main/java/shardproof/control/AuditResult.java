@@ -94,7 +94,8 @@ final class AuditResult {
     }
 
     private @Nullable Refusal unaccounted(int shard) {
-        boolean restored = shard < kept.shards().size() ? kept.isUnaccounted(shard) : kept.restored();
+        boolean restored = AuditRule.mayHideRelease(kept.restored(), keptState(shard))
+                || (shard < kept.shards().size() && kept.isUnaccounted(shard));
         ShardState listed = listed(shard);
         Refusal gone = AuditRule.unaccounted(
                 restored, keptState(shard), kept.trails().of(shard), listed == null ? null : listed.dataFiles());

@@ -80,6 +80,15 @@ public final class AuditRule {
                 : null;
     }
 
+    /**
+     * Whether a shard of a restored ledger may have had a release that is forgotten, although it is recorded as VERIFIED
+     * since. That record also has the verdicts that stood when the history came into doubt. Only while one stands does the
+     * archive hold just the rows that it did.
+     */
+    public static boolean mayHideRelease(boolean restored, ShardState state) {
+        return restored && state.verdict() != Verdict.VERIFIED;
+    }
+
     /** Whether a source has had files, so that an audit of all shards has to list it unless it is released. */
     public static boolean mustBeSeen(ShardState state, Trail trail) {
         return hadRows(state) || trail.mostFiles(state) > 0;

@@ -2,6 +2,7 @@ package shardproof.rules;
 
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Streams;
 import java.util.HashMap;
@@ -23,6 +24,7 @@ import shardproof.job.Job;
 import shardproof.job.RangeBounds;
 import shardproof.job.ShardRule;
 import shardproof.job.ShardSet;
+import shardproof.manifest.Page;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
 import shardproof.row.InvalidValueException;
@@ -106,12 +108,19 @@ public final class PermitCoverage {
                                 Stream.ofNullable(state.verifiedBasis()))
                         .map(Decision.Basis::source)
                         .anyMatch(later -> later.files().equals(certified.files())
-                                || later.rows().equals(certified.rows()));
+                                || later.rows().equals(certified.rows())
+                                || hasFilesThatMustStay(later, certified));
+    }
+
+    /** Spans show the same files under any hash key. A certificate alone lets none go if they have rows outside its range. */
+    private static boolean hasFilesThatMustStay(Decision.Source other, Decision.Source certified) {
+        return certified.outsideRows() > 0
+                && Lists.transform(other.pages(), Page::span).equals(Lists.transform(certified.pages(), Page::span));
     }
 
     private @Nullable String gap(Permit permit) {
         Terms then = permit.terms();
-        if (!includes(then.range())) {
+        if (!includes(job.range(), job.columns(), then.range())) {
             return " with rows outside the job's present range, so no audit covers those" + OTHER_JOB;
         }
         for (String column : Column.names(then.columns())) {
@@ -174,15 +183,16 @@ public final class PermitCoverage {
         return then.equals(Placing.of(job)) ? ShardRule.Fates.NONE : fates.computeIfAbsent(then, findFates);
     }
 
-    private boolean includes(Job.@Nullable Range then) {
-        Job.Range now = job.range();
+    /** Whether a range over these columns has all rows of another. */
+    static boolean includes(Job.@Nullable Range now, List<Column> columns, Job.@Nullable Range then) {
         if (now == null) {
             return true;
         }
         if (then == null || !now.column().equals(then.column())) {
             return false;
         }
-        ColumnType type = job.typeOf(now.column());
+        ColumnType type =
+                columns.get(Column.names(columns).indexOf(now.column())).type();
         return (now.from() == null || isAtMost(type, now.from(), then.from()))
                 && (now.before() == null || isAtMost(type, then.before(), now.before()));
     }

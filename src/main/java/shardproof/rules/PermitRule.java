@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
+import shardproof.reconcile.Comparison;
 import shardproof.reconcile.Digest;
 import shardproof.reconcile.Verdict;
 
@@ -136,6 +137,25 @@ public record PermitRule(int shard, ShardState state, List<Permit> permits) {
                                 + " has changed");
     }
 
+    /** The source that was last certified, if it had more rows than two equal sides have now; else null. */
+    public Decision.@Nullable Source exceeding(Terms today, Comparison sides) {
+        return Streams.findLast(own())
+                .filter(last -> sides.source().equals(sides.archive()) && last.isComparableUnder(today))
+                .map(last -> last.basis().source())
+                .filter(source -> source.rows().count() > sides.archive().count())
+                .orElse(null);
+    }
+
+    /** The refusal of a source that has only some files of the {@link #exceeding} one, and no other. */
+    public static Refusal afterPartialDeletion(Digest certified, Digest archived) {
+        return new Refusal(
+                Code.UNACCOUNTED,
+                "files of its source are gone since it was certified for deletion, and the archive lacks their rows too: it"
+                        + " has " + archived.count() + " of the " + certified.count()
+                        + " certified. Keep every row, and put"
+                        + " back any file that was removed. If those rows were erased on purpose, export the shard again");
+    }
+
     /**
      * Why an altered row in the archive may be the only copy of an earlier one; null if not for this cause.
      *
@@ -152,7 +172,17 @@ public record PermitRule(int shard, ShardState state, List<Permit> permits) {
     private Stream<Digest> bundled(Digest released) {
         return state.releases().stream()
                 .filter(release -> release.source().rows().equals(released))
-                .flatMap(release -> Stream.ofNullable(release.certifiedSince()));
+                .flatMap(release -> Stream.ofNullable(release.certifiedSince())
+                        .filter(rows -> own().noneMatch(permit -> isOfOtherRange(permit, rows, release))));
+    }
+
+    /** A restore goes by counts, but those of another range are no later rows. {@link PermitCoverage} answers for them. */
+    private static boolean isOfOtherRange(Permit permit, Digest rows, Release release) {
+        Terms terms = release.terms();
+        return terms != null
+                && permit.basis().source().rows().equals(rows)
+                && !PermitCoverage.includes(
+                        terms.range(), terms.columns(), permit.terms().range());
     }
 
     private Stream<Permit> own() {

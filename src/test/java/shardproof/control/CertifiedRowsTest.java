@@ -39,6 +39,7 @@ import shardproof.rules.Decision;
 class CertifiedRowsTest extends OnSite {
     private static final String WORDS = "seven tall ledgers";
     private static final String MAPPED = Site.JOB.replace("rule: modulo", "rule: map, map: map.csv");
+    private static final Command.Stamp STAMP = new Command.Stamp("ana", "2026-01-05T10:00:00Z");
     private static final PrintWriter NOWHERE = new PrintWriter(Writer.nullWriter());
 
     private final Api api = new Api() {
@@ -148,7 +149,7 @@ class CertifiedRowsTest extends OnSite {
         Decision other = site.shardState(1).decision();
         var old = new Decision(
                 2, site.shardState(2).generation(), VERIFIED, null, null, other.basis(), null, other.statement(), 2);
-        site.append(new Command.Decide("notes", List.of(old), new Command.Stamp("ana", "2026-01-05T10:00:00Z")), 3);
+        site.append(new Command.Decide("notes", List.of(old), STAMP), 3);
         if (checked) {
             site.append(new Command.Pass("notes"), 3);
         }
@@ -239,6 +240,77 @@ class CertifiedRowsTest extends OnSite {
 
             assertThat(codes(audit())).containsExactly(null, null, Code.UNACCOUNTED);
         }
+    }
+
+    @Test
+    void aCertificateForAnotherRangeOfTheSameFilesIsNoLaterWave() throws Exception {
+        String first = Site.JOB + "range: {column: id, before: 2}\n";
+        site.write("job.yaml", first);
+        requireVerified(site.verifyAndRelease());
+        byte[] export = site.call(new Request.Export("notes")).bytes();
+        try (var next = LocalService.open(site.path("next"), site.store, 2)) {
+            site.use(next);
+            requireVerified(site.verifyAs(Site.JOB + "range: {column: id, from: 2}\n"));
+            site.certificate(2);
+            site.call(new Request.Import(export));
+
+            assertThat(verdicts(site.verifyAs(first))).containsOnly(VERIFIED);
+            assertThat(verdicts(audit())).containsOnly(VERIFIED);
+            assertThat(verdicts(auditBundle(bundle()))).containsOnly(VERIFIED);
+        }
+    }
+
+    @Test
+    void aVerdictFromBeforeADoubtAccountsForItsShardOnlyWhileItStands() throws Exception {
+        doubtAfterAWave();
+        assertThat(verdicts(audit())).containsExactly(VERIFIED);
+
+        site.delete(archive(2));
+
+        assertThat(codes(audit())).contains(Code.UNACCOUNTED);
+        site.write(archive(2), Row.all(2));
+        site.verify();
+        assertThat(verdicts(audit())).containsExactly(VERIFIED);
+    }
+
+    @Test
+    @KnownBug(
+            "an audit of another place relies on a verdict from before a doubt, until the job's own archive is listed")
+    void norDoesItInAnAuditElsewhere() throws Exception {
+        doubtAfterAWave();
+        site.delete(archive(2));
+        site.move("archive", "moved");
+        site.write("job.yaml", Site.JOB.replace("archive/", "moved/"));
+
+        assertThat(codes(audit())).contains(Code.UNACCOUNTED);
+    }
+
+    @Test
+    @KnownBug("a restored ledger cannot tell a verdict since the restore from one that a doubt has outdated")
+    void aVerdictSinceARestoreOutlastsACompaction() throws Exception {
+        releaseOneAndCheckAnother();
+        site.append(new Command.Recover("an old backup", STAMP));
+        requireVerified(site.verify());
+        checkState(verdicts(audit()).equals(List.of(VERIFIED)));
+        site.move(archive(2), archive(2) + ".compacted");
+
+        assertThat(verdicts(audit())).containsOnly(VERIFIED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatIsLeftOfACheckedSourceIsNoNewExport(boolean checked) throws Exception {
+        requireVerified(site.verify());
+        requirePassed(site.release(0, null));
+        requirePassed(site.check(checked ? 2 : 1, null));
+        site.delete(source(2));
+        site.delete(archive(2));
+
+        assertThat(Site.code(site.verify(), 2)).isEqualTo(checked ? Code.UNACCOUNTED : null);
+        assertThat(codes(audit()).getLast()).isEqualTo(checked ? Code.UNACCOUNTED : null);
+
+        site.write(source(5), Row.all(5));
+        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
     }
 
     @Test
@@ -381,6 +453,12 @@ class CertifiedRowsTest extends OnSite {
         requireVerified(site.verify());
         requirePassed(site.release(0, null));
         requirePassed(site.check(2, null));
+    }
+
+    private void doubtAfterAWave() throws IOException {
+        requireVerified(site.verify());
+        requirePassed(site.release(0, null));
+        site.append(new Command.DoubtHistory("no mark was found", STAMP));
     }
 
     private void checkLaterRows() throws IOException {

@@ -71,6 +71,14 @@ class AuditRuleTest {
     }
 
     @Test
+    void andForTheVerdictsThatStand() {
+        assertThat(AuditRule.mayHideRelease(true, decided(VERIFIED).raise("changed")))
+                .isTrue();
+        assertThat(AuditRule.mayHideRelease(true, decided(VERIFIED))).isFalse();
+        assertThat(AuditRule.mayHideRelease(false, pending())).isFalse();
+    }
+
+    @Test
     void aSourceThatWasListedMustStillBeSeen() {
         assertThat(isNamed(NEW, null)).isFalse();
         assertThat(isNamed(NEW, 0L)).isFalse();

@@ -23,6 +23,7 @@ import shardproof.common.Refusal;
 import shardproof.control.service.Certificates;
 import shardproof.job.Job;
 import shardproof.job.ShardRule;
+import shardproof.manifest.Page;
 import shardproof.reconcile.Digest;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
@@ -73,6 +74,21 @@ class PermitCoverageTest {
             assertThat(narrowed(REPLACED.withDecision(Samples.decision(MISMATCH, later, "", 0)), permit))
                     .hasSize(1);
         }
+    }
+
+    @Test
+    void underAnotherHashKeyOnlyFilesThatMustStayAreKnownAgain() {
+        ShardState released = released(Samples.basis(OTHER_ROWS), NARROW);
+        List<Page> pages = Samples.basis(OTHER_ROWS).source().pages();
+
+        assertThat(narrowed(released, ofOtherKey(pages, 1))).isEmpty();
+        assertThat(narrowed(released, ofOtherKey(pages, 0))).hasSize(1);
+        assertThat(narrowed(released, ofOtherKey(List.of(), 1))).hasSize(1);
+    }
+
+    private static Permit ofOtherKey(List<Page> pages, long outsideRows) {
+        var source = new Decision.Source(EXPORT, pages, new Digest(2, 5, 5), ROWS, "encoding", outsideRows);
+        return permit(0, JOB, new Decision.Basis("root", "node", 1, ROWS.count(), source, null));
     }
 
     @Test

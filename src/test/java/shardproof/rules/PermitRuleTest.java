@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
+import shardproof.reconcile.Comparison;
 import shardproof.reconcile.Digest;
 
 class PermitRuleTest {
@@ -157,6 +158,41 @@ class PermitRuleTest {
         assertThat(rule.restored(fewer).certifiedSince()).isEqualTo(ROWS);
         assertThat(rule.restored(asMany)).isEqualTo(asMany);
         assertThat(rule.deletedRows(Samples.terms(JOB))).isNull();
+    }
+
+    @Test
+    void theCountOfAnotherRangeShowsNoLaterRows() {
+        Digest fewer = new Digest(5, 0, 0);
+        Release ranged = Samples.release(Samples.years("1", null), fewer, "receipt");
+
+        assertThat(marked(ranged, ROWS).certifiedSince(fewer)).isNull();
+        assertThat(marked(ranged, FILES).certifiedSince(fewer)).isEqualTo(FILES);
+        assertThat(List.of(
+                        Samples.release(JOB, fewer, "receipt"),
+                        new Release(ranged.basis(), "statement", "receipt", null, null)))
+                .allMatch(release -> ROWS.equals(marked(release, ROWS).certifiedSince(fewer)));
+    }
+
+    @Test
+    void equalSidesWithFewerRowsThanWereCertifiedMayBeARemainder() {
+        PermitRule rule = rule(0, Samples.pending());
+        Terms terms = Samples.terms(JOB);
+        Digest fewer = new Digest(5, 0, 0);
+
+        assertThat(rule.exceeding(terms, sides(fewer, fewer)))
+                .isEqualTo(Samples.basis(ROWS).source());
+        assertThat(rule.exceeding(terms, sides(ROWS, ROWS))).isNull();
+        assertThat(rule.exceeding(terms, sides(ROWS, fewer))).isNull();
+        assertThat(rule.exceeding(terms.withPlacing(null), sides(fewer, fewer))).isNull();
+        assertThat(PermitRule.afterPartialDeletion(ROWS, fewer).reason()).contains("5 of the 6");
+    }
+
+    private static Comparison sides(Digest source, Digest archive) {
+        return Comparison.summary(source, archive, 0, 0, 0);
+    }
+
+    private static PermitRule marked(Release release, Digest rows) {
+        return rule(0, Samples.released(release.withCertifiedSince(rows)));
     }
 
     private static PermitRule after(ShardState state, Digest releasedThen, Digest certified) {
