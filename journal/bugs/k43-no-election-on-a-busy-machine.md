@@ -42,4 +42,7 @@ The third line showed that round trips were the wrong measure. In the fifth, eac
 
 **Cost.** A first election comes up to 0.4 s later. A node that hears nobody says so after 8 s instead of 2 s. For up to half a minute after failed elections, a dead leader is noticed up to 8 s later. A connection that swallows its bytes is replaced after up to 12 s instead of 2 s. Two more private members of Ratis are used.
 
+**No expected failure.** What is left is starvation: each failing cluster above made progress, and only too slowly. It shows only as a time limit on a machine of a certain load, so a test would stop showing it on a quicker one, and fail the run.
+The part that can be forced, votes that come late, is fixed and has a test. Delays beyond the longest timeout would force a silence, but that of a broken network, and not this one.
+
 **Test.** `SlowVotesTest`, `RoundTest` and `LateAdmissionTest`.

@@ -17,4 +17,11 @@ pages. Later evidence is removed as usual. Candidates are written to a list too,
 
 **Left.** Shard maps, pages of deletable files and nodes of an abandoned round are never removed, and neither is what the first run after a restore writes. Killed processes leave `deflate*.tmp`.
 
-**Tests.** `EvidenceRemovalTest`.
+**Why they stay.** A removal is safe only if the ledger, once it is confirmed unchanged, shows that nobody needs the file or is writing it. Neither kind allows that.
+
+- A map is stored before its job is recorded, so an unchanged ledger does not show that a `verify` has just stored the same map again. A release also needs the map that it was made under, after the job has moved to another.
+- The ledger never named an abandoned round's nodes. They look just like those of a release that a restored or new ledger has lost, which may be the only record of deleted files.
+
+Both would need a new ledger command before each write, and so a new format, to save only room.
+
+**Tests.** `OpenLeftoversTest` has the expected failures. The fix is shown by `EvidenceRemovalTest`.

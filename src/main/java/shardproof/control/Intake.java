@@ -58,7 +58,11 @@ record Intake(
         if (kept != null && kept.temporary()) {
             throw new BadInputException("the name " + job.name() + " is in use by an audit");
         }
-        return withRoomFor(
+        String refusal = new HeapBudget(ledger).refusal(job, pendingBytes.get());
+        if (refusal != null) {
+            throw new BadInputException(refusal);
+        }
+        return holdingRoomFor(
                 job,
                 () -> admit(job, request.map())
                         .thenCompose(admitted -> offLoop(() -> MapEdits.moves(kept, job, request.map(), evidence)))
@@ -74,13 +78,8 @@ record Intake(
     }
 
     /** Counts the job's memory as taken until the ledger has it, so that jobs which come at once cannot share the last room. */
-    private <T> CompletableFuture<T> withRoomFor(Job job, Supplier<CompletableFuture<T>> commit) {
-        HeapBudget budget = new HeapBudget(ledger);
-        String refusal = budget.refusal(job, pendingBytes.get());
-        if (refusal != null) {
-            throw new BadInputException(refusal);
-        }
-        long bytes = Math.max(0, budget.growth(job));
+    private <T> CompletableFuture<T> holdingRoomFor(Job job, Supplier<CompletableFuture<T>> commit) {
+        long bytes = Math.max(0, new HeapBudget(ledger).growth(job));
         CompletableFuture<T> committed = commit.get();
         pendingBytes.addAndGet(bytes);
         return committed.whenComplete((_, _) -> pendingBytes.addAndGet(-bytes));
@@ -96,15 +95,18 @@ record Intake(
                     job,
                     export.context().hashKey(),
                     export.context().slots());
-            return admit(job, export.map())
-                    .thenCompose(admitted -> appendFor(
-                            caller,
-                            new Command.Restore(
-                                    context,
-                                    export.knowing(ledger.find(job.name())).releases(),
-                                    false,
-                                    environment.stamp(caller.name())),
-                            name))
+            return holdingRoomFor(
+                            job,
+                            () -> admit(job, export.map())
+                                    .thenCompose(admitted -> appendFor(
+                                            caller,
+                                            new Command.Restore(
+                                                    context,
+                                                    export.knowing(ledger.find(job.name()))
+                                                            .releases(),
+                                                    false,
+                                                    environment.stamp(caller.name())),
+                                            name)))
                     .thenCompose(restored -> removals()
                             .sweep(job.name(), before != null && !before.runs().isEmpty()))
                     .thenApply(done -> new Reply.Imported(
@@ -123,6 +125,11 @@ record Intake(
     /** Checks a job against this deployment, and stores its map. */
     CompletableFuture<?> admit(Job job, byte @Nullable [] map) {
         new Layout(job).requireApart(environment.workFolder());
+        String refusal =
+                environment.oneProcess() ? null : new HeapBudget(ledger).ceilingRefusal(job, pendingBytes.get());
+        if (refusal != null) {
+            throw new BadInputException(refusal);
+        }
         return offLoop(() -> {
             if (map != null && !Sha256.hex(map).equals(job.mapSha256())) {
                 throw new BadInputException("the shard map is not the one that the job names");

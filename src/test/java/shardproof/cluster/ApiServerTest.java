@@ -118,6 +118,30 @@ class ApiServerTest {
         }
     }
 
+    /** Each takes several times the size of its job's shard map. */
+    @Test
+    void exportsTakeTurnsAndHoldUpNothingElse() throws Exception {
+        var held = new CompletableFuture<Object>();
+        controls.answer = request -> request instanceof Request.Export ? held : FakeControls.DEPLOYMENT;
+        try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            var exports = IntStream.range(0, 6)
+                    .mapToObj(n -> threads.submit(() -> controls.send(n % 3, "/v1/export", token, "{\"name\": \"j\"}")))
+                    .toList();
+            while (controls.calls.isEmpty()) {
+                Thread.sleep(10);
+            }
+            Thread.sleep(1000);
+            int overview = controls.send(0, "/v1/overview", token, "{}").statusCode();
+            int calls = controls.calls.size();
+            held.complete(new Reply.Content(new byte[1]));
+
+            assertThat(overview).isEqualTo(200);
+            assertThat(calls).isEqualTo(2);
+            assertThat(exports)
+                    .allSatisfy(reply -> assertThat(reply.get().statusCode()).isEqualTo(200));
+        }
+    }
+
     @Test
     void aConnectionIsKeptOnlyIfTheBodyWasRead() throws Exception {
         assertThat(controls.send(0, "/v1/overview", "stranger", "{}").headers().firstValue("Connection"))

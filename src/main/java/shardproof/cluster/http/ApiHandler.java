@@ -72,6 +72,7 @@ final class ApiHandler implements HttpHandler {
     /** Apart, so that a work store that hangs holds up no status. */
     private final ReadLimiter storeReads = new ReadLimiter();
 
+    private final ExportTurns exports = new ExportTurns();
     private final HeldExchanges heldExchanges;
     private final ExchangeChannels channels = new ExchangeChannels();
     private final Bulkhead bulkhead = new Bulkhead();
@@ -182,6 +183,14 @@ final class ApiHandler implements HttpHandler {
         exchange.getResponseHeaders().remove("Connection");
         require(caller, request.role());
         boolean here = exchange.getRequestHeaders().containsKey(Routes.LEADER_ONLY_HEADER) || backend.service() != null;
+        if (here && body instanceof Request.Export) {
+            exports.answer(() -> reply(exchange, request, caller, true), reply -> send(exchange, HTTP_OK, reply));
+        } else {
+            send(exchange, HTTP_OK, reply(exchange, request, caller, here));
+        }
+    }
+
+    private Content reply(HttpExchange exchange, Request<?> request, Token caller, boolean here) throws IOException {
         Object reply;
         Optional<SocketChannel> watched = request.role() == Role.OPERATOR ? channels.of(exchange) : Optional.empty();
         if (watched.isPresent()) {
@@ -192,7 +201,7 @@ final class ApiHandler implements HttpHandler {
         } else {
             reply = here ? ask(caller, request) : backend.leader(caller).call(request);
         }
-        send(exchange, HTTP_OK, bulkhead.compute(caller.role(), () -> Content.json(reply)));
+        return bulkhead.compute(caller.role(), () -> Content.json(reply));
     }
 
     /** Hangs up on the leader as soon as the caller hangs up here. */

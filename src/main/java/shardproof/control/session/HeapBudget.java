@@ -108,8 +108,8 @@ public final class HeapBudget {
         return beyondCeiling(job, usedBytes(listedBytes));
     }
 
-    /** Why a cluster cannot take this job from a bundle, or as a copy, beside those that need {@code pendingBytes}. */
-    public @Nullable String restoreRefusal(Job job, long pendingBytes) {
+    /** Why a cluster cannot take this job in any way, even from a bundle or as a copy, beside those that need {@code pendingBytes}. */
+    public @Nullable String ceilingRefusal(Job job, long pendingBytes) {
         long growth = growth(job);
         return growth <= 0 ? null : beyondCeiling(job, usedBytes() + pendingBytes + growth);
     }

@@ -6,6 +6,7 @@ import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.net.BindException;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.AccessDeniedException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -179,7 +180,9 @@ final class ReplicaSupervisor {
     /** Files count as damaged only if they fail twice, the second time on a disk that has just taken a write. */
     private void setAsideIfDamaged(Exception failure) throws IOException {
         Throwable cause = Throwables.getRootCause(failure);
+        // A lock that an earlier load has leaked says nothing about the files, unless those made that load fail.
         if (cause instanceof HostedMachine.RefusedException
+                || (cause instanceof OverlappingFileLockException && !failedToLoad)
                 || cause instanceof Error
                 || cause instanceof BindException
                 || cause instanceof AccessDeniedException
