@@ -15,6 +15,6 @@ If they restart later, their leader could have written a mark for the absent nod
 3. B loses its disk, A goes away, and the marks admit B with a floor below that term. C can now elect B in the same term again, with other entries than A holds.
 
 A cure would also have to cover a candidate's own vote, and keep such a mark from counting when its node is present. That changes every election, and needs terms in the model of a wipe. It was not built, since the wait costs no answer its truth, and ends when the node returns or is replaced.
-The waiting nodes name the mark and that cure.
+The waiting nodes name the mark and that cure, and `status` printed both 8 s after the restart.
 
 **Test.** `SilenceCauseTest`, and in `OpenSilencesTest` `aMajorityRestartsWithoutTheMarkOfAnAbsentNode` and `soDoesOneThatHasNoticedTheDeletion`, which are marked as known bugs.

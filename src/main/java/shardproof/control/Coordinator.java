@@ -21,6 +21,7 @@ import shardproof.control.service.JobExport;
 import shardproof.control.session.Alarms;
 import shardproof.control.session.Environment;
 import shardproof.control.session.Futures;
+import shardproof.control.session.HeapBudget;
 import shardproof.control.session.Session;
 import shardproof.job.Job;
 import shardproof.ledger.Command;
@@ -206,12 +207,14 @@ final class Coordinator implements Service {
 
     private Reply.Content export(String job) {
         JobState state = Views.require(ledger, job);
-        String map = state.job().mapSha256();
-        return new Reply.Content(Json.bytes(JobExport.of(
-                state,
-                map == null ? null : views().nodeIfKept(map),
-                Statements.signingKey(ledger),
-                MapEdits.uncovered(state, evidence))));
+        String named = state.job().mapSha256();
+        byte[] map = named == null ? null : views().nodeIfKept(named);
+        String refusal = map == null || environment.oneProcess() ? null : HeapBudget.exportRefusal(map.length);
+        if (refusal != null) {
+            throw new BadInputException(job + " cannot be bundled: " + refusal);
+        }
+        return new Reply.Content(Json.bytes(
+                JobExport.of(state, map, Statements.signingKey(ledger), MapEdits.uncovered(state, evidence))));
     }
 
     private Reply.Context context(String job) {

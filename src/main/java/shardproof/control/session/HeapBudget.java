@@ -114,6 +114,15 @@ public final class HeapBudget {
         return growth <= 0 ? null : beyondCeiling(job, usedBytes() + pendingBytes + growth);
     }
 
+    /** Why a leader cannot export a job with such a map. Its reply holds the map in Base64 of Base64, and is copied once. */
+    public static @Nullable String exportRefusal(long mapBytes) {
+        return 5 * mapBytes <= HEAP_BYTES
+                ? null
+                : ("its shard map needs a heap of %d MiB, and the service has %d MiB. Raise -Xmx in SHARDPROOF_JAVA_OPTS on"
+                                + " every control node")
+                        .formatted(Math.ceilDiv(8 * mapBytes, 1 << 20), HEAP_BYTES >> 20);
+    }
+
     /** It is negative if the jobs already take more than they should. */
     public long freeBytes() {
         return HEAP_BYTES / 2 - usedBytes();
