@@ -1,8 +1,11 @@
 package shardproof.rules;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Comparator;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import shardproof.certificate.BadEvidenceException;
+import shardproof.certificate.Certificate;
 import shardproof.job.Job;
 import shardproof.reconcile.Digest;
 
@@ -20,6 +23,9 @@ public record Permit(
         Terms terms,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Digest releasedRows,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean formerHashKey) {
+
+    /** The ledger's own order will not do, since a source that is certified again keeps its place there. */
+    static final Comparator<Permit> OLDEST_FIRST = Comparator.comparingLong(Permit::generation);
 
     public Permit(int shard, Decision.Basis basis, String certificate, Terms terms, @Nullable Digest releasedRows) {
         this(shard, basis, certificate, terms, releasedRows, false);
@@ -56,5 +62,13 @@ public record Permit(
     /** Whether it came after a release of these rows, and has others too. */
     boolean goesBeyond(Digest released) {
         return released.equals(releasedRows) && !released.equals(basis.source().rows());
+    }
+
+    private long generation() {
+        try {
+            return Certificate.parse(certificate).generation();
+        } catch (BadEvidenceException e) {
+            return 0;
+        }
     }
 }

@@ -2,7 +2,6 @@ package shardproof.rules;
 
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Streams;
 import java.util.HashMap;
@@ -12,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -24,7 +24,6 @@ import shardproof.job.Job;
 import shardproof.job.RangeBounds;
 import shardproof.job.ShardRule;
 import shardproof.job.ShardSet;
-import shardproof.manifest.Page;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
 import shardproof.row.InvalidValueException;
@@ -48,12 +47,23 @@ public final class PermitCoverage {
     private final List<ShardState> shards;
     private final ListMultimap<Integer, Permit> permits;
     private final Function<Placing, ShardRule.Fates> findFates;
+    private final BiPredicate<String, Decision.Source> hasEveryFile;
     private final Map<Placing, ShardRule.Fates> fates = new HashMap<>();
     private final Map<Placing, List<Integer>> unread = new HashMap<>();
 
-    /** {@code fates} tells what the job's rule does to the values of an earlier one. It is asked only where that matters. */
+    /**
+     * The two functions may read evidence, and are asked only where that matters.
+     *
+     * @param fates what the job's rule does to the values of an earlier one
+     * @param hasEveryFile whether the manifest of that name is known to have each data file of a source
+     */
     public PermitCoverage(
-            Job job, List<ShardState> shards, List<Permit> permits, Function<Placing, ShardRule.Fates> fates) {
+            Job job,
+            List<ShardState> shards,
+            List<Permit> permits,
+            Function<Placing, ShardRule.Fates> fates,
+            BiPredicate<String, Decision.Source> hasEveryFile) {
+        this.hasEveryFile = hasEveryFile;
         this.job = job;
         this.shards = shards;
         this.permits = Multimaps.index(permits, Permit::shard);
@@ -65,7 +75,7 @@ public final class PermitCoverage {
         SortedMap<Integer, Refusal> found = new TreeMap<>();
         for (Permit permit : permits.values()) {
             String gap = permit.basis().source().rows().count() == 0 || isCarriedOn(permit) ? null : gap(permit);
-            if (gap != null) {
+            if (gap != null && !hasOnlyGrown(permit)) {
                 found.put(permit.shard(), new Refusal(Code.UNACCOUNTED, "the shard was certified for deletion" + gap));
             }
         }
@@ -74,7 +84,7 @@ public final class PermitCoverage {
 
     /**
      * The same for a job that has passed a check. Up to 0.5.0, nothing recorded for which shard, nor under which terms, so
-     * any VERIFIED of that time counts. Only a later one has left its listing in the shard's trail.
+     * any VERIFIED of that time counts.
      */
     public SortedMap<Integer, Refusal> withUnrecordedChecks(IntFunction<Trail> trails) {
         SortedMap<Integer, Refusal> found = refusals();
@@ -82,11 +92,7 @@ public final class PermitCoverage {
             ShardState state = shards.get(shard);
             boolean gone =
                     shard < job.shardCount() ? Long.valueOf(0).equals(state.dataFiles()) : job.mapSha256() != null;
-            if (gone
-                    && AuditRule.hadRows(state)
-                    && state.release() == null
-                    && !permits.containsKey(shard)
-                    && trails.apply(shard).intact() == null) {
+            if (gone && !permits.containsKey(shard) && PermitRule.isOfEarlierVersion(state, trails.apply(shard))) {
                 found.put(shard, UNRECORDED);
             }
         }
@@ -98,24 +104,38 @@ public final class PermitCoverage {
         if (permit.shard() >= job.shardCount()) {
             return false;
         }
-        ShardState state = shards.get(permit.shard());
         Decision.Source certified = permit.basis().source();
-        List<Permit> own = permits.get(permit.shard());
-        return certified.files().equals(state.sourceFiles())
-                || Streams.concat(
-                                state.releases().stream().map(Release::basis),
-                                own.stream().skip(own.indexOf(permit) + 1L).map(Permit::basis),
-                                Stream.ofNullable(state.verifiedBasis()))
+        return certified.files().equals(shards.get(permit.shard()).sourceFiles())
+                || laterVerdicts(permit)
                         .map(Decision.Basis::source)
                         .anyMatch(later -> later.files().equals(certified.files())
-                                || later.rows().equals(certified.rows())
-                                || hasFilesThatMustStay(later, certified));
+                                || later.rows().equals(certified.rows()));
     }
 
-    /** Spans show the same files under any hash key. A certificate alone lets none go if they have rows outside its range. */
-    private static boolean hasFilesThatMustStay(Decision.Source other, Decision.Source certified) {
-        return certified.outsideRows() > 0
-                && Lists.transform(other.pages(), Page::span).equals(Lists.transform(certified.pages(), Page::span));
+    /**
+     * The same for a verdict that had further files. A restored release may be the older one, so it answers only for files
+     * with rows outside the certificate's range, which that did not let go.
+     */
+    private boolean hasOnlyGrown(Permit permit) {
+        Decision.Source certified = permit.basis().source();
+        return permit.shard() < job.shardCount()
+                && (!permit.formerHashKey() || certified.outsideRows() > 0)
+                && Stream.concat(
+                                laterVerdicts(permit).map(Decision.Basis::manifest),
+                                Stream.ofNullable(shards.get(permit.shard()).verified())
+                                        .map(ShardState.Verified::manifest))
+                        .distinct()
+                        .anyMatch(manifest -> hasEveryFile.test(manifest, certified));
+    }
+
+    private Stream<Decision.Basis> laterVerdicts(Permit permit) {
+        ShardState state = shards.get(permit.shard());
+        List<Permit> own =
+                permits.get(permit.shard()).stream().sorted(Permit.OLDEST_FIRST).toList();
+        return Streams.concat(
+                state.releases().stream().map(Release::basis),
+                own.stream().skip(own.indexOf(permit) + 1L).map(Permit::basis),
+                Stream.ofNullable(state.verifiedBasis()));
     }
 
     private @Nullable String gap(Permit permit) {

@@ -37,7 +37,7 @@ public record PermitRule(int shard, ShardState state, List<Permit> permits) {
 
     /** A release from a bundle, with any rows that were certified here after it. Entries of format 5 replay this. */
     public Release restored(Release release) {
-        return Streams.findLast(own())
+        return Streams.findLast(stored())
                 .filter(last -> !ReleaseOrder.isOlder(last.certificate(), release))
                 .map(last -> last.basis().source().rows())
                 .filter(rows -> rows.count() > release.source().rows().count())
@@ -75,10 +75,14 @@ public record PermitRule(int shard, ShardState state, List<Permit> permits) {
      * takes the place of the certificates before it.
      *
      * @param verified the terms of the shard's last verdict if that was VERIFIED and they are known, and else null
+     * @param unrecorded whether an earlier version may have passed a check of it
      */
-    public @Nullable Permit unreleased(@Nullable Terms verified) {
-        Permit last = state.release() != null ? null : Streams.findLast(own()).orElse(null);
-        if (last != null && verified != null) {
+    public @Nullable Permit unreleased(@Nullable Terms verified, boolean unrecorded) {
+        Permit last = Streams.findLast(own()).orElse(null);
+        if (state.release() != null || (last == null && !unrecorded)) {
+            return null;
+        }
+        if (verified != null) {
             Decision decision = Objects.requireNonNull(state.decision());
             last = new Permit(
                     shard,
@@ -86,7 +90,22 @@ public record PermitRule(int shard, ShardState state, List<Permit> permits) {
                     Objects.requireNonNull(decision.statement()),
                     verified);
         }
-        return last == null || last.basis().source().rows().count() == 0 ? null : last;
+        return last == null || last.basis().source().rows().count() == 0 || isOutdated(last) ? null : last;
+    }
+
+    /** Whether a later VERIFIED has taken its place, and the MISMATCH since then has found no row that only the archive has. */
+    private boolean isOutdated(Permit permit) {
+        Decision last = state.decision();
+        return last != null
+                && last.verdict() == Verdict.MISMATCH
+                && !last.endangersArchiveRows()
+                && state.verified() != null
+                && !state.verified().manifest().equals(permit.basis().manifest());
+    }
+
+    /** Whether a shard has no release, and was last VERIFIED by a version that left no listing in its trail. */
+    public static boolean isOfEarlierVersion(ShardState state, Trail trail) {
+        return AuditRule.hadRows(state) && state.release() == null && trail.intact() == null;
     }
 
     /**
@@ -186,6 +205,10 @@ public record PermitRule(int shard, ShardState state, List<Permit> permits) {
     }
 
     private Stream<Permit> own() {
+        return stored().sorted(Permit.OLDEST_FIRST);
+    }
+
+    private Stream<Permit> stored() {
         return permits.stream().filter(permit -> permit.shard() == shard);
     }
 }

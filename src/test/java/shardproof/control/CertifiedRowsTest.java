@@ -33,6 +33,8 @@ import shardproof.control.WatchedStore.Moment;
 import shardproof.evidence.Bundle;
 import shardproof.job.JobFile;
 import shardproof.ledger.Command;
+import shardproof.ledger.Ledger;
+import shardproof.log.local.LocalLog;
 import shardproof.rules.Decision;
 
 /** What an audit of all shards says once a certificate has been followed by an edit, another export or a bundle. */
@@ -311,6 +313,111 @@ class CertifiedRowsTest extends OnSite {
 
         site.write(source(5), Row.all(5));
         assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+    }
+
+    @Test
+    void aLateFileRevivesNoCertificateThatWasNeverUsed() throws Exception {
+        requireVerified(site.verify());
+        site.certificate(2);
+        addLaterRows();
+        site.write("job.yaml", Site.JOB + "range: {column: id, before: 9}\n");
+        requireVerified(site.verifyAndRelease());
+        site.delete("source");
+
+        assertThat(verdicts(audit())).containsOnly(VERIFIED);
+        assertThat(verdicts(auditBundle(bundle()))).containsOnly(VERIFIED);
+    }
+
+    @Test
+    void norDoesARowThatIsStillToBeArchived() throws Exception {
+        releaseOneAndCheckAnother();
+        addLaterRows();
+        requireVerified(site.verify());
+        site.write(source(2) + ".later", Row.range(2, 5, 5));
+        checkState(verdicts(site.verify()).getLast() == MISMATCH);
+
+        assertThat(verdicts(auditBundle(bundle()))).containsExactly(VERIFIED);
+    }
+
+    @Test
+    void anExportThatIsCertifiedAgainIsTheLastOne() throws Exception {
+        releaseOneAndCheckAnother();
+        site.write("other/part", Row.all(5));
+        site.move("archive/workspace=2", "aside");
+        requireVerified(site.verifyAs(Site.JOB + "  shards: {2: {path: other/}}\n"));
+        site.certificate(2);
+        site.move("aside", "archive/workspace=2");
+        requireVerified(site.verifyAs(Site.JOB));
+        requirePassed(site.check(2, null));
+        site.delete("source/shard=2");
+        site.verify();
+        Path bundle = bundle();
+        assertThat(verdicts(auditBundle(bundle))).containsExactly(VERIFIED);
+
+        site.delete(archive(2));
+        assertThat(codes(auditBundle(bundle))).containsExactly(null, Code.UNACCOUNTED);
+    }
+
+    @Test
+    void aBundleKnowsAVerdictThatAnEarlierVersionMayHaveChecked() throws Exception {
+        site.verify(0, 1);
+        requirePassed(site.release(0, null));
+        site.close();
+        Path ledger = site.path("state/ledger");
+        for (Path file : site.filesBelow("state/ledger")) {
+            site.write("twin/ledger/" + ledger.relativize(file), Files.readAllBytes(file));
+        }
+        try (var twin = LocalService.open(site.path("twin"), site.store, 2)) {
+            site.use(twin);
+            site.verify(2);
+        }
+        site.use(null);
+        var read = new Ledger();
+        LocalLog.read(site.path("twin/ledger"), read);
+        Decision made = read.state("notes").shard(2).decision();
+        var old = new Decision(
+                2, site.shardState(2).generation(), VERIFIED, null, null, made.basis(), null, made.statement(), 2);
+        site.append(new Command.Decide("notes", List.of(old), STAMP), 3);
+        site.append(new Command.Pass("notes"), 3);
+        Path bundle = bundle();
+        assertThat(verdicts(auditBundle(bundle))).containsExactly(VERIFIED);
+
+        site.delete(archive(2));
+        assertThat(codes(auditBundle(bundle))).containsExactly(null, Code.UNACCOUNTED);
+    }
+
+    @Test
+    @KnownBug("a restore takes over no certificate, so the restored state's bundles know none")
+    void soDoesTheBundleOfARestoredState() throws Exception {
+        releaseOneAndCheckAnother();
+        site.delete("source");
+        byte[] export = site.call(new Request.Export("notes")).bytes();
+        try (var next = LocalService.open(site.path("next"), site.store, 2)) {
+            site.use(next);
+            site.call(new Request.Import(export));
+            Path bundle = bundle();
+            site.delete(archive(2));
+
+            assertThat(codes(auditBundle(bundle))).contains(Code.UNACCOUNTED);
+        }
+    }
+
+    @Test
+    @KnownBug("a restore takes over no certificate, so one for a released shard's former range is forgotten")
+    void andARestoredStateKnowsAFormerRange() throws Exception {
+        requireVerified(site.verifyAs(Site.JOB + "range: {column: id, before: 10}\n"));
+        requirePassed(site.check(2, null));
+        site.writeBoth(2, Row.range(2, 11, 12));
+        site.write("job.yaml", Site.JOB + "range: {column: id, from: 3}\n");
+        requireVerified(site.verifyAndRelease());
+        checkState(codes(audit()).contains(Code.UNACCOUNTED));
+        byte[] export = site.call(new Request.Export("notes")).bytes();
+        try (var next = LocalService.open(site.path("next"), site.store, 2)) {
+            site.use(next);
+            site.call(new Request.Import(export));
+
+            assertThat(codes(audit())).contains(Code.UNACCOUNTED);
+        }
     }
 
     @Test

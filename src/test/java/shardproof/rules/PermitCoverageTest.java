@@ -23,7 +23,6 @@ import shardproof.common.Refusal;
 import shardproof.control.service.Certificates;
 import shardproof.job.Job;
 import shardproof.job.ShardRule;
-import shardproof.manifest.Page;
 import shardproof.reconcile.Digest;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
@@ -32,6 +31,7 @@ import shardproof.task.JobContext;
 class PermitCoverageTest {
     private static final Digest OTHER_ROWS = new Digest(9, 7, 8);
     private static final ShardState REPLACED = ShardState.initial(1).withListing(OTHER_FILES, null, 2L);
+    private static final String GROWN = "a manifest with every earlier file";
     private static final Job NARROW = years("5", "7");
     private static final Job BEFORE = mapped("a");
     private static final Job AFTER = mapped("b");
@@ -77,18 +77,21 @@ class PermitCoverageTest {
     }
 
     @Test
-    void underAnotherHashKeyOnlyFilesThatMustStayAreKnownAgain() {
-        ShardState released = released(Samples.basis(OTHER_ROWS), NARROW);
-        List<Page> pages = Samples.basis(OTHER_ROWS).source().pages();
+    void orHadThoseFilesAndMore() {
+        Permit permit = permit(0, JOB, basis(FILES, ROWS));
+        ShardState grown = REPLACED.withVerified(GROWN, null);
+        var release = new Decision.Basis(
+                GROWN, "node", 1, 9, basis(OTHER_FILES, OTHER_ROWS).source(), null);
+        var ranged = new Decision.Basis(
+                "root", "node", 1, 6, new Decision.Source(EXPORT, List.of(), FILES, ROWS, "encoding", 1), null);
 
-        assertThat(narrowed(released, ofOtherKey(pages, 1))).isEmpty();
-        assertThat(narrowed(released, ofOtherKey(pages, 0))).hasSize(1);
-        assertThat(narrowed(released, ofOtherKey(List.of(), 1))).hasSize(1);
-    }
-
-    private static Permit ofOtherKey(List<Page> pages, long outsideRows) {
-        var source = new Decision.Source(EXPORT, pages, new Digest(2, 5, 5), ROWS, "encoding", outsideRows);
-        return permit(0, JOB, new Decision.Basis("root", "node", 1, ROWS.count(), source, null));
+        assertThat(narrowed(grown, permit)).isEmpty();
+        assertThat(narrowed(released(release, NARROW), permit)).isEmpty();
+        assertThat(narrowed(REPLACED.withVerified("root", null), permit)).hasSize(1);
+        assertThat(narrowed(grown, permit.underFormerHashKey())).hasSize(1);
+        assertThat(narrowed(grown, permit(0, JOB, ranged).underFormerHashKey())).isEmpty();
+        assertThat(refusals(NARROW, List.of(grown, grown, grown), Map.of(), permit(2, JOB, basis(FILES, ROWS))))
+                .hasSize(1);
     }
 
     @Test
@@ -140,7 +143,7 @@ class PermitCoverageTest {
     }
 
     private static Set<Integer> unrecorded(Job job, List<ShardState> shards, Trail trail, Permit... permits) {
-        return new PermitCoverage(job, shards, List.of(permits), _ -> ShardRule.Fates.NONE)
+        return new PermitCoverage(job, shards, List.of(permits), _ -> ShardRule.Fates.NONE, (_, _) -> false)
                 .withUnrecordedChecks(_ -> trail)
                 .keySet();
     }
@@ -169,7 +172,8 @@ class PermitCoverageTest {
 
     private static SortedMap<Integer, Refusal> refusals(
             Job job, List<ShardState> shards, Map<Placing, ShardRule.Fates> fates, Permit... permits) {
-        return new PermitCoverage(job, shards, List.of(permits), fates::get).refusals();
+        return new PermitCoverage(job, shards, List.of(permits), fates::get, (manifest, _) -> manifest.equals(GROWN))
+                .refusals();
     }
 
     private static ShardState released(Decision.Basis basis, Job job) {

@@ -14,6 +14,7 @@ import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.reconcile.Comparison;
 import shardproof.reconcile.Digest;
+import shardproof.reconcile.Offender;
 
 class PermitRuleTest {
     private static final List<Permit> PERMITS =
@@ -111,13 +112,38 @@ class PermitRuleTest {
         ShardState verified = Samples.decided(VERIFIED);
         Digest fewer = new Digest(1, 1, 1);
 
-        assertThat(rule(0, verified).unreleased(null)).isEqualTo(PERMITS.getFirst());
-        assertThat(after(verified, null, fewer).unreleased(later))
+        assertThat(rule(0, verified).unreleased(null, false)).isEqualTo(PERMITS.getFirst());
+        assertThat(after(verified, null, fewer).unreleased(later, false))
                 .isEqualTo(new Permit(0, Samples.basis(ROWS), "statement", later));
-        assertThat(rule(1, verified).unreleased(later)).isNull();
-        assertThat(rule(0, Samples.released(Samples.release(JOB))).unreleased(null))
+        assertThat(rule(1, verified).unreleased(later, false)).isNull();
+        assertThat(rule(0, Samples.released(Samples.release(JOB))).unreleased(null, false))
                 .isNull();
-        assertThat(after(verified, null, Digest.EMPTY).unreleased(null)).isNull();
+        assertThat(after(verified, null, Digest.EMPTY).unreleased(null, false)).isNull();
+    }
+
+    @Test
+    void orOfOneThatAnEarlierVersionMayHaveChecked() {
+        PermitRule rule = rule(1, Samples.decided(VERIFIED));
+
+        assertThat(rule.unreleased(Samples.terms(JOB), true).basis()).isEqualTo(Samples.basis(ROWS));
+        assertThat(rule.unreleased(null, true)).isNull();
+    }
+
+    @Test
+    void butNoOutdatedCertificateOfASourceThatHasAllOfTheArchivesRows() {
+        ShardState missing = Samples.decided(MISMATCH);
+        ShardState extra = missing.withDecision(new Decision(
+                0, 1, MISMATCH, null, null, Samples.basis(ROWS), Samples.offences(Offender.Kind.EXTRA), null, 3));
+
+        assertThat(rule(0, missing.withVerified("later", null)).unreleased(null, false))
+                .isNull();
+        assertThat(List.of(
+                        missing,
+                        missing.withVerified("root", ROWS),
+                        extra.withVerified("later", null),
+                        Samples.pending().withVerified("later", null),
+                        Samples.decided(VERIFIED).withVerified("later", null)))
+                .allMatch(state -> rule(0, state).unreleased(null, false) != null);
     }
 
     @Test

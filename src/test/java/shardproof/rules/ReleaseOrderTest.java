@@ -116,6 +116,18 @@ class ReleaseOrderTest {
                 .containsOnly(restored.withCertifiedSince(MORE));
     }
 
+    @Test
+    void theLastCertificateIsThatOfTheLatestGeneration() throws BadEvidenceException {
+        Permit again = afterCheck(release("here", 3, MORE, false)).permits().getFirst();
+        Permit between = afterCheck(release("here", 2, FEW, false)).permits().getFirst();
+        var rule = new PermitRule(0, Samples.pending(), List.of(again, between));
+
+        assertThat(rule.unreleased(null, false)).isEqualTo(again);
+        assertThat(rule.restored(release("here", 1, FEW, false)).certifiedSince())
+                .as("as format 5 replays it")
+                .isNull();
+    }
+
     private static PermitRule afterCheck(Release checked) {
         var permit = new Permit(0, checked.basis(), checked.certificate(), Samples.terms(Samples.JOB));
         return new PermitRule(0, Samples.pending(), List.of(permit));

@@ -83,8 +83,12 @@ public final class MapEdits {
 
     /** Why no audit of the job covers rows that it has certified, by shard. It may read the evidence area. */
     public static SortedMap<Integer, Refusal> uncovered(JobState kept, EvidenceStore evidence) {
-        var coverage =
-                new PermitCoverage(kept.job(), kept.shards(), kept.permits(), then -> fates(then, kept, evidence));
+        var coverage = new PermitCoverage(
+                kept.job(),
+                kept.shards(),
+                kept.permits(),
+                then -> fates(then, kept, evidence),
+                new EarlierFiles(evidence)::areAllIn);
         return kept.checked() ? coverage.withUnrecordedChecks(kept.trails()::of) : coverage.refusals();
     }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -98,9 +99,15 @@ public record JobExport(
         Map<Integer, Permit> certified = new TreeMap<>();
         Map<Integer, Refusal> unaccounted = new TreeMap<>(uncovered);
         Terms today = state.terms();
-        for (int shard : state.certifiedShards()) {
-            Permit permit =
-                    state.permitRule(shard).unreleased(isVerifiedUnder(today, state.shard(shard)) ? today : null);
+        Set<Integer> permitted = Set.copyOf(state.certifiedShards());
+        for (int shard : state.job().shards()) {
+            boolean unrecorded = state.checked()
+                    && PermitRule.isOfEarlierVersion(
+                            state.shard(shard), state.trails().of(shard));
+            Permit permit = unrecorded || permitted.contains(shard)
+                    ? state.permitRule(shard)
+                            .unreleased(isVerifiedUnder(today, state.shard(shard)) ? today : null, unrecorded)
+                    : null;
             if (permit != null && permit.isAuditedBy(state.job(), today)) {
                 certified.put(shard, permit);
             } else if (permit != null) {
