@@ -21,9 +21,10 @@ two such folders in every path.
 | It also had a column renamed, so that it lacks more columns than it has folders, or half of them | Another table |
 | Its own job, which was certified but not released, drops the column and reads it under the old source path | A job whose two sides were written anew |
 | That job keeps the column optional, and writes back into its archive folder | A second export from before the column was added |
-| The column was optional, and only some of a shard's files were partitioned anew, within the archive's folder | [Old files in a half-deleted migration](optional-column-stops-migration.md) |
+| The column was optional, and only some of a shard's files were partitioned anew, within the archive's folder and no deeper than the others | [Old files in a half-deleted migration](optional-column-stops-migration.md) |
+| Its folders are named `1` to `99`, and the column holds text or the files have Spark's names | [The batches of an export](similar-table-blocked-for-good.md) |
 
 **Cost.** The protocol is raised for the new task. A check reads the pages of a source that could be an earlier archive, and its footers if an earlier column is optional. A table with most columns of an earlier archive, and with such
-folders, waits while that archive is not whole. If it never is again, that table has to spell out its folders or do without them.
+folders, waits while that archive is not whole. If it never is again, that table has to spell out its folders or [declare them harmless](similar-table-blocked-for-good.md).
 
 **Test.** `PartitionedAnewTest`, whose open cases are expected to fail, `OnlyCopiesTest.aColumnInFoldersIsKeptThoughAnotherWasAdded` and `FolderRuleTest`

@@ -8,6 +8,6 @@
 
 **Fix.** Each uncompared name that the archive did not have may stand for one missing column, if the job has most of the archive's columns and requires no other. If it leaves out an earlier column by its own name, any of its new names may.
 
-**Cost.** A similar table with an uncompared column waits while that archive is not whole, unless it compares that column.
+**Cost.** A similar table with an uncompared column waits while that archive is not whole, unless it compares that column, has another range, or has [the operator's word](similar-table-blocked-for-good.md).
 
 **Test.** `PartitionedAnewTest.andIfItStayedInTheFilesAndAColumnWasRenamed`, `ChainRuleTest.butOneIsThatLeavesOutANameWhichAColumnMayHaveBeenGiven`

@@ -6,10 +6,13 @@
 
 **Cause.** [The rule for folders](chain-guesses-folders-from-pattern.md) had just begun to protect optional columns. The deletion made the earlier archive no longer whole, and the old files looked as if the column had moved into their folders.
 
-**Fix.** In that archive's folder, a column that was optional stops no shard that has one of the files in which the earlier rows were last seen, or that cannot hold those rows. An archive that was partitioned anew has no such file.
+**Fix.** In that archive's folder, a column that was optional stops no shard that cannot hold the earlier rows. Nor does it stop a file that lies in no more unread folders than one of the shard's files in which those rows
+were last seen. To move a column into folders adds a level of them.
 
-**Wrong turns.** To excuse only the known files themselves would still stop a migration after an erasure had rewritten one, or one of an archive that several jobs have filled. So a partial rewrite in place is missed, which is a known issue.
+**Wrong turns.** To excuse only the known files themselves would still stop a migration after an erasure had rewritten one, or one of an archive that several jobs have filled. To excuse a whole shard for one
+known file let a partial rewrite in place lose the column, as the tester of the gate (a model) showed. One that adds no level of folders is still missed, which is a known issue.
 
-**Cost.** Such a check lists the earlier archive, and reads its manifest for each shard. It is refused if that manifest is lost.
+**Cost.** Such a check lists the earlier archive, and reads its manifest for each shard. It is refused if that manifest is lost. Only the first few known files are looked at, so an archive
+with files at several depths may need [the operator's word](similar-table-blocked-for-good.md).
 
-**Test.** `PartitionedAnewTest.aFaithfulMigrationOfFilesThatLackAnOptionalColumnGoesOnAfterItsFirstDeletion`, beside `andIfAnOptionalOneMovedWithinTheArchivesOwnFolder`
+**Test.** `PartitionedAnewTest.aFaithfulMigrationOfFilesThatLackAnOptionalColumnGoesOnAfterItsFirstDeletion`, beside `andIfAnOptionalOneMovedWithinTheArchivesOwnFolder` and `anOptionalColumnIsKeptBesideAFileThatWasLeftAlone`

@@ -6,7 +6,6 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
-import shardproof.common.Json;
 import shardproof.common.Refusal;
 import shardproof.job.Job;
 import shardproof.job.Locations;
@@ -22,8 +21,6 @@ import shardproof.row.Column;
  * @param settled see {@link #isSettled}
  */
 public record ChainRule(Job job, SideSettings source, Clearance earlier, boolean settled) {
-    private static final int MARK_DIGITS = 8;
-
     public ChainRule(Job job, SideSettings source, Clearance earlier) {
         this(job, source, earlier, false);
     }
@@ -41,7 +38,7 @@ public record ChainRule(Job job, SideSettings source, Clearance earlier, boolean
 
     /**
      * Whether a forgotten job's archive may be missing without stopping this source, as that of a trial is. It may if this
-     * job has one of its two folders, or if the operator has put its {@link #trialMark} into any job's snapshot label.
+     * job has one of its two folders, or if the operator has put {@link Marks#trial} into any job's snapshot label.
      * Nothing else tells a deleted trial from an archive that was moved and rewritten.
      *
      * @param path the source's pattern
@@ -51,20 +48,10 @@ public record ChainRule(Job job, SideSettings source, Clearance earlier, boolean
         if (earlier.kind().grounds() != Clearance.Grounds.FORGOTTEN) {
             return false;
         }
-        String mark = trialMark(earlier);
+        String mark = Marks.trial(earlier);
         return hasExport(earlier, path)
                 || hasArchive(earlier, Locations.topFolder(job.archivePath()))
-                || jobs.stream()
-                        .flatMap(each -> each.sources().stream())
-                        .anyMatch(export ->
-                                export.snapshot() != null && export.snapshot().contains(mark));
-    }
-
-    /** A word that only a refusal tells, and that stands for these very sources, so that nobody writes it by chance. */
-    static String trialMark(Clearance earlier) {
-        List<String> manifests =
-                earlier.sources().stream().map(Clearance.Source::manifest).toList();
-        return "trial-" + Json.sha256(manifests).substring(0, MARK_DIGITS);
+                || jobs.stream().anyMatch(each -> Marks.isIn(each, mark));
     }
 
     /** Whether the answer depends on the {@link Finding}. It does not for a faithful copy, or for another table. */
@@ -118,7 +105,15 @@ public record ChainRule(Job job, SideSettings source, Clearance earlier, boolean
         if (!needsFinding() || finding == Finding.ELSEWHERE || (finding != Finding.SAME && !heedsDoubts())) {
             return null;
         }
-        return refusal(finding, lostColumn(columns()));
+        EarlierColumns columns = columns();
+        Refusal refusal = refusal(finding, lostColumn(columns));
+        return finding == Finding.SAME || columns.couldRead()
+                ? refusal
+                : new Refusal(
+                        refusal.code(),
+                        refusal.reason()
+                                + ". Or, if none of the source's uncompared columns came from an archive, under any name, "
+                                + Marks.advice(Marks.uncompared(job, source)));
     }
 
     Refusal refusal(Finding finding, @Nullable String column) {
@@ -126,8 +121,7 @@ public record ChainRule(Job job, SideSettings source, Clearance earlier, boolean
                 ? "whose archive files have changed, failed a read or left their folder"
                 : "whose manifest is lost";
         String cure = earlier.kind().grounds() == Clearance.Grounds.FORGOTTEN
-                ? ". If that was only a trial, add the word " + trialMark(earlier)
-                        + " to this job's source.snapshot, and verify again"
+                ? ". If that was only a trial, " + Marks.advice(Marks.trial(earlier))
                 : ". If that archive is another, verify the job "
                         + earlier.job().name() + " on its present path";
         return new Refusal(
@@ -173,10 +167,23 @@ public record ChainRule(Job job, SideSettings source, Clearance earlier, boolean
                 .anyMatch(archive -> Locations.overlap(folder, Locations.topFolder(archive)));
     }
 
-    /** Where nothing is known, only a job that could read that archive's files is stopped. */
+    /** Whether the job's range is known to have none of the earlier rows. */
+    boolean isOtherRange() {
+        return earlier.kind().exact()
+                && EarlierRows.disjoint(job, earlier.kind().terms().range());
+    }
+
+    /**
+     * Where nothing is known, only a job that could read that archive's files is stopped. That it could if they had a column
+     * renamed is true of many similar tables, so the operator may deny it.
+     */
     private boolean heedsDoubts() {
         EarlierColumns columns = columns();
-        return !settled && (columns.couldRead() || columns.couldReadRenamed());
+        return !settled
+                && (columns.couldRead()
+                        || (columns.couldReadRenamed()
+                                && !isOtherRange()
+                                && !Marks.isIn(job, Marks.uncompared(job, source))));
     }
 
     EarlierColumns columns() {

@@ -11,6 +11,7 @@ import shardproof.job.Job;
 import shardproof.job.Locations;
 import shardproof.job.NamedFolder;
 import shardproof.row.Column;
+import shardproof.row.ColumnType;
 
 /**
  * Whether a source may be an earlier archive that was partitioned anew. The reader shows only that no <i>file</i> has a
@@ -18,6 +19,8 @@ import shardproof.row.Column;
  * archive is whole.
  */
 public final class FolderRule {
+    private static final Set<ColumnType> NUMBERS = Set.of(ColumnType.INT, ColumnType.DECIMAL, ColumnType.FLOAT);
+
     private final ChainRule chain;
     private final Job job;
     private final Clearance earlier;
@@ -64,11 +67,18 @@ public final class FolderRule {
     }
 
     /**
-     * Whether a source passes that still has a file in which the earlier rows were last seen. Old files lack an optional
+     * Whether it helps a source that it still has a file in which the earlier rows were last seen. Old files lack an optional
      * column as a matter of course, and a migration's own deletions keep its source from being whole.
      */
     public boolean yieldsToKnownFile() {
         return isInPlace() && unrequired().noneMatch(this::isCertain);
+    }
+
+    /** Those of the shapes that no {@code known} file accounts for. To move a column into folders adds a level of them. */
+    public static List<FileShape> deeperThan(List<FileShape> known, List<FileShape> shapes) {
+        return shapes.stream()
+                .filter(shape -> known.stream().allMatch(old -> shape.unreadFolders() > old.unreadFolders()))
+                .toList();
     }
 
     /** Why a {@link #concerned} shard may not go whose files have these shapes; null if it may. */
@@ -84,28 +94,37 @@ public final class FolderRule {
 
     /**
      * An archive that was erased or has expired is never whole again. So a source is stopped only by a folder that could
-     * hold the column, which the operator can do without.
+     * hold the column, and the operator may say that none does.
      */
     private @Nullable Refusal refusal(FileShape shape) {
         List<Column> absent = unrequired()
                 .filter(column -> shape.lacking().containsAll(Column.names(columns.comparing(column))))
                 .toList();
-        if (absent.isEmpty() || !(columns.fitsArchive() || couldBeWidened(absent, shape))) {
+        int folders = countCouldHold(absent, shape);
+        if (absent.isEmpty() || !(columns.fitsArchive() || couldBeWidened(absent, folders))) {
             return null;
         }
         Column named = absent.stream().filter(this::isSpeltOut).findFirst().orElse(null);
         if (named != null) {
             return refusal(named);
         }
-        if (shape.unreadFolders() == 0) {
+        if (folders == 0 || Marks.isIn(job, Marks.folders(job))) {
             return null;
         }
         Refusal refusal =
                 refusal(absent.stream().filter(this::isCertain).findFirst().orElse(absent.getFirst()));
         return new Refusal(
                 refusal.code(),
-                refusal.reason() + ". Or, if no folder of " + shape.path() + " is a value of that column, spell out"
-                        + " each such folder in the source's paths, without {*}, or move the files up out of them");
+                refusal.reason() + ". Or, if no folder of " + shape.path()
+                        + " is a value of an archive's column, spell out"
+                        + " each such folder in the source's paths, without {*}, or "
+                        + Marks.advice(Marks.folders(job)));
+    }
+
+    /** How many of a file's folders could hold one of these columns. A batch's number could be only that of a number. */
+    private static int countCouldHold(List<Column> absent, FileShape shape) {
+        boolean batch = shape.numbered() && absent.stream().noneMatch(column -> NUMBERS.contains(column.type()));
+        return shape.unreadFolders() - (batch ? 1 : 0);
     }
 
     private Refusal refusal(Column column) {
@@ -116,11 +135,11 @@ public final class FolderRule {
      * Whether a file with columns that the archive lacked could still have its rows: it has most of the archive's columns,
      * and a folder for each of the others.
      */
-    private boolean couldBeWidened(List<Column> absent, FileShape shape) {
+    private boolean couldBeWidened(List<Column> absent, int folders) {
         long missing = absent.stream()
                 .filter(column -> isCertain(column) && !isSpeltOut(column) && !columns.isLeftOut(column))
                 .count();
-        return columns.areFew(missing, shape.unreadFolders());
+        return columns.areFew(missing, folders);
     }
 
     /** Hive and Athena write a folder's name in lower case. */
@@ -146,16 +165,13 @@ public final class FolderRule {
 
     /** Another range has none of the earlier rows, and nor has another shard under the same rule. */
     private List<Integer> sharingRows(List<Integer> shards) {
-        Terms terms = earlier.kind().terms();
-        if (!earlier.kind().exact()) {
-            return shards;
-        }
-        if (EarlierRows.disjoint(job, terms.range())) {
+        if (chain.isOtherRange()) {
             return List.of();
         }
         Set<Integer> cleared =
                 earlier.sources().stream().map(Clearance.Source::shard).collect(Collectors.toSet());
-        return Placing.of(job).equals(terms.placing())
+        return earlier.kind().exact()
+                        && Placing.of(job).equals(earlier.kind().terms().placing())
                 ? shards.stream().filter(cleared::contains).toList()
                 : shards;
     }

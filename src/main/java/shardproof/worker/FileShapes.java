@@ -47,7 +47,8 @@ record FileShapes(TaskContext context, Manifests manifests) {
                                     task.export().settings()),
                             (_, shape) -> {
                                 context.counters.listed(1);
-                                distinct.putIfAbsent(List.of(shape.unreadFolders(), shape.lacking()), shape);
+                                distinct.putIfAbsent(
+                                        List.of(shape.unreadFolders(), shape.numbered(), shape.lacking()), shape);
                             });
         }
         return new Result.Shapes(List.copyOf(distinct.values()));

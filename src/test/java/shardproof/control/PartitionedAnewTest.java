@@ -3,6 +3,7 @@ package shardproof.control;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.verdicts;
+import static shardproof.reconcile.Verdict.REFUSED;
 import static shardproof.reconcile.Verdict.VERIFIED;
 
 import java.io.IOException;
@@ -115,17 +116,14 @@ class PartitionedAnewTest extends OnSite {
     }
 
     @Test
-    @KnownBug("an optional column is not missed in an archive of which only a part was partitioned anew, in place")
     void anOptionalColumnIsKeptBesideAFileThatWasLeftAlone() throws IOException {
-        write("export", "kept", ALL);
-        for (String folder : List.of("export", "kept", "cold")) {
-            site.write(folder + "/old", List.of(Row.of(0, 2)));
-        }
-        checkState(release("notes", ALL, "path: export/", "kept", OPTIONAL) == null);
-        site.delete("kept/all");
-        write("kept/text", "cold", "title");
+        assertThat(moveAfterAPartialRewrite("kept")).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
 
-        assertThat(release("move", ALL, "path: kept/", "cold", OPTIONAL)).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    @Test
+    @KnownBug("an optional column is not missed in folders that lie no deeper than a file which was left alone")
+    void evenIfThatFileLiesAsDeep() throws IOException {
+        assertThat(moveAfterAPartialRewrite("kept/2024")).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
     }
 
     @Test
@@ -158,7 +156,8 @@ class PartitionedAnewTest extends OnSite {
                 site.use(service);
                 releaseAndLose(OPTIONAL);
                 byte[] file = file(holdColumn ? ALL : "title");
-                store.write(minio.root() + "other/1/a.parquet", MemorySegment.ofArray(file), Store.Durability.SYNCED);
+                store.write(
+                        minio.root() + "other/text/a.parquet", MemorySegment.ofArray(file), Store.Durability.SYNCED);
                 site.write("cold/all", file);
 
                 assertThat(release("other", ALL, "path: '" + minio.root() + "other/'", "cold", OPTIONAL))
@@ -185,7 +184,7 @@ class PartitionedAnewTest extends OnSite {
     void orAnyWhileTheArchiveIsWhole() throws IOException {
         write("export", "kept", ALL);
         checkState(release("notes", ALL, "path: export/", "kept", "") == null);
-        write("other/1", "cold", "title, added");
+        write("other/text", "cold", "title, added");
 
         assertThat(release("other", "title, added", "path: other/", "cold", "")).isNull();
     }
@@ -247,13 +246,156 @@ class PartitionedAnewTest extends OnSite {
     }
 
     @Test
-    @KnownBug("a table that has most columns of an expired archive, and folders that its job does not read, is refused")
     void aSimilarTableGoesAfterAnArchiveHasExpired() throws IOException {
         releaseAndLose("");
         write("other/1", "cold", "title, author");
 
         assertThat(release("other", "title, author", "path: other/", "cold", ""))
                 .isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"title", "title, content, added"})
+    void soDoesAJobThatIsRedoneOnANewExportAfterACheck(String columns) throws IOException {
+        write("export/1", "kept", ALL);
+        site.verifyAs(job("notes", ALL, "path: export/", "kept", ""));
+        checkState(site.check(0, null).code() == null);
+        write("next/1", "kept", columns);
+
+        assertThat(release("notes", columns, "path: next/", "kept", "")).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            int    | 1/all       | parted/     | true
+            int    | 1/%s        | parted/     | false
+            int    | 1/%s        | parted/{*}/ | true
+            int    | 2024/%s     | parted/     | true
+            string | 12/all      | parted/     | false
+            string | 1/all       | parted/{*}/ | true
+            string | 01/all      | parted/     | true
+            string | text/1/all  | parted/     | true
+            string | body2=1/all | parted/     | true
+            """)
+    void aNumberedFolderCountsUnlessItLooksLikeABatch(String type, String file, String path, boolean refused)
+            throws IOException {
+        byte[] whole = new TestFile(
+                        TestColumn.longs("workspace", 0L),
+                        TestColumn.longs("id", 1L),
+                        TestColumn.text("title", "text"),
+                        type.equals("int") ? TestColumn.longs("body", 1L) : TestColumn.text("body", "text"))
+                .bytes();
+        site.write("export/all", whole);
+        site.write("kept/all", whole);
+        checkState(release(job("notes", ALL, "path: export/", "kept", "").replace("body: string", "body: " + type))
+                == null);
+        site.delete("kept");
+        site.write(
+                "parted/" + file.replace("%s", "part-00000-c5a881bb-58ff-4ee6-1111-b41ecff340a3-c000.gz"),
+                file("title"));
+        site.write("cold/all", file("title"));
+
+        assertThat(release("move", "title", "path: '" + path + "', uncompared: [body2=]", "cold", ""))
+                .isEqualTo(refused ? Code.RELEASED_ROWS_AT_RISK : null);
+    }
+
+    @Test
+    @KnownBug("folders whose names are the numbers 1 to 99 are not taken for the values of a column of text")
+    void aColumnOfTextIsKeptThoughItsValuesAreSmallNumbers() throws IOException {
+        byte[] whole = new TestFile(
+                        TestColumn.longs("workspace", 0L),
+                        TestColumn.longs("id", 1L),
+                        TestColumn.text("title", "text"),
+                        TestColumn.text("body", "7"))
+                .bytes();
+        site.write("export/all", whole);
+        site.write("kept/all", whole);
+        checkState(release("notes", ALL, "path: export/", "kept", "") == null);
+        site.delete("kept");
+        write("parted/7", "cold", "title");
+
+        assertThat(release("move", "title", "path: parted/", "cold", "")).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            other/batch | title         | path: other/
+            other       | title, loaded | path: other/, uncompared: [loaded]
+            """)
+    void anyOtherSimilarTableGoesOnTheWordThatItsRefusalGives(String folder, String columns, String source)
+            throws IOException {
+        releaseAndLose("");
+        site.write(folder + "/all", file(columns));
+        site.write("cold/all", file("title"));
+        checkState(release("other", "title", source, "cold", "") == Code.RELEASED_ROWS_AT_RISK);
+        String marked = source + ", snapshot: " + word(0);
+
+        assertThat(release("another", "title", marked, "cold", "")).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+        assertThat(release("other", "title", marked, "cold", "")).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "monday"})
+    void thatWordLeavesAWaveThatWasReleasedAsItIs(String snapshot) throws IOException {
+        for (int workspace = 0; workspace < 2; workspace++) {
+            byte[] file = new TestFile(
+                            TestColumn.longs("workspace", (long) workspace),
+                            TestColumn.longs("id", 1L),
+                            TestColumn.text("title", "text"))
+                    .bytes();
+            site.write("waves/" + workspace + "/batch/all", file);
+            site.write("cold/" + workspace, file);
+        }
+        String job = job("other", "title", "path: 'waves/{shard}/', snapshot: 'LABEL'", "cold", "")
+                .replace("count: 1", "count: 2");
+        String plain = snapshot.isEmpty() ? job.replace(", snapshot: 'LABEL'", "") : job.replace("LABEL", snapshot);
+        site.verifyAs(plain);
+        checkState(site.release(0, null).code() == null);
+        site.delete("waves/0");
+        releaseAndLose("");
+        site.verifyAs(plain);
+        checkState(site.release(1, null).code() == Code.RELEASED_ROWS_AT_RISK);
+        String word = word(1);
+
+        assertThat(verdicts(site.verifyAs(job.replace("LABEL", "tuesday " + word))))
+                .containsExactly(REFUSED, VERIFIED);
+        assertThat(verdicts(site.verifyAs(job.replace("LABEL", (snapshot + " " + word).strip()))))
+                .containsExactly(VERIFIED, VERIFIED);
+        assertThat(site.release(1, null).code()).isNull();
+    }
+
+    @Test
+    void aLaterRangeMayHaveAColumnFewerAndAnUncomparedOne() throws IOException {
+        write("export", "kept", ALL);
+        checkState(release("notes", ALL, "path: export/", "kept", "range: {column: id, before: 2}") == null);
+        site.delete("kept");
+        TestColumn[] next = {
+            TestColumn.longs("workspace", 0L), TestColumn.longs("id", 2L), TestColumn.text("title", "text")
+        };
+        site.write("next/all", new TestFile(next[0], next[1], next[2], TestColumn.longs("loaded", 1L)).bytes());
+        site.write("kept/next", new TestFile(next).bytes());
+
+        assertThat(release(
+                        "next", "title", "path: next/, uncompared: [loaded]", "kept", "range: {column: id, from: 2}"))
+                .isNull();
+    }
+
+    private @Nullable Code moveAfterAPartialRewrite(String oldFolder) throws IOException {
+        write("export", "kept", ALL);
+        for (String folder : List.of("export", oldFolder, "cold")) {
+            site.write(folder + "/old", List.of(Row.of(0, 2)));
+        }
+        checkState(release("notes", ALL, "path: export/", "kept", OPTIONAL) == null);
+        site.delete("kept/all");
+        write("kept/text", "cold", "title");
+        return release("move", ALL, "path: kept/", "cold", OPTIONAL);
+    }
+
+    /** The word that the refusal of a shard's release asks for. */
+    private String word(int shard) {
+        String refusal = site.release(shard, null).refusal();
+        assertThat(refusal).contains("add the word ");
+        return refusal.replaceAll(".*add the word (\\S+).*", "$1");
     }
 
     private void certifyAndLoseSource(String settings) throws IOException {

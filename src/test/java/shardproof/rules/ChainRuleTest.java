@@ -123,6 +123,28 @@ class ChainRuleTest {
     }
 
     @Test
+    void thatDoubtAloneEndsWithAMarkOrInAnotherRange() {
+        Clearance earlier = cleared(Samples.years(null, "2024"), JOB);
+        String mark = Marks.uncompared(WITHOUT_BODY, leaving("text"));
+        Job nextYear = WITHOUT_BODY.withRange(new Job.Range("year", "2024", null));
+        Job markedBody = Samples.labelled(WITHOUT_BODY, Marks.uncompared(WITHOUT_BODY, leaving("body")));
+        var marked = new ChainRule(Samples.labelled(WITHOUT_BODY, mark), leaving("text"), earlier);
+
+        assertThat(new ChainRule(WITHOUT_BODY, leaving("text"), earlier)
+                        .refusal(VANISHED)
+                        .reason())
+                .contains("column body", "add the word " + mark);
+        assertThat(new ChainRule(nextYear, leaving("text"), earlier).refusal(VANISHED))
+                .isNull();
+        assertThat(marked.refusal(VANISHED)).isNull();
+        assertThat(marked.refusal(SAME).reason()).doesNotContain("add the word");
+        assertThat(new ChainRule(markedBody, leaving("body"), earlier)
+                        .refusal(VANISHED)
+                        .reason())
+                .doesNotContain("add the word");
+    }
+
+    @Test
     void norIsOneWithNoColumnInCommonByAnything() {
         Job other = JOB.withColumns(List.of(ID), List.of());
         var side = new SideSettings(null, Map.of("id", "number"), List.of("note"), List.of());
@@ -230,13 +252,13 @@ class ChainRuleTest {
     void aForgottenJobLeavesADoubtThatItsFoldersOrItsMarkSettle() {
         Clearance forgotten = cleared(JOB, Clearance.Grounds.FORGOTTEN, "span");
         Job moving = toCold(WITHOUT_BODY);
-        String mark = ChainRule.trialMark(forgotten);
+        String mark = Marks.trial(forgotten);
 
         assertThat(new ChainRule(moving, leaving("body"), forgotten)
                         .refusal(VANISHED)
                         .reason())
                 .contains("only a trial", mark);
-        assertThat(mark).matches("trial-[0-9a-f]{8}").isNotEqualTo(ChainRule.trialMark(cleared(JOB, JOB)));
+        assertThat(mark).matches("trial-[0-9a-f]{11}").isNotEqualTo(Marks.trial(cleared(JOB, JOB)));
         assertThat(ChainRule.isSettled(moving, "/compact/", forgotten, List.of(JOB, labelled("trial"))))
                 .isFalse();
         assertThat(ChainRule.isSettled(moving, "/compact/", forgotten, List.of(JOB, labelled("prod, " + mark))))
@@ -281,8 +303,7 @@ class ChainRuleTest {
     }
 
     private static Job labelled(String snapshot) {
-        List<Job.Source> export = List.of(new Job.Source("/export/", snapshot, null));
-        return new Job("other", JOB.columns(), JOB.key(), "id", null, export, "/cold/", 10);
+        return Samples.labelled(Samples.job("other", JOB.key(), null, 1), snapshot);
     }
 
     private static Job toCold(Job job) {

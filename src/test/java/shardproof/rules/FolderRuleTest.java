@@ -77,6 +77,35 @@ class FolderRuleTest {
     }
 
     @Test
+    void aBatchsNumberCouldHoldOnlyAColumnOfNumbers() {
+        List<FileShape> batch = List.of(new FileShape("/file", 1, true, List.of()));
+        List<FileShape> deeper = List.of(new FileShape("/file", 2, true, List.of()));
+
+        assertThat(rule(WITHOUT_BODY, "/other/", RELEASED).refusal(batch)).isNull();
+        assertThat(rule(WITHOUT_BODY, "/other/", RELEASED).refusal(deeper)).isNotNull();
+        assertThat(rule(moving(ID, BODY), "/other/", RELEASED).refusal(batch)).isNotNull();
+    }
+
+    @Test
+    void aMarkSpeaksOnlyForFoldersThatNobodyReads() {
+        String mark = Marks.folders(WITHOUT_BODY);
+        Job marked = Samples.labelled(WITHOUT_BODY, mark);
+
+        assertThat(refusal(WITHOUT_BODY, "/other/", RELEASED, 1)).contains("add the word " + mark);
+        assertThat(refusal(marked, "/other/", RELEASED, 1)).isNull();
+        assertThat(refusal(marked, "/other/body=a/", RELEASED, 1)).isNotNull();
+        assertThat(refusal(marked, "/archive/", RELEASED, 1)).isNotNull();
+    }
+
+    @Test
+    void aKnownFileAccountsForThoseThatLieNoDeeper() {
+        assertThat(FolderRule.deeperThan(List.of(), shapes(1))).isEqualTo(shapes(1));
+        assertThat(FolderRule.deeperThan(shapes(0), shapes(1)))
+                .containsExactly(shapes(1).getLast());
+        assertThat(FolderRule.deeperThan(shapes(1), shapes(1))).isEmpty();
+    }
+
+    @Test
     void aWiderTableNeedsAFolderForEachColumnThatItLacks() {
         Clearance five = cleared(JOB.withColumns(List.of(ID, YEAR, BODY, TITLE, NOTE), List.of()), Grounds.RELEASE);
         Job wider = moving(ID, YEAR, BODY, LATER);
@@ -169,7 +198,8 @@ class FolderRuleTest {
     }
 
     private static List<FileShape> shapes(int folders, String... lacking) {
-        return List.of(new FileShape("/flat", 0, List.of()), new FileShape("/file", folders, List.of(lacking)));
+        return List.of(
+                new FileShape("/flat", 0, false, List.of()), new FileShape("/file", folders, false, List.of(lacking)));
     }
 
     private static FolderRule rule(Job job, String path, Clearance earlier) {

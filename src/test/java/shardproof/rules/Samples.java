@@ -41,6 +41,12 @@ final class Samples {
                 10);
     }
 
+    /** A job of this name and these columns, with a snapshot label, that archives into {@code /cold/}. */
+    static Job labelled(Job job, String snapshot) {
+        List<Job.Source> export = List.of(new Job.Source("/export/", snapshot, null));
+        return new Job(job.name(), job.columns(), job.key(), "id", null, export, "/cold/", 10);
+    }
+
     static Job mapped(String map) {
         return job("notes", List.of("id"), map, 2);
     }

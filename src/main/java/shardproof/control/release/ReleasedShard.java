@@ -23,6 +23,7 @@ import shardproof.reconcile.Comparison;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.Decision;
 import shardproof.rules.EditRule;
+import shardproof.rules.Marks;
 import shardproof.rules.Release;
 import shardproof.rules.ReleasedRowsGuard;
 import shardproof.rules.ShardState;
@@ -244,7 +245,7 @@ public final class ReleasedShard {
         if (asked.path() != null && !liesAt(source, asked, layout)) {
             return "another source path";
         }
-        if (asked.snapshot() != null && !asked.snapshot().equals(source.export().snapshot())) {
+        if (Marks.namesAnother(asked.snapshot(), source.export().snapshot())) {
             return "another snapshot";
         }
         return asked.rows() != null && asked.rows() != source.rows().count() ? "another count of rows" : null;

@@ -12,10 +12,12 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.control.session.Futures;
 import shardproof.control.session.Session;
+import shardproof.job.FileShape;
 import shardproof.job.Job;
 import shardproof.manifest.Page;
 import shardproof.rules.FolderRule;
@@ -50,39 +52,47 @@ final class SourceShapes {
         Map<Integer, Refusal> found = new TreeMap<>();
         return Futures.each(rule.concerned(shards), shard -> {
                     List<Page> own = pages.apply(shard);
-                    return doubt(rule, own)
+                    return doubt(rule, own, UnaryOperator.identity())
                             .thenCompose(doubt -> doubt.isEmpty()
-                                    ? Futures.done()
-                                    : whole.get()
-                                            .thenCompose(isWhole -> isWhole || !rule.yieldsToKnownFile()
-                                                    ? completedFuture(isWhole)
-                                                    : hasKnownFile(rule, shard, own))
-                                            .thenAccept(excused -> {
-                                                if (!excused) {
-                                                    found.put(shard, doubt.get());
-                                                }
-                                            }));
+                                    ? completedFuture(doubt)
+                                    : whole.get().thenCompose(isWhole -> {
+                                        if (isWhole) {
+                                            return completedFuture(Optional.<Refusal>empty());
+                                        }
+                                        return rule.yieldsToKnownFile()
+                                                ? doubtBesideKnownFiles(rule, shard, own)
+                                                : completedFuture(doubt);
+                                    }))
+                            .thenAccept(doubt -> doubt.ifPresent(refusal -> found.put(shard, refusal)));
                 })
                 .thenApply(done -> found);
     }
 
-    private CompletableFuture<Boolean> hasKnownFile(FolderRule rule, int shard, List<Page> pages) {
+    private CompletableFuture<Optional<Refusal>> doubtBesideKnownFiles(FolderRule rule, int shard, List<Page> pages) {
         List<String> nodes = List.copyOf(rule.earlier().lastSeen().keySet());
         var search = new Task.Recognize(List.of(), nodes, OnlyCopies.filesOf(shard, pages), Task.Recognize.By.CONTENT);
         return OnlyCopies.ifLost(
-                session.run(search).thenApply(found -> !found.paths().isEmpty()), () -> completedFuture(false));
+                        session.run(search).thenApply(Result.Recognized::paths),
+                        () -> completedFuture(List.<String>of()))
+                .thenCompose(paths -> {
+                    List<FileShape> known = paths.stream()
+                            .map(FileShape.byPath(session.job, export, List.of()))
+                            .toList();
+                    return doubt(rule, pages, shapes -> FolderRule.deeperThan(known, shapes));
+                });
     }
 
-    private CompletableFuture<Optional<Refusal>> doubt(FolderRule rule, List<Page> pages) {
+    private CompletableFuture<Optional<Refusal>> doubt(
+            FolderRule rule, List<Page> pages, UnaryOperator<List<FileShape>> counting) {
         List<String> optional = rule.optionalColumns();
         return OnlyCopies.ifLost(
                 Futures.each(
                                 Lists.partition(pages, PAGES_PER_TASK),
                                 some -> asked.computeIfAbsent(
                                         new Task.FindShapes(export, some, optional), session::run))
-                        .thenApply(parts -> Optional.ofNullable(rule.refusal(parts.stream()
+                        .thenApply(parts -> Optional.ofNullable(rule.refusal(counting.apply(parts.stream()
                                 .flatMap(part -> part.shapes().stream())
-                                .toList()))),
+                                .toList())))),
                 () -> completedFuture(Optional.of(LOST)));
     }
 }
