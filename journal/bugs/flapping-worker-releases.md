@@ -9,10 +9,10 @@ and the other worker both contradicted that worker's listing, and `release` stil
 without any confirmation, and came from the replica again.
 
 **Fix.** That listing names its own files. Each confirming node names the same range just before and just after it, and `ViewRule.isBorneOut` compares the three.
-The listing must hold all that the other node saw both times. It may hold a data file that the other saw neither time only if that file is being written, and is not taken for unchanged.
+The listing must hold all that the other node saw both times. It may hold a data file that the other saw neither time only if that is not taken for unchanged, and in the archive only if it is being written.
 Otherwise the range is listed anew, and refused after eight attempts. Asking for equal sums instead would never end in a range that is written all the time.
 
-**Cost.** The protocol has two more fields. A range that changes while it is listed is listed twice more by each confirming node. One in which data files keep
+**Cost.** The protocol has two more fields. A range that changes while it is listed is listed twice more by each confirming node. One of the archive in which data files keep
 coming and going within a single listing is refused.
 
 **Test.** `WorkerViewsTest.aWorkerWhoseEndpointGivesItsListingsToAnOlderCopyReleasesNothing`, and `ViewRuleTest.aListingIsBorneOutIfItLiesBetweenTwoOfAnotherNode` with the three after it.

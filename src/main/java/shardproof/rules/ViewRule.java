@@ -243,6 +243,8 @@ public final class ViewRule {
      * @param named the parts whose files all three have named
      * @param holdsRows by path. Other files, such as a writer's temporary ones, may come and go unconfirmed.
      * @param isKnown whether the listing takes the file at a path for unchanged since an earlier one
+     * @param isSource whether the range is a source's. A file that only a copy of that still has puts no row at risk, and a
+     *     writer's temporary files count as data there.
      */
     public static boolean isBorneOut(
             Surveyed before,
@@ -250,7 +252,8 @@ public final class ViewRule {
             Surveyed after,
             List<Integer> named,
             Predicate<String> holdsRows,
-            Predicate<String> isKnown) {
+            Predicate<String> isKnown,
+            boolean isSource) {
         Set<String> earlier = Set.copyOf(before.signs());
         Set<String> own = Set.copyOf(listed.signs());
         Set<String> later = Set.copyOf(after.signs());
@@ -266,7 +269,7 @@ public final class ViewRule {
                         .noneMatch(holdsRows)
                 && paths(Sets.difference(own, Sets.union(earlier, later))).stream()
                         .filter(holdsRows)
-                        .allMatch(path -> changing.contains(path) && !isKnown.test(path));
+                        .allMatch(path -> (isSource || changing.contains(path)) && !isKnown.test(path));
     }
 
     private static Set<String> paths(Set<String> signs) {

@@ -10,11 +10,13 @@ import static shardproof.reconcile.Verdict.VERIFIED;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -104,6 +106,35 @@ class LeaderLosesInputTest extends OnSite {
         ofWorkers.hides = _ -> false;
         stores.forEach(WatchedStore::behave);
         assertThat(verdicts(site.verify())).containsExactly(VERIFIED, MISMATCH, VERIFIED);
+    }
+
+    @Test
+    void aLeaderThatSeesAsMuchAsTheOthersStays() throws IOException {
+        int first = controls.leader();
+        site.write("other/shard=0/part", Row.all(0));
+        site.write("job.yaml", Site.JOB.replace("source/", "other/").replaceFirst("name: ", "name: other-"));
+        WatchedStore failing = new WatchedStore();
+        failing.always(Moment.BEFORE_LISTING, "/other/", () -> {
+            throw new IOException("Connection refused");
+        });
+        Api api = controls.api(Role.WORKER);
+        workers.add(Worker.start("third", api, failing, site.path("third"), 2));
+        Site.await(() -> site.call(new Request.Overview()).workers().size() == 3);
+        // No control node has ever reached that source, and each attempt takes a while.
+        AtomicInteger attempts = new AtomicInteger();
+        Set<WatchedStore> asked = ConcurrentHashMap.newKeySet();
+        stores.forEach(store -> store.always(Moment.BEFORE_LISTING, "/other/", () -> {
+            attempts.incrementAndGet();
+            asked.add(store);
+            Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(4));
+            throw new IOException("Service Unavailable");
+        }));
+
+        var _ = site.start(false, false);
+        Site.await(() -> attempts.get() >= 4);
+
+        assertThat(asked).containsExactly(stores.get(first));
+        assertThat(controls.leader()).isEqualTo(first);
     }
 
     @Test

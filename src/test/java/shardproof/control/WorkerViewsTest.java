@@ -526,6 +526,28 @@ class WorkerViewsTest extends OnSite {
         assertThat(site.release(1, null).refusal()).isNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void anExportThatIsCopiedInUnderTemporaryNamesHoldsUpNoOtherShard(int count) {
+        site.store.hides = path -> count > 1 && path.contains("/source/");
+        joinMany("sound", count + 1, sound);
+        site.verify();
+        // Each listing by a worker finds a temporary file that no other node sees.
+        AtomicInteger written = new AtomicInteger();
+        ThreadLocal<Boolean> lists = ThreadLocal.withInitial(() -> false);
+        sound.hides = path -> path.contains("/.part.") && !(lists.get() && path.endsWith("." + written.get()));
+        site.store.hides = path -> path.contains(count > 1 ? "/source/" : "/.part.");
+        beforeTask = (_, task) -> lists.set(
+                task instanceof Task.ListFiles listing && listing.folder().contains("/source/"));
+        sound.always(Moment.BEFORE_LISTING, "/source/", () -> {
+            if (lists.get()) {
+                site.write("source/shard=2/.part." + written.incrementAndGet(), "rows");
+            }
+        });
+
+        assertThat(site.release(1, null).refusal()).isNull();
+    }
+
     @Test
     void aLoneWorkerIsNotBelievedWhileTheStoreFailsALeaderThatHasSeenIt() {
         join("odd", odd);

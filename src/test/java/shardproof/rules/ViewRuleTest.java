@@ -328,6 +328,14 @@ class ViewRuleTest {
     }
 
     @Test
+    void soMayAnyFileOfASourceThatIsNotTakenForUnchanged() {
+        assertThat(isBorneOut("1a", "1a 1brief", "1a", true)).isTrue();
+
+        assertThat(isBorneOut("1a", "1a 1known", "1a", true)).isFalse();
+        assertThat(isBorneOut("1a 1late", "1a", "1a 1late", true)).isFalse();
+    }
+
+    @Test
     void aPartThatIsNotNamedMustHaveOneOfTheOtherNodesSums() {
         Surveyed before = new Surveyed(List.of(1L, 10L), List.of());
         Surveyed after = new Surveyed(List.of(3L, 30L), List.of());
@@ -339,7 +347,8 @@ class ViewRuleTest {
                                 after,
                                 List.of(0),
                                 _ -> true,
-                                _ -> true)))
+                                _ -> true,
+                                false)))
                 .containsExactly(10L, 30L);
     }
 
@@ -425,13 +434,18 @@ class ViewRuleTest {
     }
 
     private static boolean isBorneOut(String before, String listed, String after) {
+        return isBorneOut(before, listed, after, false);
+    }
+
+    private static boolean isBorneOut(String before, String listed, String after, boolean isSource) {
         return ViewRule.isBorneOut(
                 surveyed(before),
                 surveyed(listed),
                 surveyed(after),
                 List.of(0),
                 path -> !path.startsWith("."),
-                "known"::equals);
+                "known"::equals,
+                isSource);
     }
 
     /** Each file is one digit for its version, and its path. */

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
@@ -97,20 +98,35 @@ final class LeaderView {
                 if (!look.needsLeader() || answers.containsKey(place)) {
                     return;
                 }
-                Long since = lookingSince.get(place);
-                if (since == null) {
+                if (!lookingSince.containsKey(place)) {
                     var _ = look(place, own).thenAccept(seen -> {
                         answers.put(place, seen);
                         report.run();
                     });
-                } else if (session.alarms.ticks() - since > WALLED_TICKS
-                        && own.stream().noneMatch(everSeen::contains)) {
-                    answers.put(place, Lookout.failed(own, "does not answer the leader"));
+                } else if (isStuck(place) && own.stream().noneMatch(everSeen::contains)) {
+                    answers.put(place, silence(own));
                 }
             });
             report.run();
-            succession.watch(look, everSeen);
+            succession.watch(look, everSeen, () -> soFar(signs, answers));
         };
+    }
+
+    /** By their signs, the places that have answered or are stuck. */
+    private Map<List<String>, Result.Seen> soFar(Map<String, List<String>> signs, Map<String, Result.Seen> answers) {
+        return signs.entrySet().stream()
+                .filter(place -> answers.containsKey(place.getKey()) || isStuck(place.getKey()))
+                .collect(Collectors.toMap(
+                        Map.Entry::getValue, place -> answers.getOrDefault(place.getKey(), silence(place.getValue()))));
+    }
+
+    private boolean isStuck(String place) {
+        long now = session.alarms.ticks();
+        return now - lookingSince.getOrDefault(place, now) > WALLED_TICKS;
+    }
+
+    private static Result.Seen silence(List<String> signs) {
+        return Lookout.failed(signs, "does not answer the leader");
     }
 
     /** Notes the folders, such as mounts, in which only workers see files. */

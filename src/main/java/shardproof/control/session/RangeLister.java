@@ -35,6 +35,7 @@ public final class RangeLister {
     private static final int MOST_ATTEMPTS = 8;
     private static final int MOST_ATTEMPTS_BY_LEADER = 3;
     private static final int FIRST_NAMED_PARTS = 4;
+    private static final int USUAL_WITNESSES = 2;
     private static final int MOST_SIGNS = 8;
 
     private final Session session;
@@ -86,7 +87,7 @@ public final class RangeLister {
         return askLeader(survey, leaderListing).thenCompose(own -> {
             if (own.failure() == null) {
                 return witnesses(survey, lister, own.answer())
-                        .thenCompose(witnesses -> weigh(task, listed, covered, lister, witnesses));
+                        .thenCompose(witnesses -> weigh(task, listed, lister, witnesses, attempt));
             }
             String cause = "the leader can list only a part of this folder (" + own.failure() + ")";
             if (attempt >= MOST_ATTEMPTS_BY_LEADER) {
@@ -103,7 +104,8 @@ public final class RangeLister {
     }
 
     private CompletableFuture<Optional<Result.Listed>> weigh(
-            Task.ListFiles task, Result.Listed listed, PathRange covered, String lister, List<Witness> witnesses) {
+            Task.ListFiles task, Result.Listed listed, String lister, List<Witness> witnesses, int attempt) {
+        PathRange covered = covered(task, listed);
         List<Witness> differing = witnesses.stream()
                 .filter(witness -> !witness.sums().equals(listed.sums()))
                 .toList();
@@ -120,7 +122,7 @@ public final class RangeLister {
                         witness -> isExplained(task.folder(), covered, parts(listed, witness), lister, witness))
                 .thenCompose(explained -> explained.contains(false)
                         ? CompletableFuture.completedFuture(Optional.empty())
-                        : listAgain(task, listed, lister, witnesses));
+                        : listAgain(task, listed, lister, witnesses, attempt));
     }
 
     private CompletableFuture<List<Witness>> witnesses(
@@ -199,15 +201,17 @@ public final class RangeLister {
      * never stop changing, so its next answer is held against what each witness sees just before and just after it.
      */
     private CompletableFuture<Optional<Result.Listed>> listAgain(
-            Task.ListFiles task, Result.Listed first, String lister, List<Witness> witnesses) {
+            Task.ListFiles task, Result.Listed first, String lister, List<Witness> witnesses, int attempt) {
         List<Integer> differing = witnesses.stream()
                 .flatMap(witness -> parts(first, witness).stream())
                 .distinct()
                 .toList();
-        // In a busy range the next writes fall into other parts.
-        List<Integer> named = differing.size() <= FIRST_NAMED_PARTS
-                ? differing
-                : IntStream.range(0, first.sums().size()).boxed().toList();
+        // The next writes fall into other parts, but a whole range's names from every worker may fill the leader's
+        // heap.
+        List<Integer> named =
+                attempt == 1 && witnesses.size() > USUAL_WITNESSES && differing.size() <= FIRST_NAMED_PARTS
+                        ? differing
+                        : IntStream.range(0, first.sums().size()).boxed().toList();
         Task.ListFiles again = new Task.ListFiles(
                 session.environment.randomId(),
                 task.folder(),
@@ -256,7 +260,8 @@ public final class RangeLister {
                                         task.named(),
                                         path -> layout.classify(new StoredFile(path, 1, "", true))
                                                 instanceof FileRole.Data,
-                                        path -> unchanged.stream().anyMatch(span -> span.holds(path))))
+                                        path -> unchanged.stream().anyMatch(span -> span.holds(path)),
+                                        !layout.archiveRoot().startsWith(task.folder())))
                 .allMatch(Boolean::booleanValue);
     }
 

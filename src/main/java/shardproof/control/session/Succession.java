@@ -4,9 +4,12 @@ import static shardproof.control.session.Environment.TICKS_PER_SECOND;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import shardproof.rules.ViewRule;
 import shardproof.rules.ViewRule.Views;
 import shardproof.task.Result;
@@ -47,19 +50,22 @@ final class Succession {
         }
     }
 
-    /** To be called at each tick of a look. */
-    void watch(Look look, Set<String> everSeen) {
+    /**
+     * To be called at each tick of a look.
+     *
+     * @param own the leader's answers so far, by the signs that they are about. It may still be looking at others.
+     */
+    void watch(Look look, Set<String> everSeen, Supplier<Map<List<String>, Result.Seen>> own) {
         long now = session.alarms.ticks();
         if (now - look.beganAt <= MAKE_WAY_TICKS || now < askAgainAt) {
             return;
         }
-        Views views = look.views();
-        if (ViewRule.awaitsLeader(views, everSeen)) {
+        Map<String, Result.Seen> workers = look.views().workers();
+        BiPredicate<List<String>, Result.Seen> hasLost =
+                (signs, seen) -> ViewRule.awaitsLeader(new Views(signs, workers, seen), everSeen);
+        if (own.get().entrySet().stream().anyMatch(place -> hasLost.test(place.getKey(), place.getValue()))) {
             askAgainAt = now + ASK_AGAIN_TICKS;
-            makeWay(
-                    views.asked(),
-                    seen -> !ViewRule.awaitsLeader(new Views(views.asked(), views.workers(), seen), everSeen),
-                    () -> !look.hasDecided());
+            makeWay(look.task.signs(), seen -> !hasLost.test(look.task.signs(), seen), () -> !look.hasDecided());
         }
     }
 
