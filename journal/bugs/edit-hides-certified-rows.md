@@ -8,7 +8,7 @@ with a column that was no longer compared, and with a value that the map gave to
 **Cause.** Any later VERIFIED of the shard took the certificate's place, although it said nothing of those rows.
 
 **Fix.** `PermitCoverage` holds each certificate's terms against the job, unless its source is in place, or a later verdict had all its files or the same rows. A lost part of the range or a lost column
-makes the shard `unaccounted` in an audit of all shards, and in a bundle. Rows that have moved count once each receiving shard is VERIFIED under a rule that gives it them. A change of the key alone
+makes the shard `unaccounted` in an audit of all shards, and in a bundle. Rows that have moved count once each receiving shard is VERIFIED under a rule that gives it them, which is as weak as [any later export](certificate-gives-way.md). A change of the key alone
 hides no row.
 
 **Wrong turns.** The first fix asked for the very same files, so one late file revived an unused certificate for good, as the tester of this fix (a model) found. The manifests are now compared.

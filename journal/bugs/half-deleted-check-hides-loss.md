@@ -8,6 +8,6 @@
 
 **Fix.** If equal sides have fewer rows than the last certificate, the source is held against that certificate's manifest. With no new or changed file, the shard is refused as `unaccounted`.
 
-**Cost.** Rows that are erased on purpose after a certificate need a new export. If the manifest is lost, or the job's terms or map have been edited, the rest still passes [as a new export](certificate-gives-way.md).
+**Cost.** Rows that are erased on purpose after a certificate need a new export. If the manifest is lost, or the job's terms have been edited by more than new entries of its map, the rest still passes [as a new export](certificate-gives-way.md).
 
 **Test.** `CertifiedRowsTest#whatIsLeftOfACheckedSourceIsNoNewExport`

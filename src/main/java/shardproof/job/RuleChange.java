@@ -35,7 +35,7 @@ final class RuleChange {
     ShardRule.Fates fates(byte @Nullable [] before, byte @Nullable [] after) {
         follow(before, after);
         losing.or(unplacing);
-        return new ShardRule.Fates(toSet(losing), toSet(unplacing), toSet(gaining));
+        return new ShardRule.Fates(toSet(losing), toSet(gaining));
     }
 
     private void follow(byte @Nullable [] before, byte @Nullable [] after) {

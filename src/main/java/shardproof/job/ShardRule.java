@@ -58,11 +58,10 @@ public sealed interface ShardRule permits ShardRule.Modulo, MapRule {
      * Where an edit of the rule takes values.
      *
      * @param losing the shards that had a value which now goes to another shard, or to none
-     * @param unplacing those of them that may have had a value which now goes to none
      * @param receiving the shards that get a value which was another shard's
      */
-    record Fates(Set<Integer> losing, Set<Integer> unplacing, Set<Integer> receiving) {
-        public static final Fates NONE = new Fates(Set.of(), Set.of(), Set.of());
+    record Fates(Set<Integer> losing, Set<Integer> receiving) {
+        public static final Fates NONE = new Fates(Set.of(), Set.of());
     }
 
     /** The floor modulus of an int, or of a uuid read as an unsigned number. */

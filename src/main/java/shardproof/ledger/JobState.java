@@ -174,6 +174,11 @@ public record JobState(
         return permits.isEmpty() ? null : permitRule(shard).deletedRows(terms());
     }
 
+    /** False if no edit since the first VERIFIED has given a value another shard, so that a map has at most grown. */
+    public boolean mayHaveMovedRows() {
+        return lostVerdicts != null || restored;
+    }
+
     /** Those under which the job reads rows now. */
     public Terms terms() {
         return Terms.of(job(), context.slots()).withFormerMeanings(context.formerMeanings());

@@ -149,13 +149,15 @@ public final class PermitCoverage {
                         + ", which the job no longer compares, so no audit covers its values" + OTHER_JOB;
             }
         }
+        // A map may give its values no shard, and the verdict of one that got them does not show that it has their
+        // rows.
+        if (permit.shard() >= job.shardCount() && job.mapSha256() != null) {
+            return ", and has left the job without a release, so no audit covers its rows. Give the job this shard"
+                    + " again, and verify and release it. If its rows now belong to other shards, audit those with --shards";
+        }
         Placing placing = Objects.requireNonNull(then.placing());
         if (!fatesOf(placing).losing().contains(permit.shard())) {
             return null;
-        }
-        if (permit.shard() >= job.shardCount() && fatesOf(placing).unplacing().contains(permit.shard())) {
-            return ", and has left the job without a release, so no audit covers its rows. Give the job this shard"
-                    + " again, and verify and release it. Or give all its values to other shards, and verify those";
         }
         List<Integer> heirs = unread.computeIfAbsent(placing, this::unreadHeirs);
         return heirs.isEmpty()

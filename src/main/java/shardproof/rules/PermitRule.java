@@ -157,9 +157,13 @@ public record PermitRule(int shard, ShardState state, List<Permit> permits) {
     }
 
     /** The source that was last certified, if it had more rows than two equal sides have now; else null. */
-    public Decision.@Nullable Source exceeding(Terms today, Comparison sides) {
+    public Decision.@Nullable Source exceeding(Terms today, boolean mayHaveMovedRows, Comparison sides) {
         return Streams.findLast(own())
-                .filter(last -> sides.source().equals(sides.archive()) && last.isComparableUnder(today))
+                .filter(_ -> sides.source().equals(sides.archive()))
+                .filter(last -> last.isComparableUnder(
+                        mayHaveMovedRows
+                                ? today
+                                : today.withPlacing(last.terms().placing())))
                 .map(last -> last.basis().source())
                 .filter(source -> source.rows().count() > sides.archive().count())
                 .orElse(null);

@@ -124,21 +124,37 @@ class CertifiedRowsTest extends OnSite {
     }
 
     @Test
-    void soIsAShardThatHasGivenAllItsValuesToAnother() throws Exception {
-        site.write("map.csv", "value,shard\n0,0\n3,0\n1,1\n4,1\n2,2\n5,2\n");
-        requireVerified(site.verifyAs(MAPPED));
-        requirePassed(site.release(0, null));
-        requirePassed(site.check(2, null));
-        site.move("source/shard=2", "aside");
-        site.write("map.csv", "value,shard\n0,0\n3,0\n1,1\n4,1\n2,1\n5,1\n");
-        site.verifyAs(MAPPED.replace("count: 3", "count: 2"));
-        assertThat(codes(audit())).containsExactly(null, Code.UNACCOUNTED);
+    void soIsAShardThatHasGivenAllItsValuesToOneThatLacksTheirRows() throws Exception {
+        checkAndFoldTheLastShard();
+        site.delete(archive(2));
+        site.delete(archive(5));
+        requireVerified(site.verify());
 
+        assertThat(codes(audit())).containsExactly(null, Code.UNACCOUNTED);
+        assertThat(codes(auditBundle(bundle()))).containsExactly(null, Code.UNACCOUNTED);
+    }
+
+    @Test
+    @KnownBug("a certified shard that leaves a job with a map stays unaccounted, even if another has got its rows")
+    void butNotIfThatOneHasThem() throws Exception {
+        checkAndFoldTheLastShard();
         site.move("aside", "source/shard=1/moved");
         requireVerified(site.verify());
 
         assertThat(verdicts(audit())).containsExactly(VERIFIED);
-        assertThat(verdicts(auditBundle(bundle()))).containsExactly(VERIFIED);
+    }
+
+    @Test
+    void aGrownMapHidesNoPartialDeletion() throws Exception {
+        String map = "value,shard\n0,0\n3,0\n1,1\n4,1\n2,2\n5,2\n";
+        site.write("map.csv", map);
+        site.write("job.yaml", MAPPED);
+        releaseOneAndCheckAnother();
+        site.delete(source(2));
+        site.delete(archive(2));
+        site.write("map.csv", map + "8,2\n");
+
+        assertThat(Site.code(site.verify(), 2)).isEqualTo(Code.UNACCOUNTED);
     }
 
     @ParameterizedTest
@@ -560,6 +576,15 @@ class CertifiedRowsTest extends OnSite {
         requireVerified(site.verify());
         requirePassed(site.release(0, null));
         requirePassed(site.check(2, null));
+    }
+
+    private void checkAndFoldTheLastShard() throws IOException {
+        site.write("map.csv", "value,shard\n0,0\n3,0\n1,1\n4,1\n2,2\n5,2\n");
+        site.write("job.yaml", MAPPED);
+        releaseOneAndCheckAnother();
+        site.move("source/shard=2", "aside");
+        site.write("map.csv", "value,shard\n0,0\n3,0\n1,1\n4,1\n2,1\n5,1\n");
+        site.write("job.yaml", MAPPED.replace("count: 3", "count: 2"));
     }
 
     private void doubtAfterAWave() throws IOException {

@@ -35,7 +35,7 @@ class PermitCoverageTest {
     private static final Job NARROW = years("5", "7");
     private static final Job BEFORE = mapped("a");
     private static final Job AFTER = mapped("b");
-    private static final ShardRule.Fates TO_SHARD_1 = new ShardRule.Fates(Set.of(0, 2), Set.of(), Set.of(1));
+    private static final ShardRule.Fates TO_SHARD_1 = new ShardRule.Fates(Set.of(0, 2), Set.of(1));
 
     @Test
     void aLaterRangeMustIncludeTheCertifiedOne() {
@@ -96,34 +96,31 @@ class PermitCoverageTest {
 
     @Test
     void rowsThatHaveMovedAreCoveredOnceTheirNewShardIsVerifiedWithThem() {
-        for (int shard : List.of(0, 2)) {
-            assertThat(moved(shard, TO_SHARD_1, REPLACED).get(shard).reason()).contains("the shards 1.");
-            assertThat(moved(shard, TO_SHARD_1, released(basis(FILES, ROWS), BEFORE)))
-                    .hasSize(1);
-            assertThat(moved(shard, TO_SHARD_1, verified(BEFORE))).hasSize(1);
-            assertThat(moved(shard, TO_SHARD_1, Samples.decided(VERIFIED))).hasSize(1);
-            assertThat(moved(
-                            shard,
-                            TO_SHARD_1,
-                            REPLACED.withDecision(Decision.refused(1, 1, PermitRule.UNSEEN_IN_BUNDLE))))
-                    .hasSize(1);
+        assertThat(moved(0, TO_SHARD_1, REPLACED).get(0).reason()).contains("the shards 1.");
+        assertThat(moved(0, TO_SHARD_1, released(basis(FILES, ROWS), BEFORE))).hasSize(1);
+        assertThat(moved(0, TO_SHARD_1, verified(BEFORE))).hasSize(1);
+        assertThat(moved(0, TO_SHARD_1, Samples.decided(VERIFIED))).hasSize(1);
+        assertThat(moved(0, TO_SHARD_1, REPLACED.withDecision(Decision.refused(1, 1, PermitRule.UNSEEN_IN_BUNDLE))))
+                .hasSize(1);
 
-            assertThat(moved(shard, TO_SHARD_1, released(basis(FILES, ROWS), AFTER)))
-                    .isEmpty();
-            assertThat(moved(shard, TO_SHARD_1, verified(AFTER))).isEmpty();
-            assertThat(moved(shard, TO_SHARD_1, verified(JOB))).isEmpty();
-            assertThat(moved(shard, TO_SHARD_1, REPLACED, permit(1, AFTER, basis(FILES, ROWS))))
-                    .isEmpty();
-        }
+        assertThat(moved(0, TO_SHARD_1, released(basis(FILES, ROWS), AFTER))).isEmpty();
+        assertThat(moved(0, TO_SHARD_1, verified(AFTER))).isEmpty();
+        assertThat(moved(0, TO_SHARD_1, verified(JOB))).isEmpty();
+        assertThat(moved(0, TO_SHARD_1, REPLACED, permit(1, AFTER, basis(FILES, ROWS))))
+                .isEmpty();
         assertThat(moved(1, TO_SHARD_1, REPLACED)).isEmpty();
     }
 
     @Test
-    void aShardThatHasLeftWithItsValuesIsNeverCovered() {
-        var unplacing = new ShardRule.Fates(Set.of(0, 2), Set.of(0, 2), Set.of());
+    void aShardThatHasLeftAJobWithAMapIsNeverCovered() {
+        assertThat(moved(2, TO_SHARD_1, verified(AFTER)).get(2).reason()).contains("has left the job");
 
-        assertThat(moved(2, unplacing, verified(AFTER)).get(2).reason()).contains("has left the job");
-        assertThat(moved(0, unplacing, verified(AFTER))).isEmpty();
+        Permit permit = permit(2, BEFORE, basis(FILES, ROWS));
+        Map<Placing, ShardRule.Fates> fates = Map.of(Placing.of(BEFORE), TO_SHARD_1);
+        assertThat(refusals(JOB, List.of(REPLACED, verified(JOB), Samples.pending()), fates, permit))
+                .isEmpty();
+        assertThat(refusals(JOB, List.of(REPLACED, REPLACED, Samples.pending()), fates, permit))
+                .hasSize(1);
     }
 
     @Test

@@ -205,11 +205,14 @@ class PermitRuleTest {
         Terms terms = Samples.terms(JOB);
         Digest fewer = new Digest(5, 0, 0);
 
-        assertThat(rule.exceeding(terms, sides(fewer, fewer)))
+        assertThat(rule.exceeding(terms, true, sides(fewer, fewer)))
                 .isEqualTo(Samples.basis(ROWS).source());
-        assertThat(rule.exceeding(terms, sides(ROWS, ROWS))).isNull();
-        assertThat(rule.exceeding(terms, sides(ROWS, fewer))).isNull();
-        assertThat(rule.exceeding(terms.withPlacing(null), sides(fewer, fewer))).isNull();
+        assertThat(rule.exceeding(terms, true, sides(ROWS, ROWS))).isNull();
+        assertThat(rule.exceeding(terms, true, sides(ROWS, fewer))).isNull();
+        assertThat(rule.exceeding(terms.withPlacing(null), true, sides(fewer, fewer)))
+                .isNull();
+        assertThat(rule.exceeding(terms.withPlacing(null), false, sides(fewer, fewer)))
+                .isNotNull();
         assertThat(PermitRule.afterPartialDeletion(ROWS, fewer).reason()).contains("5 of the 6");
     }
 

@@ -93,8 +93,7 @@ public final class MapEdits {
     }
 
     private static ShardRule.Fates fates(Placing from, JobState kept, EvidenceStore evidence) {
-        // The ledger has noted any edit that moved a value. A map that has only grown is not read.
-        if (kept.lostVerdicts() == null && !kept.restored()) {
+        if (!kept.mayHaveMovedRows()) {
             return ShardRule.Fates.NONE;
         }
         Job job = kept.job();
@@ -112,8 +111,7 @@ public final class MapEdits {
         } catch (IOException e) {
             throw new UnavailableException(String.valueOf(e.getMessage()));
         }
-        Set<Integer> all = ContiguousSet.closedOpen(0, from.shardCount());
-        return new ShardRule.Fates(all, job.mapSha256() == null ? Set.of() : all, new TreeSet<>(job.shards()));
+        return new ShardRule.Fates(ContiguousSet.closedOpen(0, from.shardCount()), new TreeSet<>(job.shards()));
     }
 
     private static boolean sameShardColumn(Job before, Job after) {

@@ -257,7 +257,7 @@ final class CompareStage {
     private CompletableFuture<List<Refusal>> faults(int shard, ScanStage.Scans source, Comparison compared) {
         Refusal fault = sourceFault(shard, source);
         JobState job = listing.state();
-        Decision.Source certified = job.permitRule(shard).exceeding(job.terms(), compared);
+        Decision.Source certified = job.permitRule(shard).exceeding(job.terms(), job.mayHaveMovedRows(), compared);
         if (fault != null || certified == null) {
             return CompletableFuture.completedFuture(Stream.ofNullable(fault).toList());
         }
