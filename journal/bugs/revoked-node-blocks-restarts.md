@@ -22,6 +22,7 @@ The model checks the first point as `DEPUTY`, in which the node may even go on l
 |---|---|---|
 | `DEPUTY`, one entry and one restart | 19 million | Holds |
 | `DEPUTY`, two entries and no restart | 0.7 million | Holds |
+| `DEPUTY`, two entries and one restart | 213 million | No violation when the 9 GB ran out |
 | `NO_BACKERS`: the entry was committed before the anchor | 0.2 million | Fails |
 
 **What stays.** If the nodes restart within some five seconds of the wipe, or are down during it, [they cannot know what the mark showed](known-k31-missing-marks.md). That takes one recovery, and no longer one for each restart.
