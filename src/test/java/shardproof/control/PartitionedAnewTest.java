@@ -35,6 +35,9 @@ class PartitionedAnewTest extends OnSite {
             text      | path: parted/
             kind=text | path: parted/, uncompared: [kind]
             kind=text | path: parted/, uncompared: [kind=]
+            body=text | path: parted/, uncompared: [body=]
+            BODY=text | path: parted/, uncompared: [BODY=]
+            Body=text | path: parted/, uncompared: [Body]
             b%6Fdy=a  | path: parted/b%6Fdy=a/
             """)
     void theColumnIsKeptHoweverItsFoldersAreReached(String folder, String source) throws IOException {

@@ -54,6 +54,14 @@ class FolderRuleTest {
     }
 
     @Test
+    void aCertificateCountsAsAReleaseDoes() {
+        Clearance permit = cleared(JOB, Grounds.PERMIT);
+
+        assertThat(refusal(moving(ID, LATER), "/archive/", permit, 0)).contains("column year");
+        assertThat(refusal(WITHOUT_BODY, "/parted/{*}/", permit, 1)).contains("column body");
+    }
+
+    @Test
     void oneThatWasOptionalLeavesOnlyADoubtThatAKnownFileEnds() {
         assertThat(refusal(OPTIONAL_BODY, "/archive/", WAS_OPTIONAL, 1, "body")).contains("column body");
         assertThat(rule(OPTIONAL_BODY, "/archive/", WAS_OPTIONAL).concerned(SHARDS))
