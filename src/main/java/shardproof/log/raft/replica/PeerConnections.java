@@ -1,6 +1,6 @@
 package shardproof.log.raft.replica;
 
-import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,10 +18,6 @@ import shardproof.log.raft.ratis.RatisServer;
  * when a firewall has forgotten Ratis's. Ratis does none of that in good time.
  */
 final class PeerConnections {
-    /** The first wait for a vote or for a silent follower. Each further one doubles, so that a slow peer gets its time. */
-    private static final Duration PATIENCE = Duration.ofSeconds(5);
-
-    private static final int MOST_DOUBLINGS = 3;
     private static final int ROUND_TRIPS = 8;
 
     private final ReplicaConfig config;
@@ -29,13 +25,7 @@ final class PeerConnections {
     private final Map<String, Long> dropsWhenHeard = new HashMap<>();
     private final Set<String> away = new HashSet<>();
     private final Set<String> hungUpOn = new HashSet<>();
-    private final Map<String, Wait> waits = new HashMap<>();
-
-    private record Wait(int doublings, Stopwatch lasted) {
-        Wait(int doublings) {
-            this(doublings, Stopwatch.createStarted());
-        }
-    }
+    private final Map<String, RedialTimer> timers = new HashMap<>();
 
     PeerConnections(ReplicaConfig config, Peers peers) {
         this.config = config;
@@ -59,28 +49,22 @@ final class PeerConnections {
             boolean hungUp = hungUpOn.remove(peer);
             dropsWhenHeard.put(peer, drops);
             if (away.remove(peer) && (redialled || hungUp)) {
-                waits.remove(peer);
                 ratis.reconnect(peer);
             }
         }
-        waits.keySet().retainAll(heard);
-        for (PeerState peer : states) {
-            // A node that has not reached its term refuses every vote, on any connection.
-            if (ratis.hasSilentFollower(peer.name()) || (ratis.leader().isEmpty() && peer.hasReachedItsTerm())) {
-                waitFor(peer.name(), ratis);
-            } else {
-                waits.remove(peer.name());
+        Duration extra = peers.roundTrip().multipliedBy(ROUND_TRIPS);
+        for (String peer : config.others()) {
+            boolean unanswered =
+                    states.stream().anyMatch(state -> state.name().equals(peer) && isAwaited(state, ratis));
+            if (timers.computeIfAbsent(peer, _ -> new RedialTimer(Ticker.systemTicker()))
+                    .isDue(unanswered, extra)) {
+                ratis.reconnect(peer);
             }
         }
     }
 
-    private void waitFor(String peer, RatisServer ratis) {
-        Wait wait = waits.computeIfAbsent(peer, _ -> new Wait(0));
-        Duration limit = PATIENCE.multipliedBy(1L << wait.doublings())
-                .plus(peers.roundTrip().multipliedBy(ROUND_TRIPS));
-        if (wait.lasted().elapsed().compareTo(limit) > 0) {
-            waits.put(peer, new Wait(Math.min(wait.doublings() + 1, MOST_DOUBLINGS)));
-            ratis.reconnect(peer);
-        }
+    /** Whether entries or votes go unanswered. A node that has not reached its term refuses every vote, on any connection. */
+    private static boolean isAwaited(PeerState peer, RatisServer ratis) {
+        return ratis.hasSilentFollower(peer.name()) || (ratis.leader().isEmpty() && peer.hasReachedItsTerm());
     }
 }

@@ -1,0 +1,55 @@
+package shardproof.log.raft.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Ticker;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class RedialTimerTest {
+    private Duration now = Duration.ZERO;
+    private final RedialTimer timer = new RedialTimer(new Ticker() {
+        @Override
+        public long read() {
+            return now.toNanos();
+        }
+    });
+
+    /** A slow follower answers once on each new connection, before the next large batch fills it. */
+    @Test
+    void theWaitsGrowThoughAnswersComeInBetween() {
+        for (int seconds : new int[] {6, 21, 81, 321}) {
+            assertThat(secondsUntilDue(Duration.ZERO)).isEqualTo(seconds);
+            answerAfter(Duration.ofMinutes(9));
+        }
+    }
+
+    @Test
+    void theyBeginAnewAfterALongCalm() {
+        secondsUntilDue(Duration.ZERO);
+        answerAfter(Duration.ofMinutes(11));
+
+        assertThat(secondsUntilDue(Duration.ofSeconds(10))).isEqualTo(16);
+    }
+
+    @Test
+    void shortSilencesDoNotAddUp() {
+        for (int silence = 0; silence < 10; silence++) {
+            assertThat(timer.isDue(true, Duration.ZERO)).isFalse();
+            answerAfter(Duration.ofSeconds(4));
+        }
+    }
+
+    private void answerAfter(Duration time) {
+        now = now.plus(time);
+        assertThat(timer.isDue(false, Duration.ZERO)).isFalse();
+    }
+
+    private int secondsUntilDue(Duration extra) {
+        int seconds = 0;
+        for (; seconds < 1000 && !timer.isDue(true, extra); seconds++) {
+            now = now.plusSeconds(1);
+        }
+        return seconds;
+    }
+}
