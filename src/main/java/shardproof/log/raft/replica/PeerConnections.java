@@ -1,7 +1,6 @@
 package shardproof.log.raft.replica;
 
 import com.google.common.base.Ticker;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,7 +24,10 @@ final class PeerConnections {
     private final Map<String, Long> dropsWhenHeard = new HashMap<>();
     private final Set<String> away = new HashSet<>();
     private final Set<String> hungUpOn = new HashSet<>();
-    private final Map<String, RedialTimer> timers = new HashMap<>();
+    private final Map<String, RedialTimer> forEntries = new HashMap<>();
+
+    /** Kept apart, so that the long waits of a slow follower delay no election. */
+    private final Map<String, RedialTimer> forVotes = new HashMap<>();
 
     PeerConnections(ReplicaConfig config, Peers peers) {
         this.config = config;
@@ -52,19 +54,21 @@ final class PeerConnections {
                 ratis.reconnect(peer);
             }
         }
-        Duration extra = peers.roundTrip().multipliedBy(ROUND_TRIPS);
         for (String peer : config.others()) {
-            boolean unanswered =
-                    states.stream().anyMatch(state -> state.name().equals(peer) && isAwaited(state, ratis));
-            if (timers.computeIfAbsent(peer, _ -> new RedialTimer(Ticker.systemTicker()))
-                    .isDue(unanswered, extra)) {
+            // A node that has not reached its term refuses every vote, on any connection.
+            boolean couldVote =
+                    states.stream().anyMatch(state -> state.name().equals(peer) && state.hasReachedItsTerm());
+            boolean entriesWait = isDue(forEntries, peer, heard.contains(peer) && ratis.hasSilentFollower(peer));
+            boolean votesWait =
+                    isDue(forVotes, peer, couldVote && ratis.leader().isEmpty());
+            if (entriesWait || votesWait) {
                 ratis.reconnect(peer);
             }
         }
     }
 
-    /** Whether entries or votes go unanswered. A node that has not reached its term refuses every vote, on any connection. */
-    private static boolean isAwaited(PeerState peer, RatisServer ratis) {
-        return ratis.hasSilentFollower(peer.name()) || (ratis.leader().isEmpty() && peer.hasReachedItsTerm());
+    private boolean isDue(Map<String, RedialTimer> timers, String peer, boolean unanswered) {
+        return timers.computeIfAbsent(peer, _ -> new RedialTimer(Ticker.systemTicker()))
+                .isDue(unanswered, peers.roundTrip().multipliedBy(ROUND_TRIPS));
     }
 }
