@@ -7,7 +7,8 @@
 **Cause.** The label had changed, so the job seemed to ask about another snapshot than the one that was released.
 
 **Fix.** Two labels are compared without such words. A word has eleven hexadecimal digits, so that a name with a date, such as `trial-20270101`, is not taken for one.
+The advice also names a wave's own snapshot, which overrides `source.snapshot`.
 
 **Cost.** None.
 
-**Test.** `PartitionedAnewTest.thatWordLeavesAWaveThatWasReleasedAsItIs` and `MarksTest`
+**Test.** `PartitionedAnewTest.thatWordLeavesAWaveThatWasReleasedAsItIs`, `aWaveWithASnapshotOfItsOwnTakesTheWordThere` and `MarksTest`

@@ -45,7 +45,9 @@ public final class Marks {
 
     /** The end of a refusal's advice. */
     static String advice(String mark) {
-        return "add the word " + mark + " to this job's source.snapshot, and verify again";
+        return "add the word " + mark
+                + " to this job's source.snapshot (or to the shard's own snapshot, if it has one in"
+                + " source.shards), and verify again";
     }
 
     /** Whether a label names another snapshot than one that was {@code released}. A mark is no part of the name. */

@@ -368,6 +368,18 @@ class PartitionedAnewTest extends OnSite {
     }
 
     @Test
+    void aWaveWithASnapshotOfItsOwnTakesTheWordThere() throws IOException {
+        releaseAndLose("");
+        write("other/batch", "cold", "title");
+        String source = "path: other/, shards: {0: {snapshot: monday}}";
+        checkState(release("other", "title", source, "cold", "") == Code.RELEASED_ROWS_AT_RISK);
+
+        assertThat(site.release(0, null).refusal()).contains("source.shards");
+        assertThat(release("other", "title", source.replace("monday", "monday " + word(0)), "cold", ""))
+                .isNull();
+    }
+
+    @Test
     void aLaterRangeMayHaveAColumnFewerAndAnUncomparedOne() throws IOException {
         write("export", "kept", ALL);
         checkState(release("notes", ALL, "path: export/", "kept", "range: {column: id, before: 2}") == null);
