@@ -1,0 +1,18 @@
+# Five control nodes that restart together on a busy machine are silent for over 20 s
+
+**Found by** two testers of the core (models), each in its record of a run under load.
+
+**How it shows.** After all five nodes were killed and started again, no status came for 21 to 32 s. The machine had 30 cores, and a load of 75 to 108.
+
+**Cause.** The nodes starve, and nothing is stuck: the new leader's threads ran for about 20 s, and waited 74 to 86 s for a core. Four stages follow one another.
+
+| Stage | Seconds |
+|---|---|
+| The JVM starts | 3 to 7 |
+| Ratis and the snapshot load | 3 to 13 |
+| If a node is over 3 s late, the others are admitted by marks, which takes four more elections | 5 to 8 |
+| The winner replays its log, which it cannot do earlier, since no commit index is stored | 3 to 11 |
+
+**Fix.** Open, and not attempted. Storing the commit index would double the flushes of every write, and the further elections are what fences a forgotten vote. No answer is wrong meanwhile.
+
+**Test.** None, [as for any starvation](k43-no-election-on-a-busy-machine.md).
