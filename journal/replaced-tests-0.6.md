@@ -139,3 +139,30 @@ fetches the workers before the job, so their table can be one refresh behind. Th
 slow upload could time out during the new wait and take a named file with it. The upload now trickles on through that wait.
 
 `LostDiskTest` failed once in its set-up, when Ratis renamed a temporary file while the test looked for another one. That search now passes over files that vanish. No limit or assertion changed.
+
+## Changes in the fourth pass
+
+Checked by a second reader (a model), who wrote none of the changes. It read every change to an existing test, test helper or model, all the new tests, and three replaced scripts. No change hides a loss or a wrong answer, as far as reading can tell. No limit, timing, workload or seed of a fault test was eased.
+
+| Change | Was the old test wrong? | Verdict |
+|---|---|---|
+| `ChainRuleTest`, three tests of folders, now in `FolderRuleTest` | Yes. Three of their passes were the bugs, and are refusals now. | They were **weaker than need be**: no case was left for an uncompared folder `body=`, nor for a certificate as grounds. Both are back. A shard or range that cannot hold the earlier rows now passes, which is fair. |
+| `ChainRuleTest` and `OnlyCopiesTest`, a forgotten trial | Yes. They demanded a pass in the state in which a known bug demanded a refusal. | They are stricter. The refusals are the same, and only the operator's mark ends them. |
+| `AuditRuleTest`, a source that is half gone | No, but another rule now decides that case. | It is as strict. The audit asks both rules, and `AuditResultTest` shows the case unchanged from end to end. |
+| `PermitRuleTest.onlyAMapCanDropACertifiedShardsRows` (deleted) | Yes. It passed every job without a map. | `PermitCoverageTest` is stricter. A shard that has left a map is still never covered. |
+| `ViewRuleTest`, `WorkerViewsTest` and `OpenOlderCopiesTest` | Yes. They believed several workers without a leader that had seen the input. | They are stricter. The old passes are still demanded where the leader has never seen the folder, or is denied a part of it. |
+| `AmazonTest` and `S3FaultsTest`, two mocks | Yes. They took every request for a listing. | They are as strict, since listings are delayed as before. |
+| `RevocationNoticesTest` | No. | It is as strict. Its set-up waits for one more condition, and the known bug's body is the same. |
+| `TestCluster` and `Link` | No. | They only gained abilities. The search for files passes over those that vanish. |
+| `BlindSpotsTest` and `SeaweedFsStoreTest` | No. | They only gained cases. |
+| `OperatorRequestsTest`, the simulation's helpers, the load's answers and constructors | No. The export format and the arguments changed. | These changes are mechanical. |
+| `admission.pml` | No. A variant and its planted bug were added. | It is as strict, since the new variables stay unchanged outside `DEPUTY`. |
+| The script `k14_old_majority_after_recovery` | Yes. A recovery must now name the lost nodes. | It is as strict, since it only adds `--lost`. |
+| The script `verdict_too_large_for_log` | Yes. A folder's column must now be declared. | It is as strict, with the same folders, limit and demand. |
+| The script `one_core_exceeds_a_gigabyte` | Yes. It counted its own memory as the product's. | It is as strict, with the same data and limit. Another process makes the data. |
+
+The reader ran the new tests that involve time, threads or the heap on two cores of a busy machine, and none failed. `SessionTest` passed with heaps from 500 MB to 2 GB, and takes time in proportion to the heap.
+
+`RevokedMarksTest` read a node's advice twice, and a poll that timed out in between could have changed it. It now waits for one reading with all three parts. `SeaweedFsStoreTest` uses up the volumes that SeaweedFS allows for the free disk, and then gets one more every five seconds. Its one write that had no retries, in a set-up, now has them. Neither test was seen to fail.
+
+One risk stays: after a refusal, a leader tries only once to hand over, so `aLeaderThatFailsInPartOfAFolderMakesWayAfterItsRefusal` would fail if Ratis dropped that attempt. That was not seen.

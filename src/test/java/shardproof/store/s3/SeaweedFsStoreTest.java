@@ -133,7 +133,10 @@ class SeaweedFsStoreTest extends S3Contract {
     @Test
     @KnownBug("SeaweedFS's own lifetimes, as set by fs.configure, show in no answer of S3")
     void aFileWithALifetimeOfTheFilersIsNotKnownToLast() throws IOException, InterruptedException {
-        filer("PUT", "x?ttl=7d");
+        // A lifetime needs a volume of its own. Once the disk's share is used up, one more comes every five seconds.
+        for (int attempt = 0; attempt < 60 && filer("PUT", "x?ttl=7d").contains("error"); attempt++) {
+            Thread.sleep(1000);
+        }
         String record = filer("GET", "x?metadata=true");
         checkState(record.contains("\"TtlSec\":604800"), record);
         StoredFile file = list(PathRange.ALL).getFirst();

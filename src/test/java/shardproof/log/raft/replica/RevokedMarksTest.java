@@ -49,8 +49,11 @@ class RevokedMarksTest {
             other.wipe();
             other.start();
             newest.start();
-            other.awaitDetail("gives no high-water mark");
-            assertThat(other.replica.health().detail()).contains(revoked.name + " is revoked", "--recover");
+            // A poll that times out changes the advice, so one reading must hold all of it.
+            cluster.await(
+                    "the advice to recover",
+                    () -> Stream.of("gives no high-water mark", revoked.name + " is revoked", "--recover")
+                            .allMatch(other.replica.health().detail()::contains));
 
             newest.stop();
             newest.start("the store was wiped", revoked);
