@@ -16,4 +16,8 @@ hides no row.
 **Cost.** A certificate that was never used counts too, so after a narrower range with a new export only `--shards` passes. Once a value has moved, an audit and a bundle read the earlier maps.
 If those or the manifests are lost, the worst is assumed.
 
+**Open.** That rule for moved values does not catch a loss from before the move, if the receiving shard then verifies on its former files. The ledger keeps no count of rows for a value, so this looks like
+a value without rows. It also knows only a shard's last verdict, so a later MISMATCH of the receiving shard brings the refusal back until that verifies.
+`aValueThatMovesAfterItsRowsAreLostHidesNothing` and `aRowThatIsStillToBeArchivedDoesNotUndoAMove` are expected to fail.
+
 **Test.** `CertifiedRowsTest#theNextRangeDoesNotStandForTheCertifiedOne` and the cases after it, and `PermitCoverageTest`. `andAnExportThatWasMadeAgainForANarrowerRange` shows the cost, and is expected to fail.

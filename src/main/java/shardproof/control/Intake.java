@@ -90,6 +90,9 @@ record Intake(
         return offLoop(() -> verified(secret)).thenCompose(export -> {
             Job job = export.job();
             JobState before = ledger.find(job.name());
+            if (before != null && export.releases().isEmpty()) {
+                throw new BadInputException("the export has no release, so it may not replace the job " + job.name());
+            }
             var context = new JobContext(
                     environment.randomId(),
                     job,

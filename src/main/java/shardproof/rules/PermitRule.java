@@ -24,6 +24,12 @@ public record PermitRule(int shard, ShardState state, List<Permit> permits) {
             "the shard was certified for deletion and has no release in this bundle, and the archive could not be shown to"
                     + " hold exactly those rows. If it has been verified or released since, audit a newer bundle");
 
+    /** For a shard whose release or certificate the ledger that made a bundle may have forgotten. */
+    public static final Refusal UNKNOWN_TO_BUNDLE = new Refusal(
+            Code.UNACCOUNTED,
+            "the bundle is of a restored ledger, which had neither a release nor a later verdict of the shard. Audit the"
+                    + " bundle that was restored too, or verify the shard and make a new one");
+
     /** The rows that were last certified after a release of {@code released}; null if only those were. */
     public @Nullable Digest certifiedSince(Digest released) {
         if (state.verified() != null && released.equals(state.verified().rows())) {
@@ -93,13 +99,14 @@ public record PermitRule(int shard, ShardState state, List<Permit> permits) {
         return last == null || last.basis().source().rows().count() == 0 || isOutdated(last) ? null : last;
     }
 
-    /** Whether a later VERIFIED has taken its place, and the MISMATCH since then has found no row that only the archive has. */
+    /** Whether a later VERIFIED on other rows has taken its place, and the MISMATCH since then has found no row that only the archive has. */
     private boolean isOutdated(Permit permit) {
         Decision last = state.decision();
         return last != null
                 && last.verdict() == Verdict.MISMATCH
                 && !last.endangersArchiveRows()
                 && state.verified() != null
+                && state.verified().rows() == null
                 && !state.verified().manifest().equals(permit.basis().manifest());
     }
 

@@ -2,6 +2,7 @@ package shardproof.control;
 
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static shardproof.control.Site.archive;
 import static shardproof.control.Site.source;
 import static shardproof.control.Site.verdicts;
@@ -27,6 +28,7 @@ import shardproof.api.ShardStatus;
 import shardproof.cli.client.AuditRun;
 import shardproof.cli.client.BundleAudit;
 import shardproof.cli.client.Connection;
+import shardproof.common.BadInputException;
 import shardproof.common.Code;
 import shardproof.common.KnownBug;
 import shardproof.control.WatchedStore.Moment;
@@ -403,7 +405,6 @@ class CertifiedRowsTest extends OnSite {
     }
 
     @Test
-    @KnownBug("a restore takes over no certificate, so the restored state's bundles know none")
     void soDoesTheBundleOfARestoredState() throws Exception {
         releaseOneAndCheckAnother();
         site.delete("source");
@@ -434,6 +435,60 @@ class CertifiedRowsTest extends OnSite {
 
             assertThat(codes(audit())).contains(Code.UNACCOUNTED);
         }
+    }
+
+    @Test
+    void aCompactionOutdatesNoCertificate() throws Exception {
+        releaseOneAndCheckAnother();
+        site.write(archive(2), Row.all(2));
+        requireVerified(site.verify());
+        site.delete("source/shard=2");
+        site.delete(archive(2));
+        site.delete(archive(5));
+        site.write(source(2), Row.range(2, 9, 9));
+        checkState(verdicts(site.verify()).getLast() == MISMATCH);
+
+        assertThat(codes(auditBundle(bundle()))).containsExactly(null, Code.UNACCOUNTED);
+    }
+
+    @Test
+    void anExportWithoutAReleaseReplacesNoCheckedJob() {
+        requireVerified(site.verify());
+        byte[] export = site.call(new Request.Export("notes")).bytes();
+        requirePassed(site.check(2, null));
+
+        assertThatThrownBy(() -> site.call(new Request.Import(export))).isInstanceOf(BadInputException.class);
+        assertThatThrownBy(() -> site.call(new Request.Forget("notes"))).isInstanceOf(BadInputException.class);
+    }
+
+    @Test
+    @KnownBug("a certificate gives way once the shards that got its values are VERIFIED, even without their rows")
+    void aValueThatMovesAfterItsRowsAreLostHidesNothing() throws Exception {
+        moveACheckedValue();
+
+        assertThat(codes(audit())).contains(Code.UNACCOUNTED);
+    }
+
+    @Test
+    @KnownBug("a shard that has received values counts as verified with them only until its next MISMATCH")
+    void aRowThatIsStillToBeArchivedDoesNotUndoAMove() throws Exception {
+        moveACheckedValue();
+        site.write(source(1) + ".late", Row.range(1, 4, 4));
+        site.verify();
+
+        assertThat(verdicts(audit())).containsOnly(VERIFIED);
+    }
+
+    @Test
+    @KnownBug("a bundle cannot use a certificate's digest once the job hashes rows otherwise")
+    void norDoesAnotherOrderOfColumnsFailABundle() throws Exception {
+        requireVerified(site.verify());
+        site.certificate(2);
+        site.write("job.yaml", Site.JOB.replace("title: string, body: string", "body: string, title: string"));
+        site.verify(0);
+        requirePassed(site.release(0, null));
+
+        assertThat(verdicts(auditBundle(bundle()))).containsOnly(VERIFIED);
     }
 
     @Test
@@ -585,6 +640,16 @@ class CertifiedRowsTest extends OnSite {
         site.move("source/shard=2", "aside");
         site.write("map.csv", "value,shard\n0,0\n3,0\n1,1\n4,1\n2,1\n5,1\n");
         site.write("job.yaml", MAPPED.replace("count: 3", "count: 2"));
+    }
+
+    private void moveACheckedValue() throws IOException {
+        site.write("map.csv", "value,shard\n0,0\n3,0\n1,1\n4,1\n2,2\n5,2\n");
+        site.write("job.yaml", MAPPED);
+        releaseOneAndCheckAnother();
+        site.delete(source(5));
+        site.delete(archive(5));
+        site.write("map.csv", "value,shard\n0,0\n3,0\n1,1\n4,1\n2,2\n5,1\n");
+        requireVerified(site.verify());
     }
 
     private void doubtAfterAWave() throws IOException {

@@ -140,6 +140,8 @@ class PermitRuleTest {
         assertThat(List.of(
                         missing,
                         missing.withVerified("root", ROWS),
+                        missing.withVerified("root", null),
+                        missing.withVerified("later", ROWS),
                         extra.withVerified("later", null),
                         Samples.pending().withVerified("later", null),
                         Samples.decided(VERIFIED).withVerified("later", null)))

@@ -113,6 +113,9 @@ public record JobExport(
             } else if (permit != null) {
                 unaccounted.putIfAbsent(shard, PermitRule.UNSEEN_IN_BUNDLE);
             }
+            if (state.isUnaccounted(shard)) {
+                unaccounted.putIfAbsent(shard, PermitRule.UNKNOWN_TO_BUNDLE);
+            }
         }
         int version = certified.isEmpty() && unaccounted.isEmpty() ? versionFor(releases) : VERSION;
         return new JobExport(version, state.context(), map, releases, certified, unaccounted);
