@@ -34,7 +34,7 @@ final class PeerConnections {
         this.peers = peers;
     }
 
-    void renew(RatisServer ratis, List<PeerState> states) {
+    void renew(RatisServer ratis, PeerState own, List<PeerState> states) {
         Set<String> heard = states.stream().map(PeerState::name).collect(Collectors.toSet());
         for (String peer : config.others()) {
             if (!heard.contains(peer)) {
@@ -55,12 +55,12 @@ final class PeerConnections {
             }
         }
         for (String peer : config.others()) {
-            // A node that has not reached its term refuses every vote, on any connection.
+            // Until both nodes have reached their terms, elections must fail on any connection.
             boolean couldVote =
                     states.stream().anyMatch(state -> state.name().equals(peer) && state.hasReachedItsTerm());
             boolean entriesWait = isDue(forEntries, peer, heard.contains(peer) && ratis.hasSilentFollower(peer));
             boolean votesWait =
-                    isDue(forVotes, peer, couldVote && ratis.leader().isEmpty());
+                    isDue(forVotes, peer, couldVote && own.hasReachedItsTerm() && ratis.leader().isEmpty());
             if (entriesWait || votesWait) {
                 ratis.reconnect(peer);
             }

@@ -231,8 +231,8 @@ final class ReplicaSupervisor {
         List<PeerState> states = peers.askAll(current.isOpen() || !seeker.mayAsk(isEarly()) ? null : catchUp(current));
         marks.meet(states);
         current.see(states);
-        connections.renew(ratis, states);
         PeerState own = current.state();
+        connections.renew(ratis, own, states);
         Duration extra = backOff.next(hasLeader(ratis, own), couldElect(own, states), peers.roundTrip());
         ratis.extendTimeouts(extra);
         current.standIfHeldBack(extra);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -199,10 +200,20 @@ class MajorityTest {
         }
     }
 
-    @Test
-    void aWipedWorkStoreGetsItsMarksBack() throws IOException {
+    /** Marks that were on their way at the wipe land without their anchors. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWipedWorkStoreGetsItsMarksBack(boolean marksLand) throws IOException {
         try (var cluster = started(3)) {
-            cluster.wipeWork();
+            if (marksLand) {
+                try (var anchors = Files.newDirectoryStream(cluster.markFolder(), "*.anchor")) {
+                    for (Path anchor : anchors) {
+                        Files.deleteIfExists(anchor);
+                    }
+                }
+            } else {
+                cluster.wipeWork();
+            }
             cluster.awaitMarks();
             cluster.nodes.getFirst().stop();
             restart(cluster.nodes.getLast(), Disk.CURRENT);

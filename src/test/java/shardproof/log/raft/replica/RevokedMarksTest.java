@@ -26,7 +26,7 @@ class RevokedMarksTest {
             Node revoked = revokeTheLeader(cluster);
             cluster.write("release");
             cluster.wipeWork();
-            cluster.await("new marks", () -> cluster.nodes.stream().allMatch(node -> isAnchored(cluster, node)));
+            cluster.awaitMarks();
             cluster.stop();
 
             cluster.besides(revoked).getFirst().wipe();
@@ -85,16 +85,6 @@ class RevokedMarksTest {
 
             assertThat(cluster.marks(absent)).isEmpty();
         }
-    }
-
-    /** A write that was under way at the wipe names an anchor that is gone. */
-    private static boolean isAnchored(TestCluster cluster, Node node) {
-        String[] names =
-                Objects.requireNonNullElse(cluster.markFolder().toFile().list(), new String[0]);
-        return Stream.of(names)
-                .filter(name -> name.startsWith(node.name + "~") && name.endsWith(".anchor"))
-                .map(anchor -> "_" + anchor.substring(node.name.length() + 1).replace(".anchor", ".json"))
-                .anyMatch(ending -> Stream.of(names).anyMatch(name -> name.endsWith(ending)));
     }
 
     private static Node revokeTheLeader(TestCluster cluster) throws IOException {

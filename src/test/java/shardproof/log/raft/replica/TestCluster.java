@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -330,9 +331,17 @@ public final class TestCluster implements AutoCloseable {
 
     /** Waits until every node has a complete mark. */
     void awaitMarks() {
-        await(
-                "the marks",
-                () -> nodes.stream().allMatch(node -> marks(node).stream().anyMatch(mark -> mark.term() != null)));
+        await("the marks", () -> nodes.stream().allMatch(this::isAnchored));
+    }
+
+    /** Only a complete mark names an anchor. One that was written just after a wipe names an anchor that is gone. */
+    private boolean isAnchored(Node node) {
+        String[] names =
+                Objects.requireNonNullElse(markFolder().toFile().list(), new String[0]);
+        return Stream.of(names)
+                .filter(name -> name.startsWith(node.name + "~") && name.endsWith(".anchor"))
+                .map(anchor -> "_" + anchor.substring(node.name.length() + 1).replace(".anchor", ".json"))
+                .anyMatch(ending -> Stream.of(names).anyMatch(name -> name.endsWith(ending)));
     }
 
     List<Mark> marks(Node node) {
