@@ -114,3 +114,5 @@ def main() -> None:
 
 if __name__ == "__main__":
     main()
+    # Every file is closed by now. A thread of Arrow's that still runs while Python shuts down can abort the process.
+    os._exit(0)

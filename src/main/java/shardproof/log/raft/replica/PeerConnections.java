@@ -59,8 +59,10 @@ final class PeerConnections {
             boolean couldVote =
                     states.stream().anyMatch(state -> state.name().equals(peer) && state.hasReachedItsTerm());
             boolean entriesWait = isDue(forEntries, peer, heard.contains(peer) && ratis.hasSilentFollower(peer));
-            boolean votesWait =
-                    isDue(forVotes, peer, couldVote && own.hasReachedItsTerm() && ratis.leader().isEmpty());
+            boolean votesWait = isDue(
+                    forVotes,
+                    peer,
+                    couldVote && own.hasReachedItsTerm() && ratis.leader().isEmpty());
             if (entriesWait || votesWait) {
                 ratis.reconnect(peer);
             }

@@ -336,8 +336,7 @@ public final class TestCluster implements AutoCloseable {
 
     /** Only a complete mark names an anchor. One that was written just after a wipe names an anchor that is gone. */
     private boolean isAnchored(Node node) {
-        String[] names =
-                Objects.requireNonNullElse(markFolder().toFile().list(), new String[0]);
+        String[] names = Objects.requireNonNullElse(markFolder().toFile().list(), new String[0]);
         return Stream.of(names)
                 .filter(name -> name.startsWith(node.name + "~") && name.endsWith(".anchor"))
                 .map(anchor -> "_" + anchor.substring(node.name.length() + 1).replace(".anchor", ".json"))
