@@ -166,3 +166,12 @@ The reader ran the new tests that involve time, threads or the heap on two cores
 `RevokedMarksTest` read a node's advice twice, and a poll that timed out in between could have changed it. It now waits for one reading with all three parts. `SeaweedFsStoreTest` uses up the volumes that SeaweedFS allows for the free disk, and then gets one more every five seconds. Its one write that had no retries, in a set-up, now has them. Neither test was seen to fail.
 
 One risk stays: after a refusal, a leader tries only once to hand over, so `aLeaderThatFailsInPartOfAFolderMakesWayAfterItsRefusal` would fail if Ratis dropped that attempt. That was not seen.
+
+The same reader then checked the last changes.
+
+| Change | Was the old test wrong? | Verdict |
+|---|---|---|
+| `TestCluster.awaitMarks`, after `MajorityTest.aWipedWorkStoreGetsItsMarksBack` had failed | Yes. It took a mark whose anchor was gone for a complete one. The model's planted bug `NO_ANCHOR` shows that the product must not. | It is stricter. Only a complete mark names an anchor, so the new wait demands all that the old one did, within the same limit. The test keeps its assertion, and a second case forces the state. |
+| `RevokedMarksTest` | No. | It is as strict, since its own wait moved into `TestCluster` unchanged. |
+| `CertifiedRowsTest`, `PermitRuleTest` and `PermitCoverageTest` | Yes, where they passed a certified shard that had left a map. | They are stricter on safety. The sound case that is now refused is a known bug, and another known bug is now an ordinary test. |
+| The example's `pipeline.py` | No. It aborted once as it ended. | It hides no failure. It exits early only after its step has returned, and it prints nothing that could be lost. |
