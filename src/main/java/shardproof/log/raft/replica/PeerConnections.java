@@ -1,6 +1,9 @@
 package shardproof.log.raft.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ticker;
+import com.google.common.collect.Maps;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,14 +27,14 @@ final class PeerConnections {
     private final Map<String, Long> dropsWhenHeard = new HashMap<>();
     private final Set<String> away = new HashSet<>();
     private final Set<String> hungUpOn = new HashSet<>();
-    private final Map<String, RedialTimer> forEntries = new HashMap<>();
-
-    /** Kept apart, so that the long waits of a slow follower delay no election. */
-    private final Map<String, RedialTimer> forVotes = new HashMap<>();
+    private final Map<String, RedialTimer> forEntries;
+    private final Map<String, RedialTimer> forVotes;
 
     PeerConnections(ReplicaConfig config, Peers peers) {
         this.config = config;
         this.peers = peers;
+        forEntries = Maps.toMap(config.others(), _ -> RedialTimer.forEntries(Ticker.systemTicker()));
+        forVotes = Maps.toMap(config.others(), _ -> RedialTimer.forVotes(Ticker.systemTicker()));
     }
 
     void renew(RatisServer ratis, PeerState own, List<PeerState> states) {
@@ -70,7 +73,7 @@ final class PeerConnections {
     }
 
     private boolean isDue(Map<String, RedialTimer> timers, String peer, boolean unanswered) {
-        return timers.computeIfAbsent(peer, _ -> new RedialTimer(Ticker.systemTicker()))
+        return requireNonNull(timers.get(peer))
                 .isDue(unanswered, peers.roundTrip().multipliedBy(ROUND_TRIPS));
     }
 }

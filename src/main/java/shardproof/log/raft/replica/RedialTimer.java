@@ -13,13 +13,24 @@ final class RedialTimer {
     private static final int GROWTH = 4;
 
     /** After this long without trouble, the waits begin anew. */
-    private static final Duration MEMORY = Duration.ofMinutes(10);
+    private final Duration memory;
 
     private final Stopwatch troubled;
     private final Stopwatch calm;
     private Duration limit = FIRST;
 
-    RedialTimer(Ticker ticker) {
+    /** A follower that is slow stays so between two large batches. */
+    static RedialTimer forEntries(Ticker ticker) {
+        return new RedialTimer(ticker, Duration.ofMinutes(10));
+    }
+
+    /** Once an election has ended, its waits must not delay the next one. */
+    static RedialTimer forVotes(Ticker ticker) {
+        return new RedialTimer(ticker, Duration.ofSeconds(5));
+    }
+
+    private RedialTimer(Ticker ticker, Duration memory) {
+        this.memory = memory;
         troubled = Stopwatch.createUnstarted(ticker);
         calm = Stopwatch.createStarted(ticker);
     }
@@ -27,7 +38,7 @@ final class RedialTimer {
     boolean isDue(boolean unanswered, Duration extra) {
         if (!unanswered) {
             troubled.reset();
-            limit = calm.elapsed().compareTo(MEMORY) > 0 ? FIRST : limit;
+            limit = calm.elapsed().compareTo(memory) > 0 ? FIRST : limit;
             return false;
         }
         calm.reset().start();

@@ -8,12 +8,13 @@ import org.junit.jupiter.api.Test;
 
 class RedialTimerTest {
     private Duration now = Duration.ZERO;
-    private final RedialTimer timer = new RedialTimer(new Ticker() {
+    private final Ticker ticker = new Ticker() {
         @Override
         public long read() {
             return now.toNanos();
         }
-    });
+    };
+    private RedialTimer timer = RedialTimer.forEntries(ticker);
 
     /** A slow follower answers once on each new connection, before the next large batch fills it. */
     @Test
@@ -30,6 +31,16 @@ class RedialTimerTest {
         answerAfter(Duration.ofMinutes(11));
 
         assertThat(secondsUntilDue(Duration.ofSeconds(10))).isEqualTo(16);
+    }
+
+    @Test
+    void thoseForVotesGrowOnlyWithinOneElection() {
+        timer = RedialTimer.forVotes(ticker);
+        assertThat(secondsUntilDue(Duration.ZERO)).isEqualTo(6);
+        assertThat(secondsUntilDue(Duration.ZERO)).isEqualTo(21);
+        answerAfter(Duration.ofSeconds(6));
+
+        assertThat(secondsUntilDue(Duration.ZERO)).isEqualTo(6);
     }
 
     @Test
