@@ -611,6 +611,99 @@ class CertifiedRowsTest extends OnSite {
         assertThat(verdicts(audit())).containsOnly(VERIFIED);
     }
 
+    @Test
+    @KnownBug("a restore drops what a bundle says of a certified shard that has left the job")
+    void aRestoredStateKnowsACheckedShardThatHasLeftTheMap() throws Exception {
+        checkAndFoldTheLastShard();
+        site.delete(archive(2));
+        site.delete(archive(5));
+        requireVerified(site.verifyAndRelease());
+        checkState(codes(audit()).contains(Code.UNACCOUNTED));
+        try (var _ = restoreElsewhere()) {
+            assertThat(codes(audit())).contains(Code.UNACCOUNTED);
+        }
+    }
+
+    @Test
+    @KnownBug("a restored ledger asks for a forgotten release only of the shards that its job still has")
+    void andAShardThatLeavesTheMapAfterTheRestore() throws Exception {
+        site.write("map.csv", "value,shard\n0,0\n3,0\n1,1\n4,1\n2,2\n5,2\n");
+        requireVerified(site.verifyAs(MAPPED));
+        requirePassed(site.release(0, null));
+        requirePassed(site.release(1, null));
+        byte[] older = site.call(new Request.Export("notes")).bytes();
+        requirePassed(site.release(2, null));
+        try (var next = LocalService.open(site.path("next"), site.store, 2)) {
+            site.use(next);
+            site.call(new Request.Import(older));
+            for (String gone : List.of("source/shard=2", archive(2), archive(5))) {
+                site.delete(gone);
+            }
+            checkState(codes(audit()).contains(Code.UNACCOUNTED));
+            site.write("map.csv", "value,shard\n0,0\n3,0\n1,1\n4,1\n");
+            requireVerified(site.verifyAs(MAPPED.replace("count: 3", "count: 2")));
+
+            assertThat(codes(audit())).contains(Code.UNACCOUNTED);
+        }
+    }
+
+    @Test
+    @KnownBug("a restore takes over no certificate, so a later bundle passes over a checked shard that verified since")
+    void andItsBundleKnowsACheckedShardThatWasVerifiedAgain() throws Exception {
+        releaseOneAndCheckAnother();
+        try (var _ = restoreElsewhere()) {
+            requireVerified(site.verify());
+            site.delete("source/shard=2");
+            site.verify();
+            checkState(codes(audit()).contains(Code.UNACCOUNTED));
+            Path bundle = bundle();
+            site.delete(archive(2));
+
+            assertThat(codes(auditBundle(bundle))).contains(Code.UNACCOUNTED);
+        }
+    }
+
+    @Test
+    @KnownBug("in a restored or copied ledger, any edit of the map may have moved a half-deleted source's rows")
+    void norDoesAGrownMapHideAPartialDeletionAfterARecovery() throws Exception {
+        String map = "value,shard\n0,0\n3,0\n1,1\n4,1\n2,2\n5,2\n";
+        site.write("map.csv", map);
+        site.write("job.yaml", MAPPED);
+        releaseOneAndCheckAnother();
+        site.delete(source(2));
+        site.delete(archive(2));
+        site.write("map.csv", map + "8,2\n");
+        site.append(new Command.Recover("a copy", STAMP));
+
+        assertThat(Site.code(site.verify(), 2)).isEqualTo(Code.UNACCOUNTED);
+    }
+
+    @Test
+    @KnownBug("once a shard was VERIFIED on other rows, a bundle takes each compaction for a verdict on new ones")
+    void norDoesACompactionOutdateTheCertificateOfAShardThatHadGrown() throws Exception {
+        requireVerified(site.verify());
+        addLaterRows();
+        releaseOneAndCheckAnother();
+        site.write(archive(2), Row.all(2));
+        requireVerified(site.verify());
+        for (String gone : List.of("source/shard=2", archive(2), archive(2) + ".late", archive(5))) {
+            site.delete(gone);
+        }
+        site.write(source(2), Row.range(2, 9, 9));
+        checkState(verdicts(site.verify()).getLast() == MISMATCH);
+
+        assertThat(codes(auditBundle(bundle()))).containsExactly(null, Code.UNACCOUNTED);
+    }
+
+    /** Moves the site to a new state, which has restored its bundle. */
+    private LocalService restoreElsewhere() throws IOException {
+        byte[] export = site.call(new Request.Export("notes")).bytes();
+        var next = LocalService.open(site.path("next"), site.store, 2);
+        site.use(next);
+        site.call(new Request.Import(export));
+        return next;
+    }
+
     /** Another state checks {@code rows} and restores the site's bundle, and the archive then has the released rows. */
     private @Nullable Code lossAfterARestore(String state, List<Row> rows) throws Exception {
         requireVerified(site.verifyAndRelease());
