@@ -46,6 +46,17 @@ class RepeatedRequestsTest extends OnSite {
     }
 
     @Test
+    void anImportWithoutAReleaseIsNotRefusedForTheJobThatItMade() {
+        site.verify();
+        var restore =
+                named(new Request.Import(site.call(new Request.Export("notes")).bytes()));
+        site.call(new Request.Forget("notes"));
+        Reply.Imported first = site.call(restore);
+
+        assertThat(site.call(restore)).isEqualTo(first);
+    }
+
+    @Test
     void aForgetSucceedsAgainButNotForAJobThatNeverWas() {
         site.verify();
         site.call(new Request.Forget("notes"));
