@@ -13,6 +13,8 @@
 | If a node is over 3 s late, the others are admitted by marks, which takes four more elections | 5 to 8 |
 | The winner replays its log, which it cannot do earlier, since no commit index is stored | 3 to 11 |
 
+A later check, at a load of 68 to 220, saw eight such silences of 21 to 45 s.
+
 **On two cores** the same shows with three nodes, beside the workers and the load. `FaultRunTest` failed once there, while another run of CI used the machine's other cores: a node that
 was restarted beside a dead one took 8 s to load, 8 s to open and 12 s to lead, which made 29 s. Nine more such restarts each, on two cores, gave no violation before or after
 [the change to connections](forgotten-log-connections.md). The longest silences of those six runs were 20 to 23 s and 18 to 22 s, of which some seconds without a majority are excused. So that test has little margin on two cores. Its limit was left alone.

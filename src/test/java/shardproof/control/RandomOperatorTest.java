@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import shardproof.common.KnownBug;
 
 /** {@code -Doperator.seeds=N} and {@code -Doperator.first=N} choose other seeds. Each runs with its complement. */
 @Tag("slow")
@@ -95,6 +96,15 @@ class RandomOperatorTest {
         assertThat(failure(RandomOperatorStep.parse(steps), new HashMap<>()))
                 .as(name)
                 .isNull();
+    }
+
+    @Test
+    @KnownBug("a job with swapped sides lists a released key as extra, to be kept, once both sides have been rewritten")
+    void aRewrittenSourceOfAReleaseIsNotExtra() {
+        String steps = "VERIFY 3 37, RELEASE 1 29, DELETE_FROM_DATABASE 1 102, COLUMN_NAMES 0 28, SWAP_SIDES 1 115,"
+                + " COMPACT 4 74, SECOND_JOB 3 118, DAMAGE 3 35, EXPORT 2 40, RELEASE 5 117";
+
+        assertThat(failure(RandomOperatorStep.parse(steps), new HashMap<>())).isNull();
     }
 
     @Test
