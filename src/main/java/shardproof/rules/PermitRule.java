@@ -27,7 +27,7 @@ public record PermitRule(int shard, ShardState state, List<Permit> permits) {
     /** For a shard whose release or certificate the ledger that made a bundle may have forgotten. */
     public static final Refusal UNKNOWN_TO_BUNDLE = new Refusal(
             Code.UNACCOUNTED,
-            "the bundle is of a restored ledger, which had neither a release nor a later verdict of the shard. Audit the"
+            "the bundle is of a restored ledger, which had neither a release nor a later VERIFIED of the shard that stands. Audit the"
                     + " bundle that was restored too, or verify the shard and make a new one");
 
     /** The rows that were last certified after a release of {@code released}; null if only those were. */
@@ -81,7 +81,7 @@ public record PermitRule(int shard, ShardState state, List<Permit> permits) {
      * takes the place of the certificates before it.
      *
      * @param verified the terms of the shard's last verdict if that was VERIFIED and they are known, and else null
-     * @param unrecorded whether an earlier version may have passed a check of it
+     * @param unrecorded whether an earlier version, or a ledger before a restore, may have passed a check of it
      */
     public @Nullable Permit unreleased(@Nullable Terms verified, boolean unrecorded) {
         Permit last = Streams.findLast(own()).orElse(null);
@@ -99,12 +99,17 @@ public record PermitRule(int shard, ShardState state, List<Permit> permits) {
         return last == null || last.basis().source().rows().count() == 0 || isOutdated(last) ? null : last;
     }
 
-    /** Whether a later VERIFIED on other rows has taken its place, and the MISMATCH since then has found no row that only the archive has. */
+    /**
+     * Whether a later VERIFIED on other rows has taken its place, and the MISMATCH since then has found no row that only the
+     * archive has. The other rows may have come before it instead, so the archive must not have fewer than it.
+     */
     private boolean isOutdated(Permit permit) {
         Decision last = state.decision();
         return last != null
                 && last.verdict() == Verdict.MISMATCH
                 && !last.endangersArchiveRows()
+                && Objects.requireNonNull(last.basis()).archiveRows()
+                        >= permit.basis().source().rows().count()
                 && state.verified() != null
                 && state.verified().rows() == null
                 && !state.verified().manifest().equals(permit.basis().manifest());

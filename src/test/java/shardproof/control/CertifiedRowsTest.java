@@ -647,15 +647,18 @@ class CertifiedRowsTest extends OnSite {
         }
     }
 
-    @Test
-    @KnownBug("a restore takes over no certificate, so a later bundle passes over a checked shard that verified since")
-    void andItsBundleKnowsACheckedShardThatWasVerifiedAgain() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void andItsBundleKnowsACheckedShardThatWasVerifiedAgain(boolean listed) throws Exception {
         releaseOneAndCheckAnother();
         try (var _ = restoreElsewhere()) {
             requireVerified(site.verify());
+            assertThat(verdicts(auditBundle(bundle()))).containsExactly(VERIFIED);
+            site.delete("bundle.zip");
             site.delete("source/shard=2");
-            site.verify();
-            checkState(codes(audit()).contains(Code.UNACCOUNTED));
+            if (listed) {
+                site.verify();
+            }
             Path bundle = bundle();
             site.delete(archive(2));
 
@@ -664,7 +667,6 @@ class CertifiedRowsTest extends OnSite {
     }
 
     @Test
-    @KnownBug("in a restored or copied ledger, any edit of the map may have moved a half-deleted source's rows")
     void norDoesAGrownMapHideAPartialDeletionAfterARecovery() throws Exception {
         String map = "value,shard\n0,0\n3,0\n1,1\n4,1\n2,2\n5,2\n";
         site.write("map.csv", map);
@@ -676,11 +678,42 @@ class CertifiedRowsTest extends OnSite {
         site.append(new Command.Recover("a copy", STAMP));
 
         assertThat(Site.code(site.verify(), 2)).isEqualTo(Code.UNACCOUNTED);
+
+        site.write(source(5), Row.all(5));
+        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
     }
 
     @Test
-    @KnownBug("once a shard was VERIFIED on other rows, a bundle takes each compaction for a verdict on new ones")
     void norDoesACompactionOutdateTheCertificateOfAShardThatHadGrown() throws Exception {
+        loseAGrownShardAfterACompaction();
+        checkState(verdicts(site.verify()).getLast() == MISMATCH);
+
+        assertThat(codes(auditBundle(bundle()))).containsExactly(null, Code.UNACCOUNTED);
+    }
+
+    @Test
+    @KnownBug("once a shard was VERIFIED on other rows, only a count tells a compaction from a verdict on new ones")
+    void evenIfAsManyNewRowsHaveComeToBothSides() throws Exception {
+        loseAGrownShardAfterACompaction();
+        site.writeBoth(5, Row.range(5, 11, 30));
+        checkState(verdicts(site.verify()).getLast() == MISMATCH);
+
+        assertThat(codes(auditBundle(bundle()))).containsExactly(null, Code.UNACCOUNTED);
+    }
+
+    @Test
+    @KnownBug("an archive with fewer rows than an unused certificate looks as if it had lost them")
+    void aShardThatWasCorrectedToFewerRowsFailsNoBundleWhileItIsMismatch() throws Exception {
+        releaseOneAndCheckAnother();
+        site.writeBoth(2, Row.range(2, 1, 2));
+        requireVerified(site.verify());
+        site.write(source(2) + ".late", Row.range(2, 9, 9));
+        checkState(verdicts(site.verify()).getLast() == MISMATCH);
+
+        assertThat(verdicts(auditBundle(bundle()))).containsExactly(VERIFIED);
+    }
+
+    private void loseAGrownShardAfterACompaction() throws IOException {
         requireVerified(site.verify());
         addLaterRows();
         releaseOneAndCheckAnother();
@@ -690,9 +723,6 @@ class CertifiedRowsTest extends OnSite {
             site.delete(gone);
         }
         site.write(source(2), Row.range(2, 9, 9));
-        checkState(verdicts(site.verify()).getLast() == MISMATCH);
-
-        assertThat(codes(auditBundle(bundle()))).containsExactly(null, Code.UNACCOUNTED);
     }
 
     /** Moves the site to a new state, which has restored its bundle. */

@@ -149,6 +149,16 @@ class PermitRuleTest {
     }
 
     @Test
+    void unlessTheArchiveHasFewerRowsThanWereCertified() {
+        Decision.Basis fewer = Samples.basis(new Digest(ROWS.count() - 1, 1, 1));
+        ShardState shrunk =
+                Samples.pending().withDecision(Samples.decision(MISMATCH, fewer, "statement", Decision.READER));
+
+        assertThat(rule(0, shrunk.withVerified("later", null)).unreleased(null, false))
+                .isEqualTo(PERMITS.getFirst());
+    }
+
+    @Test
     void itsDigestServesOnlyAJobThatHashesItsRowsAlike() {
         Permit permit = PERMITS.getFirst();
         Terms terms = Samples.terms(JOB);

@@ -25,6 +25,7 @@ import shardproof.common.Sha256;
 import shardproof.job.Job;
 import shardproof.ledger.JobState;
 import shardproof.reconcile.Digest;
+import shardproof.rules.AuditRule;
 import shardproof.rules.Permit;
 import shardproof.rules.PermitRule;
 import shardproof.rules.Release;
@@ -101,9 +102,12 @@ public record JobExport(
         Terms today = state.terms();
         Set<Integer> permitted = Set.copyOf(state.certifiedShards());
         for (int shard : state.job().shards()) {
-            boolean unrecorded = state.checked()
-                    && PermitRule.isOfEarlierVersion(
-                            state.shard(shard), state.trails().of(shard));
+            boolean mayBeForgotten =
+                    state.restored() && state.shard(shard).release() == null && !state.isUnaccounted(shard);
+            boolean unrecorded = mayBeForgotten
+                    || (state.checked()
+                            && PermitRule.isOfEarlierVersion(
+                                    state.shard(shard), state.trails().of(shard)));
             Permit permit = unrecorded || permitted.contains(shard)
                     ? state.permitRule(shard)
                             .unreleased(isVerifiedUnder(today, state.shard(shard)) ? today : null, unrecorded)
@@ -113,7 +117,8 @@ public record JobExport(
             } else if (permit != null) {
                 unaccounted.putIfAbsent(shard, PermitRule.UNSEEN_IN_BUNDLE);
             }
-            if (state.isUnaccounted(shard)) {
+            if (state.isUnaccounted(shard)
+                    || (permit == null && AuditRule.mayHideRelease(mayBeForgotten, state.shard(shard)))) {
                 unaccounted.putIfAbsent(shard, PermitRule.UNKNOWN_TO_BUNDLE);
             }
         }

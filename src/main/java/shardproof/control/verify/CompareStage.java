@@ -257,7 +257,8 @@ final class CompareStage {
     private CompletableFuture<List<Refusal>> faults(int shard, ScanStage.Scans source, Comparison compared) {
         Refusal fault = sourceFault(shard, source);
         JobState job = listing.state();
-        Decision.Source certified = job.permitRule(shard).exceeding(job.terms(), job.mayHaveMovedRows(), compared);
+        // A restore alone is no sign that rows have moved, and so excuses no missing file.
+        Decision.Source certified = job.permitRule(shard).exceeding(job.terms(), job.lostVerdicts() != null, compared);
         if (fault != null || certified == null) {
             return CompletableFuture.completedFuture(Stream.ofNullable(fault).toList());
         }
