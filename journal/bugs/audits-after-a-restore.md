@@ -12,10 +12,10 @@
 | A checked shard verifies in a restored state, which then makes a bundle. | A restore takes over no certificate. | `andItsBundleKnowsACheckedShardThatWasVerifiedAgain` |
 | A shard grows, is checked and compacted, loses its rows, and is MISMATCH. | The ledger keeps no digest of a VERIFIED once an earlier one had other rows, so the compaction seems to outdate the certificate. | `norDoesACompactionOutdateTheCertificateOfAShardThatHadGrown` |
 
-**Fix.** A restore alone no longer excuses a half-deleted source, and only a recorded move of rows does. A restored ledger's bundle treats each unreleased shard that has verified since as certified,
+**Fix.** The cure of the third case went with [the rule that it extended](half-deleted-check-hides-loss.md), so that case is open. A restored ledger's bundle treats each unreleased shard that has verified since as certified,
 and names it if its last verdict is another. A MISMATCH outdates no certificate that has more rows than the archive.
 
-**Cost.** A restored state's bundle exits with 3 once such a shard has rightly gained rows. If a bundle's map has moved values out of a shard that this state had certified, that source must be exported again.
+**Cost.** A restored state's bundle exits with 3 once such a shard has rightly gained rows.
 A shard that was corrected to fewer rows fails a bundle while it is MISMATCH (`aShardThatWasCorrectedToFewerRowsFailsNoBundleWhileItIsMismatch`, expected to fail).
 
 **Open.** The first two tests are expected to fail, and no cure was tried in code. The first needs a place in the ledger for the bundle's refusals, and so a new format. For the second, asking every shard that the job

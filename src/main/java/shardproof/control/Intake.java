@@ -90,7 +90,7 @@ record Intake(
         return offLoop(() -> verified(secret)).thenCompose(export -> {
             Job job = export.job();
             JobState before = ledger.find(job.name());
-            if (before != null && export.releases().isEmpty() && ledger.answerTo(name) == null) {
+            if (before != null && before.checked() && export.releases().isEmpty() && ledger.answerTo(name) == null) {
                 throw new BadInputException("the export has no release, so it may not replace the job " + job.name());
             }
             var context = new JobContext(

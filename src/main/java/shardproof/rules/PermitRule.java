@@ -7,7 +7,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
-import shardproof.reconcile.Comparison;
 import shardproof.reconcile.Digest;
 import shardproof.reconcile.Verdict;
 
@@ -166,29 +165,6 @@ public record PermitRule(int shard, ShardState state, List<Permit> permits) {
                                 + " certified for deletion: it has " + archived.count() + ", and they were "
                                 + certified.count() + ". Keep every row, and put back any file that was removed or"
                                 + " has changed");
-    }
-
-    /** The source that was last certified, if it had more rows than two equal sides have now; else null. */
-    public Decision.@Nullable Source exceeding(Terms today, boolean mayHaveMovedRows, Comparison sides) {
-        return Streams.findLast(own())
-                .filter(_ -> sides.source().equals(sides.archive()))
-                .filter(last -> last.isComparableUnder(
-                        mayHaveMovedRows
-                                ? today
-                                : today.withPlacing(last.terms().placing())))
-                .map(last -> last.basis().source())
-                .filter(source -> source.rows().count() > sides.archive().count())
-                .orElse(null);
-    }
-
-    /** The refusal of a source that has only some files of the {@link #exceeding} one, and no other. */
-    public static Refusal afterPartialDeletion(Digest certified, Digest archived) {
-        return new Refusal(
-                Code.UNACCOUNTED,
-                "files of its source are gone since it was certified for deletion, and the archive lacks their rows too: it"
-                        + " has " + archived.count() + " of the " + certified.count()
-                        + " certified. Keep every row, and put"
-                        + " back any file that was removed. If those rows were erased on purpose, export the shard again");
     }
 
     /**

@@ -14,6 +14,7 @@ import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -147,6 +148,7 @@ class CertifiedRowsTest extends OnSite {
     }
 
     @Test
+    @KnownBug("the rest of a checked source passes against an archive that has lost the same rows")
     void aGrownMapHidesNoPartialDeletion() throws Exception {
         String map = "value,shard\n0,0\n3,0\n1,1\n4,1\n2,2\n5,2\n";
         site.write("map.csv", map);
@@ -317,9 +319,18 @@ class CertifiedRowsTest extends OnSite {
         assertThat(verdicts(audit())).containsOnly(VERIFIED);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void whatIsLeftOfACheckedSourceIsNoNewExport(boolean checked) throws Exception {
+    @Test
+    @KnownBug("the rest of a checked source passes against an archive that has lost the same rows")
+    void whatIsLeftOfACheckedSourceIsNoNewExport() throws Exception {
+        removeAFileFromBothSides(true);
+    }
+
+    @Test
+    void whatIsLeftOfAnUncheckedOneIs() throws Exception {
+        removeAFileFromBothSides(false);
+    }
+
+    private void removeAFileFromBothSides(boolean checked) throws Exception {
         requireVerified(site.verify());
         requirePassed(site.release(0, null));
         requirePassed(site.check(checked ? 2 : 1, null));
@@ -533,7 +544,7 @@ class CertifiedRowsTest extends OnSite {
 
         JobStatus result = audit();
 
-        assertThat(cancelled).isDone();
+        assertThat(cancelled).succeedsWithin(Duration.ofMinutes(1));
         assertThat(codes(result)).containsOnly(Code.TRY_AGAIN);
     }
 
@@ -667,6 +678,7 @@ class CertifiedRowsTest extends OnSite {
     }
 
     @Test
+    @KnownBug("the rest of a checked source passes against an archive that has lost the same rows")
     void norDoesAGrownMapHideAPartialDeletionAfterARecovery() throws Exception {
         String map = "value,shard\n0,0\n3,0\n1,1\n4,1\n2,2\n5,2\n";
         site.write("map.csv", map);

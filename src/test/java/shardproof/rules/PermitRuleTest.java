@@ -12,7 +12,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
-import shardproof.reconcile.Comparison;
 import shardproof.reconcile.Digest;
 import shardproof.reconcile.Offender;
 
@@ -209,27 +208,6 @@ class PermitRuleTest {
                         Samples.release(JOB, fewer, "receipt"),
                         new Release(ranged.basis(), "statement", "receipt", null, null)))
                 .allMatch(release -> ROWS.equals(marked(release, ROWS).certifiedSince(fewer)));
-    }
-
-    @Test
-    void equalSidesWithFewerRowsThanWereCertifiedMayBeARemainder() {
-        PermitRule rule = rule(0, Samples.pending());
-        Terms terms = Samples.terms(JOB);
-        Digest fewer = new Digest(5, 0, 0);
-
-        assertThat(rule.exceeding(terms, true, sides(fewer, fewer)))
-                .isEqualTo(Samples.basis(ROWS).source());
-        assertThat(rule.exceeding(terms, true, sides(ROWS, ROWS))).isNull();
-        assertThat(rule.exceeding(terms, true, sides(ROWS, fewer))).isNull();
-        assertThat(rule.exceeding(terms.withPlacing(null), true, sides(fewer, fewer)))
-                .isNull();
-        assertThat(rule.exceeding(terms.withPlacing(null), false, sides(fewer, fewer)))
-                .isNotNull();
-        assertThat(PermitRule.afterPartialDeletion(ROWS, fewer).reason()).contains("5 of the 6");
-    }
-
-    private static Comparison sides(Digest source, Digest archive) {
-        return Comparison.summary(source, archive, 0, 0, 0);
     }
 
     private static PermitRule marked(Release release, Digest rows) {

@@ -22,7 +22,6 @@ import shardproof.control.session.TaskFailures;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.job.Layout;
-import shardproof.ledger.JobState;
 import shardproof.manifest.Node;
 import shardproof.manifest.Page;
 import shardproof.reconcile.Comparison;
@@ -37,7 +36,6 @@ import shardproof.rules.ShardState;
 import shardproof.scan.RowScanner;
 import shardproof.store.Store;
 import shardproof.task.Result;
-import shardproof.task.Task;
 
 /** Gathers each shard's facts for the {@link Judge}, up to the drill-down. */
 final class CompareStage {
@@ -171,17 +169,14 @@ final class CompareStage {
         CompletableFuture<Judge.Facts> facts = sides.compare(shard, source, archived)
                 .thenCompose(comparison -> node.thenCompose(
                                 own -> guard(shard, source, own.sha256(), comparison, released))
-                        .thenCombine(
-                                released == null
-                                        ? faults(shard, source.scans(), comparison)
-                                        : CompletableFuture.completedFuture(List.<Refusal>of()),
-                                (guard, faults) -> new Judge.Facts(
-                                        faults,
-                                        objections(shard, archived, standIn),
-                                        coverage(shard, source, archived, released),
-                                        comparison,
-                                        released == null ? null : released.rows(),
-                                        guard)));
+                        .thenApply(guard -> new Judge.Facts(
+                                Stream.ofNullable(released == null ? sourceFault(shard, source.scans()) : null)
+                                        .toList(),
+                                objections(shard, archived, standIn),
+                                coverage(shard, source, archived, released),
+                                comparison,
+                                released == null ? null : released.rows(),
+                                guard)));
         return facts.thenCombine(manifest, (found, root) -> {
             Decision.Source kept = released != null
                     ? released
@@ -251,23 +246,6 @@ final class CompareStage {
                 source.fingerprints(),
                 archived.rows(),
                 archived.merged().stream().mapToLong(sum -> sum.result().rows()).sum());
-    }
-
-    /** Why a source that was read allows no verdict. What is left of a certified one is no new export. */
-    private CompletableFuture<List<Refusal>> faults(int shard, ScanStage.Scans source, Comparison compared) {
-        Refusal fault = sourceFault(shard, source);
-        JobState job = listing.state();
-        // A restore alone is no sign that rows have moved, and so excuses no missing file.
-        Decision.Source certified = job.permitRule(shard).exceeding(job.terms(), job.lostVerdicts() != null, compared);
-        if (fault != null || certified == null) {
-            return CompletableFuture.completedFuture(Stream.ofNullable(fault).toList());
-        }
-        Task.Diff diff = new Task.Diff(null, certified.pages(), source.written(), shard, Task.Diff.Scope.ARRIVALS);
-        return TaskFailures.ignore(
-                        session.run(diff).thenApply(found -> found.arrivals().isEmpty()), false)
-                .thenApply(remainder -> remainder
-                        ? List.of(PermitRule.afterPartialDeletion(certified.rows(), compared.archive()))
-                        : List.of());
     }
 
     private @Nullable Refusal sourceFault(int shard, ScanStage.Scans scans) {
