@@ -148,7 +148,8 @@ class OperatorRequestsTest extends OnSite {
                 copy -> release(copy).remove("basis"),
                 copy -> copy.withObjectProperty("context").put("hashKey", "AAAA"),
                 copy -> copy.remove("context"),
-                copy -> copy.put("version", 6));
+                copy -> copy.withObjectProperty("context").put("id", "../../../source"),
+                copy -> copy.put("version", copy.get("version").asInt() + 1));
         for (Consumer<ObjectNode> edit : edits) {
             ObjectNode copy = export.deepCopy();
             edit.accept(copy);
@@ -162,10 +163,13 @@ class OperatorRequestsTest extends OnSite {
     @Test
     void anImportKeepsItsSignaturesAndNotItsId() throws IOException {
         ObjectNode export = exportAndLoseTheState();
-        export.withObjectProperty("context").put("id", "../../../source");
         ((ObjectNode) export.at("/releases/1/0")).remove("origin");
         site.call(new Request.Import(Json.bytes(export)));
 
+        assertThat(Json.MAPPER
+                        .readTree(site.call(new Request.Export("notes")).bytes())
+                        .requiredAt("/context/id"))
+                .isNotEqualTo(export.requiredAt("/context/id"));
         Reply.Signed kept = site.call(new Request.Documents("notes", 0));
         assertThat(kept.receipt())
                 .isEqualTo(export.at("/releases/0/0/origin/receipt").asString());

@@ -230,6 +230,28 @@ class ProofsTest extends OnSite {
                 .isInstanceOf(BadEvidenceException.class);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"kept", "edited too", "removed"})
+    void anExportWhoseJobPointsAtACopyIsRefused(String signedJob) throws BadEvidenceException {
+        site.verifyAndRelease();
+        String key = site.call(new Request.Overview()).publicKey();
+        var export = (ObjectNode)
+                Json.MAPPER.readTree(site.call(new Request.Export("notes")).bytes());
+        JobExport.parse(Json.bytes(export)).verify(key);
+
+        export.withObject("/context/job").put("archivePath", "/copy/workspace={workspace}/");
+        switch (signedJob) {
+            case "edited too" ->
+                export.withObject("/custody").put("job", export.get("context").toString());
+            case "removed" -> export.put("version", 5).withObject("/custody").remove("job");
+            default -> {}
+        }
+
+        assertThatThrownBy(() -> JobExport.parse(Json.bytes(export)).verify(key))
+                .isInstanceOf(BadEvidenceException.class)
+                .hasMessageContaining("not genuine");
+    }
+
     @Test
     void aNewSnapshotOfASourceThatWasReleasedTwiceIsVerifiedAgain() throws IOException {
         site.verifyAndRelease();

@@ -53,10 +53,12 @@ public record JobExport(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Permit> certified,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Refusal> unaccounted) {
     /**
-     * Format 1 has only each shard's last release, and no envelopes. Format 3 added {@link Release#certifiedSince}. A
+     * Format 1 has only each shard's last release, and no envelopes. Format 3 added {@link Release#certifiedSince}. Format 6 signs the job too. A
      * later version that adds anything by which an audit could fail must write a higher number.
      */
-    private static final int VERSION = 5;
+    private static final int VERSION = 6;
+
+    private static final int FIRST_WITH_CUSTODY = 5;
 
     private record Header(int version) {}
 
@@ -181,7 +183,9 @@ public record JobExport(
                 }
             }
         }
-        require((custody != null) == (version >= VERSION), "its format and its obligations do not go together");
+        require(
+                (custody != null) == (version >= FIRST_WITH_CUSTODY),
+                "its format and its obligations do not go together");
         require(
                 custody != null || trustedKeys == null || isOfAnEarlierVersion(),
                 "its signed obligations have been removed");

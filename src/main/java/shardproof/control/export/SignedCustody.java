@@ -11,17 +11,20 @@ import shardproof.task.JobContext;
 import tools.jackson.core.JacksonException;
 
 /**
- * A job's obligations, heirs and acts under one signature. They are kept as text, so that the signature holds however a
+ * A job with its obligations, heirs and acts, under one signature. They are kept as text, so that the signature holds however a
  * later version would write them.
  *
+ * @param job the {@link JobContext}, which says where an audit reads and how; null in format 5
  * @param envelope signs a {@link CustodyRecord}
  * @param publicKey the signer's, as PEM
  */
-public record SignedCustody(String json, String envelope, String publicKey) {
+public record SignedCustody(String json, @Nullable String job, String envelope, String publicKey) {
     static SignedCustody of(Custody custody, JobContext context, String deployment, String at, SigningKey key) {
         String json = Json.MAPPER.writeValueAsString(custody);
-        var record = new CustodyRecord(commitment(context, json), context.job().name(), deployment, at);
-        return new SignedCustody(json, key.sign(record.statement()), key.publicKeyPem());
+        String job = Json.MAPPER.writeValueAsString(context);
+        var record =
+                new CustodyRecord(commitment(context, json, job), context.job().name(), deployment, at);
+        return new SignedCustody(json, job, key.sign(record.statement()), key.publicKeyPem());
     }
 
     /** {@code trustedKeys} are PEM, or null to take its own word for its signer. */
@@ -32,11 +35,14 @@ public record SignedCustody(String json, String envelope, String publicKey) {
         CustodyRecord record =
                 CustodyRecord.parse(Envelope.open(envelope, trustedKeys == null ? publicKey : trustedKeys));
         if (!context.job().name().equals(record.job())
-                || !commitment(context, json).equals(record.id())) {
+                || !commitment(context, json, job).equals(record.id())) {
             throw new BadEvidenceException("they are not those that were signed");
         }
         try {
             var _ = content();
+            if (job != null && !context.equals(Json.MAPPER.readValue(job, JobContext.class))) {
+                throw new BadEvidenceException("they were signed with another job file");
+            }
         } catch (JacksonException e) {
             // Jackson's message could quote the hash key.
             throw new BadEvidenceException("they cannot be read");
@@ -53,7 +59,9 @@ public record SignedCustody(String json, String envelope, String publicKey) {
         return "signed obligations";
     }
 
-    private static String commitment(JobContext context, String json) {
-        return Json.sha256("shardproof custody 1", context.hashKey(), json);
+    private static String commitment(JobContext context, String json, @Nullable String job) {
+        return job == null
+                ? Json.sha256("shardproof custody 1", context.hashKey(), json)
+                : Json.sha256("shardproof custody 2", context.hashKey(), json, job);
     }
 }
