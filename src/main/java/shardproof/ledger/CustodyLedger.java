@@ -57,7 +57,7 @@ final class CustodyLedger {
     }
 
     /** After a job has recorded the decisions of these shards. */
-    void decided(JobLedger job, List<Integer> shards, Map<Integer, Proofs> found) {
+    void decided(JobLedger job, List<Integer> shards, Map<Integer, Proofs> found, int version) {
         JobState state = job.state();
         List<Decision> decisions = shards.stream()
                 .map(shard -> Objects.requireNonNull(state.shard(shard).decision()))
@@ -67,7 +67,7 @@ final class CustodyLedger {
                 decisions,
                 found,
                 Suppliers.memoize(() -> isReleasedSource(state.home(null).folder())));
-        if (!job.isTemporary() && decisions.stream().anyMatch(Decision::endangersArchiveRows)) {
+        if (!job.isTemporary() && decisions.stream().anyMatch(Fence.fencedLists(version))) {
             fence = new Fence(fence.obligations(), fence.lists() + 1);
         }
     }

@@ -32,8 +32,14 @@ public record Entry(
     /** Since this format, the ledger keeps obligations and pinned places. */
     static final int OBLIGED = 6;
 
+    /**
+     * Since this format, the fence covers every list that names archive rows. It also holds erasures, top-ups, tables and
+     * databases, which an earlier version would pass over.
+     */
+    static final int ERASABLE = 7;
+
     /** Of what is written today, entries and snapshots alike. All earlier formats are read too. */
-    static final int VERSION = OBLIGED;
+    static final int VERSION = ERASABLE;
 
     /** Small entries keep the log's heartbeats flowing. */
     public static final int PART_BYTES = Log.MAX_ENTRY_BYTES / 8;

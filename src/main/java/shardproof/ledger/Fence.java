@@ -1,5 +1,9 @@
 package shardproof.ledger;
 
+import java.util.function.Predicate;
+import shardproof.rules.Decision;
+import shardproof.rules.custody.AdviceRule;
+
 /**
  * Counts the changes, in any lasting job, that can make a decision about custody wrong. The leader reads it before it
  * decides and sends it with the decision, which the ledger drops if a count has risen meanwhile.
@@ -9,4 +13,11 @@ package shardproof.ledger;
  */
 public record Fence(long obligations, long lists) {
     static final Fence START = new Fence(0, 0);
+
+    /** The verdicts that an entry of this format takes for such lists. Earlier ones missed duplicate and misplaced keys. */
+    static Predicate<Decision> fencedLists(int version) {
+        return version < Entry.ERASABLE
+                ? Decision::endangersArchiveRows
+                : decision -> decision.offences() != null && AdviceRule.listsArchiveRows(decision.offences());
+    }
 }

@@ -3,6 +3,7 @@ package shardproof.ledger;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Sets;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.reconcile.Offender;
 import shardproof.rules.Decision;
@@ -19,6 +20,9 @@ final class KeepAdvice {
     private static final String KEEP_ALTERED_ROWS =
             "an altered row in the archive may be the only copy of a released one, so keep it";
 
+    private static final String KEEP_LISTED_ROWS =
+            "a listed row in the archive may be the only copy of a released one, so keep it";
+
     Set<String> misplacedValues;
 
     @Nullable
@@ -34,6 +38,12 @@ final class KeepAdvice {
 
     void keepExtraRows(String why) {
         shards.advise(Offender.Kind.EXTRA, why, KEEP_EXTRA_ROWS);
+    }
+
+    /** A key is listed only once, so one that is duplicate or misplaced may be extra or altered too. */
+    void keepOtherRows(String why) {
+        Stream.of(Offender.Kind.ALTERED, Offender.Kind.DUPLICATE, Offender.Kind.MISPLACED)
+                .forEach(kind -> shards.advise(kind, why, KEEP_LISTED_ROWS));
     }
 
     void noteRelease(String otherJob) {

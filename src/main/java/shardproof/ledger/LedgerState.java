@@ -173,12 +173,12 @@ final class LedgerState {
                         || (command.obligations() != null
                                 && command.obligations() != custody().fence().obligations());
         List<Decision> decisions = command.decisions().stream()
-                .filter(decision -> !(outdated && decision.endangersArchiveRows()))
+                .filter(decision -> !(outdated && Fence.fencedLists(version).test(decision)))
                 .toList();
         List<Integer> decided = job.apply(new VerdictCommand.Decide(command.job(), decisions, command.stamp()), version)
                 .shards();
         if (custody != null) {
-            custody.decided(job, decided, command.proofs());
+            custody.decided(job, decided, command.proofs(), version);
         }
         if (version < Entry.OBLIGED) {
             old.afterVerdicts(job, OldEntries.protectedRows(before), command.stamp(), version);

@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 import shardproof.common.BadInputException;
 import shardproof.ledger.upgrade.FormerOrders;
 import shardproof.ledger.upgrade.OldExports;
-import shardproof.rules.Decision;
 import shardproof.rules.Release;
 import shardproof.rules.custody.Custody;
 
@@ -54,7 +53,11 @@ record Restores(Jobs jobs) {
 
     void doubt(String cause, int version) {
         jobs.doubtHistory(version);
-        jobs.all().forEach(job -> job.advice.keepExtraRows("the ledger may lack a release, since " + cause));
+        String why = "the ledger may lack a release, since " + cause;
+        jobs.all().forEach(job -> job.advice.keepExtraRows(why));
+        if (version >= Entry.ERASABLE) {
+            jobs.all().forEach(job -> job.advice.keepOtherRows(why));
+        }
     }
 
     /** A job without a release gives way to the bundle's. */
@@ -93,7 +96,7 @@ record Restores(Jobs jobs) {
         jobs.doubtHistory(version);
         jobs.all()
                 .forEach(job -> job.shards.voidIf(
-                        Decision::endangersArchiveRows, "the ledger was restored, and may lack a release", stamp));
+                        Fence.fencedLists(version), "the ledger was restored, and may lack a release", stamp));
     }
 
     /** What a restore owes. A release whose obligation is missing gets the one that an earlier format's would. */

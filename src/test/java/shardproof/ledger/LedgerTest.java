@@ -321,14 +321,14 @@ class LedgerTest {
     @Test
     void aLaterFormatIsRefused() {
         UnaryOperator<byte[]> later = json -> new String(json, UTF_8)
-                .replaceFirst("\"version\":6", "\"version\":7")
+                .replaceFirst("\"version\":7", "\"version\":8")
                 .getBytes(UTF_8);
 
         assertThatThrownBy(() -> ledger.apply(later.apply(ledger.recoveryEntry("cause"))))
                 .isInstanceOf(BadInputException.class)
-                .hasMessageContaining("format 7");
+                .hasMessageContaining("format 8");
         assertThatThrownBy(() -> ledger.restore(new ByteArrayInputStream(later.apply(snapshot(ledger)))))
-                .hasMessageContaining("format 7");
+                .hasMessageContaining("format 8");
     }
 
     private static Job job(List<Job.Source> sources, int cap) {
