@@ -13,9 +13,11 @@ public sealed interface ProbeResult extends Result {
      *
      * @param first by shard, or under {@code FileEntry.ANY_SHARD} for files of several, the file that expires first
      * @param absent a file that the store lists but no longer has; the search has then stopped
+     * @param untold why nothing is known of some other files than {@code first}
      */
     @JsonTypeName("expiries")
-    record Expiries(Map<Integer, Expiring> first, @Nullable String absent) implements ProbeResult {}
+    record Expiries(Map<Integer, Expiring> first, @Nullable String absent, Result.@Nullable Refused untold)
+            implements ProbeResult {}
 
     record Expiring(String path, Instant at) {}
 

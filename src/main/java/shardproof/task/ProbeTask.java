@@ -4,7 +4,9 @@ import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
+import shardproof.job.Job;
 import shardproof.manifest.Page;
+import shardproof.store.Place;
 
 /** Asks a store about its files and folders, and reads no rows. */
 public sealed interface ProbeTask<R extends Result> extends Task<R> {
@@ -17,10 +19,32 @@ public sealed interface ProbeTask<R extends Result> extends Task<R> {
      * Asks the store when the shards' files expire, from every {@code parts}th page of an archive's node.
      *
      * @param looksAround whether the folders above both sides must be open to a listing too
+     * @param archive null for the job's own
      */
     @JsonTypeName("expiry")
-    record Expiry(String node, List<Integer> shards, int part, int parts, boolean looksAround)
-            implements ProbeTask<ProbeResult.Expiries> {}
+    record Expiry(
+            String node,
+            List<Integer> shards,
+            int part,
+            int parts,
+            boolean looksAround,
+            @Nullable AnyArchive archive) implements ProbeTask<ProbeResult.Expiries> {
+        public Expiry(String node, List<Integer> shards, int part, int parts, boolean looksAround) {
+            this(node, shards, part, parts, looksAround, null);
+        }
+
+        /** Only the first part looks around. */
+        public Expiry withPart(int other) {
+            return new Expiry(node, shards, other, parts, looksAround && other == 0, archive);
+        }
+    }
+
+    /**
+     * The archive of any job.
+     *
+     * @param places the names of its store, if they are known. A worker that finds it elsewhere sees a namesake, and cannot tell.
+     */
+    record AnyArchive(Job layout, List<Place> places) {}
 
     /** Looks for a few seconds for archive objects that need restoring. It answers with one sentence if it finds any. */
     @JsonTypeName("find-cold")

@@ -69,9 +69,7 @@ record ArchiveProbes(TaskContext context) {
         if (task.looksAround()) {
             requireOpenSurroundings(task.shards());
         }
-        return new ExpirySearch(
-                        context.store, context.layout.archiveRoot(), context.evidence, context.evidence.readAhead())
-                .run(task, () -> context.counters.listed(1));
+        return ExpirySearch.run(task, context);
     }
 
     /** A listing passes over a folder above that is closed to it, but a deletion may not rest on that silence. */

@@ -131,7 +131,7 @@ record Answers(Estate estate, Set<Integer> damaged, Map<String, List<Page>> page
                         Maps.toMap(TopFolders.of(estate.job()).paths(), _ -> Place.AMAZON), Set.of(), Map.of());
             case CustodyTask.Recognize _, CustodyTask.Remains _, CustodyTask.Unlinked _ ->
                 new CustodyResult.Recognized(List.of(), false);
-            case ProbeTask.Expiry _ -> new ProbeResult.Expiries(Map.of(), null);
+            case ProbeTask.Expiry _ -> new ProbeResult.Expiries(Map.of(), null, null);
             case ProbeTask.FindTwins _ -> new ProbeResult.Twins(Map.of());
             case CustodyTask.FindTraits _ -> new CustodyResult.Traits(SourceTraits.NONE);
             case CustodyTask.FindTables _ -> new CustodyResult.Tables(Set.of(), false);

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.common.Refusal;
 import shardproof.control.listing.LiveArchive;
 import shardproof.control.proof.ArchiveProofs;
+import shardproof.control.proof.ExpiryDates;
 import shardproof.control.release.ArchiveExpiry;
 import shardproof.control.session.Futures;
 import shardproof.control.session.TaskFailedException;
@@ -99,10 +100,9 @@ final class Examination {
         return Futures.each(
                 byNode.keySet(),
                 node -> store.askAlone(node.sha256(), node.pages(), List.copyOf(byNode.get(node)))
-                        .thenAccept(first -> first.forEach(this::keepFirst))
-                        .exceptionally(failure -> {
-                            noteSilence(TaskFailedException.of(failure), mayRepeat);
-                            return null;
+                        .thenAccept(dates -> {
+                            dates.first().forEach(this::keepFirst);
+                            dates.untold().forEach(trouble -> noteSilence(trouble, mayRepeat));
                         }));
     }
 
@@ -111,12 +111,10 @@ final class Examination {
     }
 
     private void noteSilence(Result.Trouble trouble, boolean mayRepeat) {
-        if (!(trouble instanceof Result.Refused refused)) {
-            untold = "the work store has lost a list of its files";
-        } else if (refused.found() != null || (mayRepeat && LiveArchive.fileVanished(refused))) {
+        if (trouble instanceof Result.Refused refused
+                && (refused.found() != null || (mayRepeat && LiveArchive.fileVanished(refused)))) {
             throw new TaskFailedException(refused);
-        } else {
-            untold = refused.refusals().getFirst().reason();
         }
+        untold = ExpiryDates.describe(trouble);
     }
 }

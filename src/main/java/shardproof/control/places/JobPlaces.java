@@ -34,7 +34,9 @@ import shardproof.rules.PlaceDispute;
 import shardproof.rules.PlaceRule;
 import shardproof.rules.PlaceRule.Folder;
 import shardproof.rules.ShardState;
+import shardproof.rules.StoreRule;
 import shardproof.store.Place;
+import shardproof.store.Stores;
 import shardproof.task.Assignment;
 import shardproof.task.ListingResult.Located;
 import shardproof.task.ListingTask;
@@ -107,6 +109,11 @@ public final class JobPlaces {
     /** How often the gate asks each question. Where one name may lead to several stores, each time is another chance to meet the real one. */
     public int timesToAsk() {
         return rule.anyOtherS3() ? TIMES_TO_ASK_OTHER_S3 : 1;
+    }
+
+    /** The same for any job's folder, whose store has these names. */
+    public static int timesToAsk(String folder, List<Place> names) {
+        return Stores.isRemote(folder) && !new StoreRule.Side(folder, names).isKnown() ? TIMES_TO_ASK_OTHER_S3 : 1;
     }
 
     /** Gives the clients of these runs their say. It fails if one of them finds a pinned folder at another place. */

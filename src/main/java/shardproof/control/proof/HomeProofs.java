@@ -2,6 +2,7 @@ package shardproof.control.proof;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -31,6 +32,7 @@ import shardproof.rules.Placing;
 import shardproof.rules.ShardState;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Home;
+import shardproof.rules.custody.Lifetime;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.Provable;
 import shardproof.task.ManifestTask;
@@ -57,8 +59,18 @@ public final class HomeProofs {
         custodies = session.ledger.custodies();
     }
 
-    /** The ids of those obligations that are proved at their homes, by themselves or by an heir at its own. */
-    public CompletableFuture<Set<String>> proved(Collection<Obligation> owed) {
+    /**
+     * The obligations whose rows were found, by id.
+     *
+     * @param lasting those that a home keeps for as long as they are owed
+     * @param fleeting for the others, why it may not
+     */
+    public record AtHomes(Set<String> lasting, Map<String, String> fleeting) {
+        public static final AtHomes NONE = new AtHomes(Set.of(), Map.of());
+    }
+
+    /** Finds which obligations are proved at their homes, by themselves or by an heir at its own. */
+    public CompletableFuture<AtHomes> proved(Collection<Obligation> owed) {
         Map<Home, Map<Obligation, List<Provable>>> byHome = new LinkedHashMap<>();
         for (Obligation obligation : owed) {
             for (Provable record : lineage(obligation)) {
@@ -68,14 +80,29 @@ public final class HomeProofs {
             }
         }
         Set<String> proved = new TreeSet<>();
+        Map<String, String> fleeting = new TreeMap<>();
         return Futures.inTurn(List.copyOf(byHome.keySet()), home -> {
                     Map<Obligation, List<Provable>> open =
                             new LinkedHashMap<>(Objects.requireNonNull(byHome.get(home)));
                     open.keySet().removeIf(obligation -> proved.contains(obligation.id()));
                     return search(home, open, true)
-                            .thenAccept(found -> found.keySet().forEach(obligation -> proved.add(obligation.id())));
+                            .thenCompose(found -> doubts(home, found).thenAccept(doubts -> {
+                                fleeting.putAll(doubts);
+                                found.keySet().stream()
+                                        .map(Obligation::id)
+                                        .filter(id -> !doubts.containsKey(id))
+                                        .forEach(proved::add);
+                            }));
                 })
-                .thenApply(done -> proved);
+                .thenApply(done -> new AtHomes(proved, Maps.filterKeys(fleeting, id -> !proved.contains(id))));
+    }
+
+    /** By id, why the files that gave these proofs may go while their rows are owed. */
+    private CompletableFuture<Map<String, String>> doubts(Home home, Map<Obligation, HomeExpiry.Held> found) {
+        return new HomeExpiry(session, home).doubts(found, obligation -> {
+            JobState owner = jobs.get(obligation.job());
+            return Lifetime.owed(obligation, owner == null ? null : owner.job(), session.job);
+        });
     }
 
     /**
@@ -90,16 +117,17 @@ public final class HomeProofs {
         return search(archive, lineages, false)
                 .thenCompose(found -> Futures.each(
                         found.entrySet(),
-                        each -> session.run(new ManifestTask.Seal(
-                                        new Node(Map.of(), each.getValue().pages())))
+                        each -> session.run(new ManifestTask.Seal(new Node(
+                                        Map.of(), each.getValue().proof().pages())))
                                 .thenAccept(node -> Stream.of(
-                                                each.getKey(), each.getValue().by())
+                                                each.getKey(),
+                                                each.getValue().proof().by())
                                         .forEach(record -> homes.put(record.id(), archive.withNode(node.sha256()))))))
                 .thenApply(stored -> homes);
     }
 
     /** Records that share a layout are searched together. */
-    private CompletableFuture<Map<Obligation, Prover.Proof>> search(
+    private CompletableFuture<Map<Obligation, HomeExpiry.Held>> search(
             Home home, Map<Obligation, List<Provable>> lineages, boolean isTheirHome) {
         if (without.folders().stream().anyMatch(home.folder()::startsWith)) {
             return completedFuture(Map.of());
@@ -109,7 +137,7 @@ public final class HomeProofs {
                         List.of(obligation.job(), lineage.getLast().terms()), _ -> new ArrayList<>())
                 .add(obligation));
         ProofTask.Without here = excludedIn(home.folder());
-        Map<Obligation, Prover.Proof> found = new LinkedHashMap<>();
+        Map<Obligation, HomeExpiry.Held> found = new LinkedHashMap<>();
         return Futures.each(alike.values(), group -> {
                     List<List<Provable>> records = group.stream()
                             .map(obligation -> Objects.requireNonNull(lineages.get(obligation)))
@@ -137,7 +165,7 @@ public final class HomeProofs {
                                             prover.proofOf(Objects.requireNonNull(lineages.get(obligation))
                                                     .getFirst()
                                                     .id()))
-                                    .forEach(proof -> found.put(obligation, proof))));
+                                    .forEach(proof -> found.put(obligation, new HomeExpiry.Held(files, proof)))));
                 })
                 .thenApply(done -> found);
     }

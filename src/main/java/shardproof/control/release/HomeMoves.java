@@ -20,7 +20,10 @@ import shardproof.rules.custody.LastCopyRule;
 import shardproof.rules.custody.LastCopyRule.Owed;
 import shardproof.rules.custody.Obligation;
 
-/** When a home is itself released as a source, its obligations move to the new archive if they are proved there. */
+/**
+ * When a home is itself released as a source, its obligations move to the new archive if they are proved there. They move
+ * to one that is kept for a shorter time than they are owed only under a waiver.
+ */
 final class HomeMoves {
     private final Candidates candidates;
     private final Session session;
@@ -39,18 +42,28 @@ final class HomeMoves {
     CompletableFuture<Map<String, Home>> ofRelease(Owing owing, Collection<Integer> shards) {
         Map<Obligation, List<Home>> open = Maps.transformValues(owing.open(), homes -> List.of(homes.getFirst()));
         Set<String> leaving = new HashSet<>();
+        boolean waived = candidates.request.waive() != null
+                || shards.stream()
+                        .map(candidates::certificate)
+                        .anyMatch(session.state().custody()::isWaived);
         return Futures.each(
                         shards.stream().map(candidates::export).distinct().toList(),
                         export -> Owing.overlapping(
                                         session, Locations.topFolder(requireNonNull(export.path())), open.values())
                                 .thenCompose(folders -> {
+                                    LastCopyRule rule = LastCopyRule.of(session.job, export.settings());
                                     List<Owed> owed = open.keySet().stream()
                                             .filter(each ->
                                                     folders.contains(each.home().folder()))
-                                            .map(each -> new Owed(each, List.of(each.home()), true))
+                                            .map(each -> new Owed(
+                                                    each,
+                                                    List.of(each.home()),
+                                                    true,
+                                                    owing.lifetime(each, session.job)))
+                                            .filter(each -> waived || rule.keepsLongEnough(each))
                                             .toList();
                                     owed.forEach(each -> leaving.addAll(owing.lineage(each.obligation())));
-                                    return find(owing, LastCopyRule.of(session.job, export.settings()), owed);
+                                    return find(owing, rule, owed);
                                 }))
                 .thenApply(done -> Maps.filterKeys(found, leaving::contains));
     }

@@ -31,6 +31,7 @@ import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.LastCopyRule;
 import shardproof.rules.custody.LastCopyRule.Owed;
+import shardproof.rules.custody.Lifetime;
 import shardproof.rules.custody.Obligation;
 import shardproof.task.CustodyResult;
 import shardproof.task.CustodyTask;
@@ -48,13 +49,16 @@ final class LastCopyStep {
     private final HomeMoves moves;
     private final Map<CustodyTask.FindTraits, CompletableFuture<CustodyResult.Traits>> traits = new HashMap<>();
 
+    /** By id, why an obligation's rows may not last at its home. */
+    private final Map<String, String> fleeting = new HashMap<>();
+
     /** By shard, what a waiver puts at risk. */
     private final ListMultimap<Integer, Risk> waived = ArrayListMultimap.create();
 
     /** Obligations that the rule cannot tell apart. A job has thousands, so the rule is asked only about the first. */
     private record Alike(Owed first, List<Obligation> all) {
         Owed each(Obligation obligation) {
-            return new Owed(obligation, first.homes(), first.overlaps());
+            return new Owed(obligation, first.homes(), first.overlaps(), first.lifetime());
         }
     }
 
@@ -84,7 +88,7 @@ final class LastCopyStep {
         Map<Job.Source, List<Integer>> byExport = candidates.shards().stream()
                 .filter(shard -> !own.isWaived(candidates.certificate(shard)))
                 .collect(Collectors.groupingBy(candidates::export, LinkedHashMap::new, Collectors.toList()));
-        List<Alike> alike = group(obligations);
+        List<Alike> alike = group(owing, obligations);
         return Futures.each(byExport.entrySet(), export -> inspect(owing, alike, export.getKey(), export.getValue()));
     }
 
@@ -99,14 +103,15 @@ final class LastCopyStep {
     }
 
     /** Each group is taken to overlap the source, until it is known not to. */
-    private static List<Alike> group(Map<Obligation, List<Home>> obligations) {
+    private List<Alike> group(Owing owing, Map<Obligation, List<Home>> obligations) {
         Map<List<?>, Alike> groups = new LinkedHashMap<>();
         obligations.forEach((owed, homes) -> {
             List<Home> archives =
                     homes.stream().map(home -> home.withNode(null)).distinct().toList();
+            Lifetime lifetime = owing.lifetime(owed, session.job);
             groups.computeIfAbsent(
-                            Arrays.asList(owed.terms(), archives, owed.tables()),
-                            _ -> new Alike(new Owed(owed, archives, true), new ArrayList<>()))
+                            Arrays.asList(owed.terms(), archives, owed.tables(), lifetime),
+                            _ -> new Alike(new Owed(owed, archives, true, lifetime), new ArrayList<>()))
                     .all()
                     .add(owed);
         });
@@ -149,7 +154,7 @@ final class LastCopyStep {
     private static Alike locate(Alike alike, Set<String> overlapping) {
         Owed first = alike.first();
         boolean overlaps = first.homes().stream().map(Home::folder).anyMatch(overlapping::contains);
-        return new Alike(new Owed(first.obligation(), first.homes(), overlaps), alike.all());
+        return new Alike(new Owed(first.obligation(), first.homes(), overlaps, first.lifetime()), alike.all());
     }
 
     /** Passes over those of the shard's very verdict, whose rows the gate itself sees in the archive. */
@@ -211,7 +216,9 @@ final class LastCopyStep {
                 open.stream().flatMap(alike -> alike.all().stream()).toList();
         return new ServedHomes(candidates, Lists.transform(questions, Question::shard))
                 .provedApart(owing, asking, without)
-                .thenCompose(proved -> {
+                .thenCompose(found -> {
+                    Set<String> proved = found.lasting();
+                    fleeting.putAll(found.fleeting());
                     // Files may always have lacked an optional column. Then the new archive has all that was owed.
                     List<Owed> copied = open.stream()
                             .filter(alike -> rule.comparesColumns(alike.first()))
@@ -239,7 +246,7 @@ final class LastCopyStep {
         if (candidates.request.waive() != null) {
             waived.put(question.shard(), new Risk(unproved, question.rule().lostColumns(alike.first())));
         } else {
-            candidates.object(question.shard(), question.rule().refusal(alike.each(named)));
+            candidates.object(question.shard(), question.rule().refusal(alike.each(named), fleeting.get(named.id())));
         }
     }
 }

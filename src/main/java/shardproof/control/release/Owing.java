@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Sets;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,12 +17,14 @@ import shardproof.control.session.Futures;
 import shardproof.control.session.Session;
 import shardproof.control.session.TaskFailedException;
 import shardproof.control.session.TaskFailures;
+import shardproof.job.Job;
 import shardproof.job.Locations;
 import shardproof.ledger.Ledger;
 import shardproof.manifest.Node;
 import shardproof.manifest.Page;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Home;
+import shardproof.rules.custody.Lifetime;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.Provable;
 import shardproof.task.ProbeTask;
@@ -32,9 +35,11 @@ import shardproof.workstore.EvidenceStore;
 /** What the archives of all jobs owed at one moment. */
 public final class Owing {
     private final List<Custody> custodies;
+    private final Map<String, Job> jobs = new HashMap<>();
 
     public Owing(Ledger ledger) {
         custodies = ledger.custodies();
+        ledger.states().forEach(state -> jobs.put(state.job().name(), state.job()));
     }
 
     /** Whatever their states. */
@@ -59,6 +64,11 @@ public final class Owing {
         return homes;
     }
 
+    /** How long the rows are owed, as far as a deletion or a repair by {@code asking} goes. */
+    Lifetime lifetime(Obligation owed, Job asking) {
+        return Lifetime.owed(owed, jobs.get(owed.job()), asking);
+    }
+
     /** The ids of an obligation and its heirs. */
     List<String> lineage(Obligation owed) {
         return custodies.stream()
@@ -68,17 +78,17 @@ public final class Owing {
                 .toList();
     }
 
-    /** The ids of those obligations that are proved at their homes now, without covered files or any in these folders. */
+    /** The ids of those obligations that are proved at their homes now, and will last there, without covered files or any in these folders. */
     public CompletableFuture<Set<String>> provedApart(
             Session session, Collection<Obligation> owed, List<String> folders) {
-        return provedApart(session, owed, folders, List.of());
+        return provedApart(session, owed, folders, List.of()).thenApply(HomeProofs.AtHomes::lasting);
     }
 
     /** The same, where a file that is read does not count either if it has the bytes of one that {@code twins} list. */
-    CompletableFuture<Set<String>> provedApart(
+    CompletableFuture<HomeProofs.AtHomes> provedApart(
             Session session, Collection<Obligation> owed, List<String> folders, List<Page> twins) {
         if (owed.isEmpty()) {
-            return completedFuture(Set.of());
+            return completedFuture(HomeProofs.AtHomes.NONE);
         }
         Map<Obligation, List<Home>> open = open();
         List<String> homes = owed.stream()
@@ -90,7 +100,7 @@ public final class Owing {
                 coveredPages(session, homes)
                         .thenCompose(covered ->
                                 new HomeProofs(session, new ProofTask.Without(folders, covered, twins)).proved(owed)),
-                () -> completedFuture(Set.of()));
+                () -> completedFuture(HomeProofs.AtHomes.NONE));
     }
 
     /** The new homes of those obligations that are proved in another archive now, without covered files. */

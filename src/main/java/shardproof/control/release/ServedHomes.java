@@ -10,6 +10,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import shardproof.control.proof.HomeProofs;
 import shardproof.control.session.Futures;
 import shardproof.control.session.Session;
 import shardproof.control.session.TaskFailures;
@@ -27,8 +28,8 @@ import shardproof.task.Task;
  * the places leave that open, a home's file with the bytes of a source file proves nothing.
  */
 record ServedHomes(Candidates candidates, List<Integer> shards) {
-    /** The ids of those that are proved at their homes, without covered files, these sources, or files in {@code folders}. */
-    CompletableFuture<Set<String>> provedApart(Owing owing, List<Obligation> owed, List<String> folders) {
+    /** Finds which are proved at their homes, without covered files, these sources, or files in {@code folders}. */
+    CompletableFuture<HomeProofs.AtHomes> provedApart(Owing owing, List<Obligation> owed, List<String> folders) {
         Session session = candidates.session;
         Map<Obligation, List<Home>> open = owing.open();
         List<StoreRule.Side> sources = shards.stream()

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.job.Job;
@@ -23,8 +24,8 @@ import shardproof.rules.Terms;
 
 /**
  * Whether a source may go although some rows are owed. Any source may be an earlier archive that was moved or rewritten,
- * and then it holds the only copy of each column that its job does not compare. An obligation is safe from the deletion
- * if one of four conditions holds. This rule decides the first three, and the fourth is a proof of the obligation elsewhere.
+ * and then it holds the only copy of each column that its job does not compare, or of all if its job keeps them
+ * for a shorter time than they are owed. An obligation is safe from the deletion if one of four conditions holds. This rule decides the first three, and the fourth is a proof of the obligation elsewhere.
  *
  * @param side the settings under which the source was read
  * @param tables the database tables of which the source is one; empty unless that is known of all its files
@@ -36,7 +37,7 @@ public record LastCopyRule(Job job, SideSettings side, SourceTraits traits, Set<
      * @param homes its own, and those of its heirs
      * @param overlaps whether the source overlaps one of them, or may do so
      */
-    public record Owed(Obligation obligation, List<Home> homes, boolean overlaps) {}
+    public record Owed(Obligation obligation, List<Home> homes, boolean overlaps, Lifetime lifetime) {}
 
     /** For a source of which nothing but its settings is known yet. */
     public static LastCopyRule of(Job job, SideSettings side) {
@@ -61,18 +62,41 @@ public record LastCopyRule(Job job, SideSettings side, SourceTraits traits, Set<
         return with(traits.atBest()).keepsColumns(owed);
     }
 
+    /** Whether the job undertakes to keep its archive for as long as the rows are owed. */
+    public boolean keepsLongEnough(Owed owed) {
+        return Lifetime.of(job).covers(owed.lifetime());
+    }
+
     /** The owed columns that could end with this source. */
     public List<String> lostColumns(Owed owed) {
         return Column.names(owed.obligation().terms().columns().stream()
                 .filter(column -> !Collections.disjoint(side.uncompared(), names(column, owed))
+                        || !keepsLongEnough(owed)
                         || readers(column, owed)
                                 .noneMatch(own -> keeps(own, column) && hasHomesUnit(own, column, owed)))
                 .toList());
     }
 
-    /** For an obligation that is neither excused nor proved. */
-    public Refusal refusal(Owed owed) {
+    /**
+     * For an obligation that is neither excused nor proved to last.
+     *
+     * @param fleeting why its rows may not last at its home, if they were found there
+     */
+    public Refusal refusal(Owed owed, @Nullable String fleeting) {
         Obligation obligation = owed.obligation();
+        if (fleeting != null || !keepsLongEnough(owed)) {
+            return new Refusal(
+                    Code.RELEASED_ROWS_AT_RISK,
+                    ("the source may hold the last lasting copy of the rows of %s, which are owed %s: %s. %s, or `retire`"
+                                    + " rows that are no longer needed; --waive REASON gives up what this job does not keep")
+                            .formatted(
+                                    ObligationText.describe(obligation),
+                                    owed.lifetime(),
+                                    fleeting != null ? fleeting : "this job keeps its archive only " + Lifetime.of(job),
+                                    keepsLongEnough(owed)
+                                            ? "Verify the job " + obligation.job() + " on an archive that lasts"
+                                            : "Make this job's archive.keptUntil no earlier than that"));
+        }
         return new Refusal(
                 Code.RELEASED_ROWS_AT_RISK,
                 ("the source may hold the last copy of the column %s of %s, whose rows are not proved apart from it at %s."
@@ -125,7 +149,8 @@ public record LastCopyRule(Job job, SideSettings side, SourceTraits traits, Set<
     }
 
     private boolean leavesOut(Owed owed) {
-        return !side.uncompared().isEmpty()
+        return !keepsLongEnough(owed)
+                || !side.uncompared().isEmpty()
                 || !side.nulls().isEmpty()
                 || traits.unreadFolder()
                 || traits.parsesText()

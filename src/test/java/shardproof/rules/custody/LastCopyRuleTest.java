@@ -126,7 +126,8 @@ class LastCopyRuleTest {
 
         LastCopyRule rule = LastCopyRule.of(job, job.settingsOf(0)).with(SourceTraits.NONE);
 
-        assertThat(rule.excuses(new Owed(owed, List.of(owed.home()), false))).isEqualTo(excused);
+        assertThat(rule.excuses(new Owed(owed, List.of(owed.home()), false, new Lifetime(null))))
+                .isEqualTo(excused);
     }
 
     @ParameterizedTest
@@ -147,14 +148,15 @@ class LastCopyRuleTest {
         LastCopyRule rule =
                 LastCopyRule.of(job, job.settingsOf(0)).with(traits(lacking ? List.of("lacks-year") : List.of()));
 
-        assertThat(rule.excuses(new Owed(owed, List.of(owed.home()), false))).isEqualTo(excused);
+        assertThat(rule.excuses(new Owed(owed, List.of(owed.home()), false, new Lifetime(null))))
+                .isEqualTo(excused);
     }
 
     @Test
     void aRefusalNamesTheObligationAndTheColumn() {
         Job job = job("fewer", "uncompared: [body]");
 
-        Refusal refusal = LastCopyRule.of(job, job.settingsOf(0)).refusal(owed("/kept/", List.of()));
+        Refusal refusal = LastCopyRule.of(job, job.settingsOf(0)).refusal(owed("/kept/", List.of()), null);
 
         assertThat(refusal.code()).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
         assertThat(refusal.reason()).contains("notes-release-0", "column body", "--waive");
@@ -195,7 +197,7 @@ class LastCopyRuleTest {
                 "");
         Obligation owed = Owings.owed(job, Obligation.Kind.RELEASE, 0);
         owed = owed.with(owed.home(), facts.contains("unrecorded") ? null : Set.of("notes"), owed.state());
-        return new Owed(owed, List.of(owed.home()), facts.contains("overlaps"));
+        return new Owed(owed, List.of(owed.home()), facts.contains("overlaps"), new Lifetime(null));
     }
 
     private static SourceTraits traits(List<String> facts) {

@@ -1,0 +1,30 @@
+# How long owed rows are kept
+
+## The problem
+
+Reading the gate showed three ways in which rows that were owed for years could be left with a copy that lasts for days. None had a test.
+
+1. Condition 4 let a copy go because the rows were proved at their home, although a lifecycle rule was about to delete that home. The advice for repairs believed the same proof.
+2. A faithful migration released a home into an archive with an earlier `keptUntil`, and the obligations moved along.
+3. An audit asked about a list of files as a whole, so one file without an answer turned every known date into a warning.
+
+## The rule
+
+Owed rows count as kept somewhere only if they are kept there for as long as they are owed.
+
+| Option | Why it lost, or won |
+|---|---|
+| Only stop the move of the home | The release would still delete the old home. Nor is a moved archive known to be a home at all. |
+| Refuse every job whose `keptUntil` is earlier than some obligation's | Tables with different periods could not share a cluster. |
+| Believe the home's last audit | A rule can be added at any time, and audits are optional. |
+| **Treat a shorter period like an uncompared column, and ask the home's store with each proof** | It reuses the four conditions. Such a job passes as another table, or while the rows last at their home, or by a waiver. |
+
+A home whose store does not tell, or is not known to show every lifetime, keeps nothing. That is the gate's rule for its own archive. The question costs what it costs there: nothing but the manifest
+on Amazon without a matching rule, and otherwise one HEAD for each file with owed rows.
+
+## Whose day counts
+
+An audit holds the archive to the job's present `keptUntil`, so an operator can accept a new lifecycle rule by editing it. We first used only the day in the obligation's terms. Then a longer period in the
+job protected nothing, and a shorter one stopped the job's own later waves. Now a job speaks for its own rows in its own archive, and every other job must respect the later of the two days.
+
+`certificate` still does not ask when its own archive expires. It permits no deletion by the manual, and `check` and `release` do ask.

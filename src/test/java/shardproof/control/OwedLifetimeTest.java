@@ -1,0 +1,190 @@
+package shardproof.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static shardproof.control.Site.archive;
+import static shardproof.control.Site.reason;
+import static shardproof.control.Site.verdicts;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.api.Reply;
+import shardproof.api.Request;
+import shardproof.api.ShardStatus;
+import shardproof.common.Code;
+import shardproof.control.WatchedStore.Moment;
+import shardproof.reconcile.Verdict;
+import shardproof.store.UnknownExpiryException;
+
+/** Owed rows count as kept somewhere only if they are kept there for as long as they are owed. */
+class OwedLifetimeTest extends OnSite {
+    private static final Instant EXPIRY = Instant.parse("2091-01-01T00:00:00Z");
+
+    @ParameterizedTest
+    @CsvSource({",false,true", ",true,true", "2091-01-02,false,true", "2091-01-01,false,false", "2091-01-01,true,false"
+    })
+    void aCopyGoesOnlyIfTheHomeOutlastsTheDebt(@Nullable String owedUntil, boolean rewritten, boolean refused)
+            throws IOException {
+        releaseFirstJob(owedUntil);
+        if (rewritten) {
+            site.write(archive(4), Row.all(4).reversed());
+        }
+        site.store.expiries.put(site.path(archive(4)).toString(), EXPIRY);
+        verifyLossyCopy();
+
+        Reply.Outcome outcome = site.release(0, null);
+
+        assertThat(outcome.code()).isEqualTo(refused ? Code.RELEASED_ROWS_AT_RISK : null);
+        if (refused) {
+            assertThat(outcome.refusal()).contains(archive(4), "2091-01-01");
+            assertThat(site.fetch(0).code()).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+            site.store.expiries.clear();
+            assertThat(site.release(0, null).code()).isNull();
+        }
+    }
+
+    @Test
+    void aHomeThatDoesNotTellKeepsNothing() throws IOException {
+        releaseFirstJob(null);
+        verifyLossyCopy();
+        silence(archive(4));
+
+        assertThat(site.release(0, null).code()).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+
+        site.store.behave();
+        assertThat(site.release(0, null).code()).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2090-01-01,2095-01-01", "2095-01-01,2090-01-01"})
+    void anEditOfTheFirstJobCanOnlyLengthenWhatAnotherMustRespect(String then, String now) throws IOException {
+        releaseFirstJob(then);
+        site.verifyAs(firstJob(now));
+        site.store.expiries.put(site.path(archive(4)).toString(), EXPIRY);
+        verifyLossyCopy();
+
+        assertThat(site.release(0, null).code()).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @ParameterizedTest
+    @CsvSource({",2090-01-01,true", "2095-01-01,2090-01-01,true", "2090-01-01,2090-01-01,false", "2090-01-01,,false"})
+    void aHomeMovesToAShorterLivedArchiveOnlyByAnAct(
+            @Nullable String owedUntil, @Nullable String keptUntil, boolean needsAct) throws IOException {
+        releaseFirstJob(owedUntil);
+        verifyCopy("archive/", ", body: string", "", keptUntil);
+
+        assertThat(site.release(0, null).code()).isEqualTo(needsAct ? Code.RELEASED_ROWS_AT_RISK : null);
+
+        if (needsAct) {
+            assertThat(firstHome()).contains("/archive/");
+            assertThat(SiteActs.waive(site, 0).obligations()).hasSize(Site.SHARDS);
+            assertThat(site.release(0, null).code()).isNull();
+        }
+        assertThat(firstHome()).contains("/cold/");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aShorterLivedJobPassesWhileTheRowsAreStillAtHome(boolean homeIsGone) throws IOException {
+        releaseFirstJob(null);
+        site.write("copy/all", allRows());
+        if (homeIsGone) {
+            site.delete("archive");
+        }
+        verifyCopy("copy/", ", body: string", "", "2090-01-01");
+
+        assertThat(site.release(0, null).code()).isEqualTo(homeIsGone ? Code.RELEASED_ROWS_AT_RISK : null);
+        assertThat(firstHome()).contains("/archive/");
+    }
+
+    @Test
+    void aListSaysToKeepRowsWhoseHomeWillExpire() throws IOException {
+        site.verify(0);
+        assertThat(site.check(0, null).refusal()).isNull();
+        site.write("export/a", Row.range(0, 1, 2));
+        site.write("cold/a", Row.all(0).reversed());
+        assertThat(reason(site.verifyAs(secondJob("export/", ", body: string", "", null)), 0))
+                .isNull();
+
+        site.store.expiries.put(site.path(archive(0)).toString(), EXPIRY);
+
+        assertThat(reason(site.verify(), 0)).contains("obligation", "keep it");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0,3", "3,0", "0,1"})
+    void aFileOfUnknownExpiryHidesNoKnownDateFromAnAudit(int expiring, int unknown) throws IOException {
+        releaseFirstJob(null);
+        site.store.expiries.put(site.path(archive(expiring)).toString(), EXPIRY);
+        silence(archive(unknown));
+
+        Reply.Auditing audit = site.call(new Request.Audit(site.job(), null, null, false));
+        var result = new Request.Status(audit.job().name(), null, null, false);
+        Site.await(() -> site.call(result).finishedRun() >= audit.run());
+
+        assertThat(site.call(result).shards()).map(ShardStatus::code).containsExactly(Code.ARCHIVE_EXPIRES, null, null);
+    }
+
+    private void silence(String file) {
+        site.store.always(Moment.BEFORE_STATUS, file, () -> {
+            throw new UnknownExpiryException("grant the right");
+        });
+    }
+
+    private String firstHome() {
+        return site.call(new Request.Status("notes", null, null, true))
+                .shards()
+                .getFirst()
+                .obligations()
+                .getFirst()
+                .home();
+    }
+
+    private void releaseFirstJob(@Nullable String keptUntil) throws IOException {
+        site.write("job.yaml", firstJob(keptUntil));
+        assertThat(verdicts(site.verifyAndRelease())).containsOnly(Verdict.VERIFIED);
+        site.delete("source");
+    }
+
+    private void verifyLossyCopy() throws IOException {
+        site.write("copy/all", allRows());
+        verifyCopy("copy/", "", ", uncompared: [body]", null);
+    }
+
+    private void verifyCopy(String source, String columns, String settings, @Nullable String keptUntil)
+            throws IOException {
+        site.write("cold/all", allRows());
+        assertThat(verdicts(site.verifyAs(secondJob(source, columns, settings, keptUntil))))
+                .containsExactly(Verdict.VERIFIED);
+    }
+
+    private static String firstJob(@Nullable String keptUntil) {
+        return keptUntil == null
+                ? Site.JOB
+                : Site.JOB.replace("archive:\n", "archive:\n  keptUntil: " + keptUntil + "\n");
+    }
+
+    private static String secondJob(String source, String columns, String settings, @Nullable String keptUntil) {
+        return """
+                name: second
+                columns: {workspace: int, id: int, title: string%s}
+                key: [workspace, id]
+                shards: {count: 1, column: workspace, rule: modulo}
+                source: {path: %s%s}
+                archive: {path: cold/%s%s}
+                """.formatted(columns, source, settings, settings, keptUntil == null ? "" : ", keptUntil: " + keptUntil);
+    }
+
+    private static List<Row> allRows() {
+        return IntStream.range(0, Site.WORKSPACES)
+                .boxed()
+                .flatMap(workspace -> Row.all(workspace).stream())
+                .toList();
+    }
+}
