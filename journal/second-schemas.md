@@ -66,11 +66,33 @@ That costs something: two GeoParquet sides with equal bytes used to verify. They
 - The order of time for INT96 is accepted on INT96 alone. A still newer order stays refused, since its bounds cannot be checked. So do ALP and timestamps of 12 bytes.
 - RDS's note on a database has no status. It now gives way to a COMPLETE table within that database. A note on the table itself, or a database without that table, still refuses.
 
+## pandas' types
+
+pandas keeps an interval's closed side only in the footer, so that type is refused by name.
+
+pandas also casts each column to the type that its note names, and pyarrow keeps the note when it replaces a column. The first rule held only `IntN`, `UIntN` and `FloatN`
+to the stored type. It was wrong both ways: `timestamp[s][pyarrow]` over 1,500 ms passed though pandas cannot open it, and `Int32` over small 64-bit values was refused.
+
+| Option | Result |
+|---|---|
+| Hold every type to the stored type | It refuses files that pandas reads well, such as its own with an explicit `schema`. |
+| Judge by the statistics | They cannot show that a time is whole seconds, or that a double is a float. |
+| **Try the cast on each value** | The values are decoded anyway, and a type that equals the stored one costs nothing. |
+
+The list of names is closed, because pandas cannot open a file whose note has a name that it does not know, even for a column that is not asked for. That refuses
+some of pandas' own files, such as those with `decimal128(3, 2)[pyarrow]`. Reading pyarrow's source showed two more casts that no trial had found: a zone that differs from Arrow's
+goes by way of nanoseconds, and a frame with numbered columns has every added column's name parsed as a number.
+
+`PythonFootersTest` holds the rule to pandas 3.0.6 on 1,311 files, and they agree on each. A column of only NULLs under a type of another kind is refused, though pandas
+can cast some of those. pandas' other engine, fastparquet, was not run as a reader.
+
+## Two refusals that were needless
+
+- `set_index(drop=False)` leaves a range that is named after a stored column. The frame may have changed that column since, so the name proves nothing. The column is now decoded
+  once more and compared with the range, and only a difference refuses the file.
+- parquet-rs marks a page of lists as all NULL if it has as many NULLs as rows. No engine lost a row by it in 25 queries. The mark is now ignored on a list's page
+  whose own count of NULLs contradicts it. parquet-java's `contains` filter, which Spark does not use, was not tried.
+
 ## Still open
 
-A fresh trial of these rules found that pandas keeps an interval's closed side only in the footer, so that type is now refused by name too. These remain:
-
-- A source from `set_index(drop=False)` is refused until `__index_level_0__` is uncompared, though its range only repeats a stored column. Passing it needs the two to be compared.
-- Spark cannot open a local file with a colon in its name, and such a file passes. Whether that holds on S3 was not tried.
-- parquet-rs can mark a page of lists as all NULL when it is not. No engine lost a row by it in 25 queries, but it stays refused, since parquet-java's filter on lists was not tried.
-- A stale `Float32` in pandas' note rounds a DOUBLE, so its `IntN`, `UIntN` and `FloatN` are now held to the stored type. Its other casts, such as `timestamp[s][pyarrow]` over milliseconds, are not, and pandas then fails to open the file.
+Spark cannot open a local file with a colon in its name, so such a file is refused. Whether that holds on S3 was not tried.

@@ -136,26 +136,42 @@ class SecondSchemaTest {
     @ParameterizedTest
     @CsvSource({"v, true", "body, false"})
     void pandasMayNotShowAColumnUnderAnotherName(String name, boolean sound) throws FileFault {
-        expect(
-                sound,
-                "pandas",
-                noted(longs("v", 1), "pandas", "{'columns': [{'name': '" + name + "', 'field_name': 'v'}]}"));
+        expect(sound, "pandas", noted(longs("v", 1), "pandas", pandasNote(name, "int64")));
     }
 
     @ParameterizedTest
     @CsvSource({
-        "double, Float64, true",
-        "double, float32, true",
-        "double, Float32, false",
-        "double, float[pyarrow], false",
-        "int32, Int64, true",
-        "int64, Int8, false",
-        "unsigned, UInt32, true",
-        "int64, Float64, false"
+        "double, 1, Float64, true",
+        "double, 1, float32, true",
+        "double, 1, Float32, false",
+        "double, 1, float[pyarrow], false",
+        "double, 0, Float32, true",
+        "int32, 1, Int64, true",
+        "int64, 127, Int8, true",
+        "int64, 128, Int8, false",
+        "unsigned, -1, UInt32, true",
+        "unsigned, -1, Int32, false",
+        "int64, 9007199254740992, Float64, true",
+        "int64, 9007199254740993, Float64, false",
+        "micros, 2000000, timestamp[s][pyarrow], true",
+        "micros, 1500000, timestamp[s][pyarrow], false",
+        "int64, 1, str, false",
+        "int64, 1, dbdate, false"
     })
-    void norCastItToANarrowerType(String stored, String type, boolean sound) throws FileFault {
-        String note = "{'columns': [{'name': 'v', 'field_name': 'v', 'numpy_type': '" + type + "'}]}";
-        expect(sound, "pandas", noted(STORED.get(stored), "pandas", note));
+    void norCastItToATypeThatAValueDoesNotFit(String stored, long bits, String type, boolean sound) throws FileFault {
+        TestColumn column = switch (stored) {
+            case "double" -> new TestColumn("v", Type.DOUBLE, bits);
+            case "int32" -> ints("v", (int) bits);
+            case "unsigned" -> ints("v", (int) bits).as(ConvertedType.UINT_32);
+            case "micros" -> longs("v", bits).as(ConvertedType.TIMESTAMP_MICROS);
+            default -> longs("v", bits);
+        };
+        expect(sound, "pandas", noted(column, "pandas", pandasNote("v", type)));
+    }
+
+    private static String pandasNote(String name, String type) {
+        return "{'index_columns': [], 'columns': [{'name': '%s', 'field_name': 'v', 'pandas_type': '', 'numpy_type': '%s'}]}"
+                .formatted(name, type);
     }
 
     @Test
@@ -199,9 +215,20 @@ class SecondSchemaTest {
     }
 
     @Test
-    void anIndexWithAStoredColumnsNameIsAnotherColumn() {
-        assertThat(fault(indexed("'v'", 1, 4, 1, 3), List.of(V), ReadOptions.PLAIN))
-                .hasMessageContaining("__index_level_0__");
+    void anIndexWithAStoredColumnsNameIsAnotherColumnUnlessItRepeatsThatOne() throws FileFault {
+        for (byte[] file :
+                List.of(indexed("'v'", 1, 4, 1, 3), indexed("'v'", 0, 6, 2, 3), indexed("'v'", 0, 9, 1, 3))) {
+            assertThat(fault(file, List.of(V), ReadOptions.PLAIN))
+                    .hasMessageContaining("__index_level_0__")
+                    .returns(Code.COLUMNS_DIFFER, FileFault::code);
+        }
+        byte[] repeats = indexed("'v'", 0, 5000, 1, 5000);
+        assertThat(Tables.columns(TestFile.segment(repeats))).containsExactly(V);
+        assertThat(read(repeats, List.of(V), ReadOptions.PLAIN).rows()).hasSize(5000);
+        assertThat(read(repeats, List.of(V, new Column("__index_level_0__", ColumnType.INT)), ReadOptions.PLAIN)
+                        .rows())
+                .hasSize(5000)
+                .allMatch(row -> row.getFirst().equals(row.getLast()));
     }
 
     @Test
@@ -308,8 +335,9 @@ class SecondSchemaTest {
     }
 
     private static byte[] indexed(String name, long start, long stop, long step, int rows) {
-        String note = "{'index_columns': [{'kind': 'range', 'name': %s, 'start': %d, 'stop': %d, 'step': %d}]}"
-                .formatted(name, start, stop, step);
+        String note =
+                "{'columns': [], 'index_columns': [{'kind': 'range', 'name': %s, 'start': %d, 'stop': %d, 'step': %d}]}"
+                        .formatted(name, start, stop, step);
         return new TestFile(longs("v", LongStream.range(0, rows).boxed().toArray()))
                 .rowGroups(rows / 2, rows - rows / 2)
                 .metadata("pandas", note.replace('\'', '"'))

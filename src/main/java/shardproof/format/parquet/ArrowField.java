@@ -24,8 +24,16 @@ import shardproof.format.parquet.StoredColumn.Meaning;
  * @param kind a constant of {@link Type}
  * @param values what a leaf's values stand for
  * @param length of an array or a list whose length is fixed
+ * @param zone of a timestamp, or else empty
  */
-record ArrowField(String name, boolean nullable, byte kind, Annotation values, int length, List<ArrowField> children) {
+record ArrowField(
+        String name,
+        boolean nullable,
+        byte kind,
+        Annotation values,
+        int length,
+        String zone,
+        List<ArrowField> children) {
     /** The top-level fields. */
     static List<ArrowField> parse(String base64) throws FileFault {
         ByteBuffer bytes;
@@ -74,8 +82,10 @@ record ArrowField(String name, boolean nullable, byte kind, Annotation values, i
             boolean fixed = kind == Type.FixedSizeBinary || kind == Type.FixedSizeList;
             int length = fixed ? (int) type.number(0, Integer.BYTES, 0) : 0;
             require(length >= 0 && field.string(0) != null);
-            fields.add(
-                    new ArrowField(text(field.string(0)), field.flag(1), kind, values(kind, type), length, children));
+            String zone = kind == Type.Timestamp ? text(type.string(1)) : "";
+            checkZone(zone);
+            fields.add(new ArrowField(
+                    text(field.string(0)), field.flag(1), kind, values(kind, type), length, zone, children));
         }
         return fields;
     }
@@ -108,10 +118,7 @@ record ArrowField(String name, boolean nullable, byte kind, Annotation values, i
                 yield new Annotation(Meaning.TIME, perSecond);
             }
             case Type.Duration -> new Annotation(Meaning.TIME, perSecond(type, 1));
-            case Type.Timestamp -> {
-                checkZone(text(type.string(1)));
-                yield new Annotation(Meaning.TIMESTAMP, perSecond(type, 0));
-            }
+            case Type.Timestamp -> new Annotation(Meaning.TIMESTAMP, perSecond(type, 0));
             default -> new Annotation(Meaning.OTHER);
         };
     }

@@ -23,6 +23,7 @@ final class ChunkCheck {
         PRECISION("a decimal has more digits than its precision, so query engines fail on it or change it"),
         UTF8("it is annotated as text and holds invalid UTF-8, which query engines refuse or change"),
         JSON("it is annotated as JSON and holds a value that is none, which DuckDB refuses"),
+        PANDAS("in the footer, pandas' schema gives it a type that a value does not fit, so pandas fails or rounds it"),
         STATISTICS("its statistics give a minimum or maximum that leaves out a value" + MISSES),
         BLOOM_FILTER("its Bloom filter lacks a value" + MISSES),
         PAGE_INDEX("its page index gives a minimum or maximum that leaves out a value" + MISSES);
@@ -36,7 +37,7 @@ final class ChunkCheck {
 
     private static final List<Check> ALL = List.of(Check.values());
     private static final List<Check> OF_CHUNK =
-            List.of(Check.PRECISION, Check.UTF8, Check.JSON, Check.STATISTICS, Check.BLOOM_FILTER);
+            List.of(Check.PRECISION, Check.UTF8, Check.JSON, Check.PANDAS, Check.STATISTICS, Check.BLOOM_FILTER);
     private static final List<Check> OF_PAGE = List.of(Check.PAGE_INDEX);
 
     private final ReadContext context;
@@ -53,6 +54,7 @@ final class ChunkCheck {
     private boolean totalOrder;
     private boolean text;
     private @Nullable Bounds precision;
+    private List<PandasCast> casts = List.of();
 
     // These are read at the chunk's first value, when the reader has been admitted to its memory.
     private boolean loaded;
@@ -87,7 +89,7 @@ final class ChunkCheck {
         columnIndexBuffer = context.memory.new Buffer();
     }
 
-    void open(StoredChunk newChunk, Conversion conversion, boolean inTotalOrder) {
+    void open(StoredChunk newChunk, Conversion conversion, boolean inTotalOrder, List<PandasCast> pandasCasts) {
         chunk = context.checksReadBack() && newChunk.values > 0 ? newChunk : null;
         StoredColumn stored = conversion.stored();
         if (chunk != null && !stored.equals(column)) {
@@ -95,6 +97,7 @@ final class ChunkCheck {
             precision = Bounds.ofPrecision(stored);
         }
         totalOrder = inTotalOrder;
+        casts = pandasCasts;
         text = stored.isText() && conversion.passesBytesOn();
         rows = 0;
         entriesSeen = 0;
@@ -312,6 +315,7 @@ final class ChunkCheck {
             case PRECISION -> precision == null || precision.contains(values, count);
             case UTF8 -> !text || Utf8.isValid(values, count);
             case JSON -> !text || requireNonNull(column).meaning() != Meaning.JSON || JsonSyntax.isValid(values, count);
+            case PANDAS -> casts.isEmpty() || casts.stream().allMatch(cast -> cast.keeps(values, count));
             case STATISTICS -> statistics == null || statistics.holdFor(values, count);
             case BLOOM_FILTER -> bloomFilter == null || bloomFilter.containsAll(values, count);
             case PAGE_INDEX -> pageClaims == null || pageClaims.holdFor(values, count);

@@ -2,6 +2,7 @@ package shardproof.format.parquet;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageType;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +55,8 @@ final class ChunkReader {
     }
 
     /** Goes to the chunk's first page, and tells the reader's memory what it will take. It takes none yet. */
-    void open(StoredChunk newChunk, Conversion conversion, boolean totalOrder) throws FileFault {
+    void open(StoredChunk newChunk, Conversion conversion, boolean totalOrder, List<PandasCast> casts)
+            throws FileFault {
         chunk = newChunk;
         column = conversion.stored();
         expands = conversion.expands();
@@ -63,7 +65,7 @@ final class ChunkReader {
         dictionaryPage = null;
         dictionaryLoaded = false;
         entriesLeft = 0;
-        check.open(newChunk, conversion, totalOrder);
+        check.open(newChunk, conversion, totalOrder, casts);
         if (hasEntries()) {
             context.memory.expect(requireNonNull(page).contentBytes);
             if (dictionaryPage != null) {

@@ -58,7 +58,7 @@ record ColumnPlanner(Schema schema, Writer writer, ReadOptions options, Set<Stri
             } else if (position < stored) {
                 plans.add(plan(schema.columns().get(position), columns.get(index), differences));
             } else {
-                plans.add(counted(writer.pandas().indexes().get(position - stored), columns.get(index)));
+                plans.add(counted(indexes(columns, false).get(position - stored), columns.get(index)));
             }
         }
         if (!differences.isEmpty()) {
@@ -78,18 +78,37 @@ record ColumnPlanner(Schema schema, Writer writer, ReadOptions options, Set<Stri
         if (table != null) {
             return table.positions(columns);
         }
-        // What only pandas can read is lost with a source, and is not kept by an archive.
-        return ColumnMatch.positions(columns, names(schema, writer, !options.archive()), options, inPath, "the file");
+        List<String> names = Stream.concat(
+                        schema.columns().stream().map(Field::name),
+                        indexes(columns, false).stream().map(PandasNote.RangeIndex::name))
+                .toList();
+        return ColumnMatch.positions(columns, names, options, inPath, "the file");
     }
 
-    /** The stored columns, and then perhaps those that only the footer holds. */
-    static List<String> names(Schema schema, Writer writer, boolean withIndexes) {
-        return Stream.concat(
-                        schema.columns().stream().map(Field::name),
-                        withIndexes
-                                ? writer.pandas().indexes().stream().map(PandasNote.RangeIndex::name)
-                                : Stream.empty())
+    /** The indexes that are no columns of their own, unless the rows show otherwise. */
+    List<RepeatedIndex> repeatedIndexes(List<Column> columns) {
+        return indexes(columns, true).stream()
+                .map(index -> new RepeatedIndex(index, flat(index.namesake(), new Column("", ColumnType.INT), false)))
                 .toList();
+    }
+
+    /** What only pandas can read is lost with a source, and is not kept by an archive. */
+    private List<PandasNote.RangeIndex> indexes(List<Column> columns, boolean repeated) {
+        return writer.pandas().indexes().stream()
+                .filter(index -> !options.archive() && mustRepeat(index, columns) == repeated)
+                .toList();
+    }
+
+    private boolean mustRepeat(PandasNote.RangeIndex index, List<Column> columns) {
+        return index.namesake() >= 0
+                && !options.ignoresOthers()
+                && !options.side().uncompared().contains(index.name())
+                && !isListed(index, columns);
+    }
+
+    private boolean isListed(PandasNote.RangeIndex index, List<Column> columns) {
+        return columns.stream()
+                .anyMatch(column -> options.side().namesInFiles(column.name()).contains(index.name()));
     }
 
     private List<Field> compared(List<Column> columns) throws FileFault {
@@ -120,9 +139,7 @@ record ColumnPlanner(Schema schema, Writer writer, ReadOptions options, Set<Stri
             }
         }
         for (PandasNote.RangeIndex index : writer.pandas().indexes()) {
-            if (columns.stream()
-                    .anyMatch(
-                            column -> options.side().namesInFiles(column.name()).contains(index.name()))) {
+            if (isListed(index, columns)) {
                 return ReadContext.readBack("only the footer's pandas key holds it, which no other engine reads")
                         .inColumn(index.name());
             }

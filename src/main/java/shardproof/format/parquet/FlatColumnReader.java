@@ -74,7 +74,8 @@ final class FlatColumnReader implements ColumnReader {
             chunk.open(
                     group.chunks().get(leaf),
                     newPlan.conversion(),
-                    footer.totalOrders().get(leaf));
+                    footer.totalOrders().get(leaf),
+                    footer.writer().pandas().reading().casts().get(leaf));
         } catch (FileFault e) {
             throw e.inColumn(name());
         }

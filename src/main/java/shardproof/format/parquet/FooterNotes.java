@@ -13,6 +13,7 @@ import shardproof.common.Code;
 import shardproof.common.Json;
 import shardproof.format.FileFault;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -53,10 +54,15 @@ record FooterNotes(
         return new FooterNotes(values.build(), tableFormat);
     }
 
-    /** A missing node if the text is no JSON, or is too long to be parsed within a reader's memory. */
+    /** A missing node if the text is no JSON, or is too long to be parsed within a reader's memory. Python writes NaN. */
     static JsonNode json(String text) {
         try {
-            return text.length() > Limits.SCHEMA_BYTES ? Json.MAPPER.missingNode() : Json.MAPPER.readTree(text);
+            return text.length() > Limits.SCHEMA_BYTES
+                    ? Json.MAPPER.missingNode()
+                    : Json.MAPPER
+                            .reader()
+                            .with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+                            .readTree(text);
         } catch (JacksonException e) {
             return Json.MAPPER.missingNode();
         }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static shardproof.format.RowReader.BATCH_ROWS;
 
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
@@ -58,7 +59,7 @@ final class LeafCursor {
         entries = 0;
         entry = 0;
         entriesBefore = 0;
-        chunk.open(pages, plan.conversion(), totalOrder);
+        chunk.open(pages, plan.conversion(), totalOrder, List.of());
     }
 
     void setFilledLevels(int[] levels) {

@@ -93,6 +93,10 @@ final class PageIndex {
         Cursor max = maximums.binary();
         long nulls = nullCounts == null ? -1 : nullCounts.i64();
         long nans = nanCounts == null ? -1 : nanCounts.i64();
+        if (onlyNulls && column.repetition() > 0 && nulls > 0 && nulls < entries) {
+            // parquet-rs marks a page of lists so if it has as many NULLs as rows. No engine skips lists by the mark.
+            return null;
+        }
         if (onlyNulls) {
             // With statistics off, parquet-java has marked every page so, with a count of -1. It ignores such an index.
             return nullCounts != null && nulls < 0 ? null : new Claims(column, null, entries, entries, -1);

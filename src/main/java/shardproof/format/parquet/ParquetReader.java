@@ -30,6 +30,7 @@ public final class ParquetReader implements RowReader {
     private record Planned(
             ColumnPlanner planner,
             List<ColumnPlan> plans,
+            List<RepeatedIndex> repeatedIndexes,
             @Nullable FileFault unsupportedFault,
             @Nullable FileFault readBackFault) {}
 
@@ -75,6 +76,9 @@ public final class ParquetReader implements RowReader {
                             : describe(field, footer.writer().leaves()));
         }
         for (PandasNote.RangeIndex index : footer.writer().pandas().indexes()) {
+            if (index.namesake() >= 0 && index.rows() == footer.rows()) {
+                continue;
+            }
             Column column = index.rows() == footer.rows() ? new Column(index.name(), ColumnType.INT) : null;
             described.add(new FileDescription.FileColumn(
                     index.name(), column, index.asLeaf().storedAs()));
@@ -140,6 +144,9 @@ public final class ParquetReader implements RowReader {
             for (int index = 0; index < count; index++) {
                 long rowsInGroup = footer.rowGroups().get(index).rows();
                 if (chosen.includes(index, count)) {
+                    for (RepeatedIndex repeated : choice == null ? planned.repeatedIndexes : List.<RepeatedIndex>of()) {
+                        repeated.check(footer, index, firstRow, context);
+                    }
                     rowGroup.read(new RowGroupReader.Place(footer, index, firstRow, planned.plans, path), choice, sink);
                     rows += rowsInGroup;
                 }
@@ -186,7 +193,11 @@ public final class ParquetReader implements RowReader {
             throw unsupported != null ? unsupported : e;
         }
         recent.addFirst(new Planned(
-                planner, plans, unsupported, planner.options().archive() ? planner.readBackFault(columns) : null));
+                planner,
+                plans,
+                planner.repeatedIndexes(columns),
+                unsupported,
+                planner.options().archive() ? planner.readBackFault(columns) : null));
         return recent.getFirst();
     }
 

@@ -24,6 +24,7 @@ final class ReadContext implements AutoCloseable {
     private boolean archive;
     private boolean checksReadBack;
     private @Nullable FileFault deferred;
+    private @Nullable ChunkReader spareReader;
 
     ReadContext(MemoryBudget budget) {
         memory = new Memory(budget);
@@ -33,6 +34,12 @@ final class ReadContext implements AutoCloseable {
         archive = ofArchive;
         checksReadBack = ofArchive && readWhole;
         deferred = null;
+    }
+
+    /** For a look at one flat column between two row groups. */
+    ChunkReader spareReader() {
+        spareReader = spareReader != null ? spareReader : new ChunkReader(this, true);
+        return spareReader;
     }
 
     boolean isArchive() {

@@ -74,8 +74,12 @@ final class SchemaCheck {
             }
             checkDeclared(avro, "Avro's schema (" + avroKey + ")", compared);
         }
+        PandasReading pandas = writer.pandas().reading();
+        if (pandas.obstacle() != null) {
+            throw FileFault.damaged("the footer's pandas key %s, so pandas cannot open the file", pandas.obstacle());
+        }
         for (Field column : compared) {
-            if (writer.pandas().misread().contains(column.name())) {
+            if (pandas.misread().contains(column.name())) {
                 throw contradicts("pandas' schema", column);
             }
         }

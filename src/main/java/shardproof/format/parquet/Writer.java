@@ -50,7 +50,7 @@ record Writer(
                 arrowLeaves,
                 leaves,
                 uncomparable,
-                PandasNote.of(notes, schema),
+                PandasNote.of(notes, schema, arrowLeaves),
                 notes,
                 program.startsWith("delta-rs") ? "Delta" : notes.tableFormat());
     }
