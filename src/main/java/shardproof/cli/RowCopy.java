@@ -1,5 +1,7 @@
 package shardproof.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
@@ -9,15 +11,19 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import shardproof.format.FileContent;
 import shardproof.format.FileFault;
-import shardproof.format.PathValues;
 import shardproof.format.ReadOptions;
 import shardproof.format.RowReader;
 import shardproof.format.parquet.ParquetReader;
+import shardproof.input.Input;
+import shardproof.input.RowSource;
+import shardproof.input.Split;
+import shardproof.input.archive.ArchiveTable;
+import shardproof.input.folder.FolderInput;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.job.Layout;
@@ -60,9 +66,23 @@ record RowCopy(String side, String file, long row, List<byte[]> values) {
         try (Store stores = Stores.open();
                 var reader = new ParquetReader(job.columns())) {
             Store store = stores.withProfiles(job.profiles());
+            Input<?> folders = new FolderInput(layout, store::listing);
+            ArchiveTable table = ArchiveTable.of(job, store).orElse(null);
+            List<Split> inTable = table == null
+                    ? List.of()
+                    : table.select(split -> Optional.of(split)
+                            .filter(_ -> offender.archiveFiles()
+                                    .contains(split.file().path())));
             for (String path : Iterables.concat(offender.sourceFiles(), offender.archiveFiles())) {
-                StoredFile file = list(store, path);
-                if (!(layout.classify(file) instanceof FileRole.Data data)) {
+                boolean ofTable = table != null && path.startsWith(layout.archiveRoot());
+                Input<?> input = ofTable ? requireNonNull(table) : folders;
+                Split split = (ofTable ? inTable : list(store, path))
+                        .stream()
+                                .filter(each -> each.file().path().equals(path))
+                                .findFirst()
+                                .orElseThrow(() -> new IOException(path + ": is gone since the verdict; run verify"));
+                StoredFile file = split.file();
+                if (!(input.roleOf(split) instanceof FileRole.Data data)) {
                     throw new IOException(path + ": is no longer a data file of this job");
                 }
                 String side = data.owner() == FileRole.ARCHIVE ? "archive" : "source";
@@ -72,24 +92,19 @@ record RowCopy(String side, String file, long row, List<byte[]> values) {
                     store.read(file, content);
                     // Only the key's rows are converted, since one outside the job's range need not fit its types.
                     var rows = new KeyRows(job, offender.key());
-                    reader.readAgain(
-                            FileContent.of(content),
-                            ReadOptions.of(job, data.owner()),
-                            new PathValues(data.pathValues(), Map.of()),
-                            RowReader.RowGroups.ALL,
-                            rows,
-                            batch -> {
-                                for (int row = 0; row < batch.size(); row++) {
-                                    List<byte[]> values = rows.values(batch, row);
-                                    long number = rows.nextNumber();
-                                    if (copies.size() < limit || differsAnew(copies, values)) {
-                                        copies.add(new RowCopy(side, path, number, values));
-                                    } else {
-                                        omitted.incrementAndGet();
-                                    }
-                                }
-                            });
-                    outside.putAll(path, rows.outsideTheRange());
+                    RowSource source = input.open(split, data, () -> FileContent.of(content));
+                    source.read(reader, ReadOptions.of(job, data.owner()), RowReader.RowGroups.ALL, rows, batch -> {
+                        for (int row = 0; row < batch.size(); row++) {
+                            List<byte[]> values = rows.values(batch, row);
+                            long number = source.positionOf(rows.nextNumber() - 1) + 1;
+                            if (copies.size() < limit || differsAnew(copies, values)) {
+                                copies.add(new RowCopy(side, path, number, values));
+                            } else {
+                                omitted.incrementAndGet();
+                            }
+                        }
+                    });
+                    rows.outsideTheRange().forEach(number -> outside.put(path, source.positionOf(number - 1) + 1));
                 } catch (FileFault fault) {
                     throw new IOException(path + ": " + fault.getMessage(), fault);
                 }
@@ -105,18 +120,15 @@ record RowCopy(String side, String file, long row, List<byte[]> values) {
                 .anyMatch(column -> !Arrays.equals(first.get(column), values.get(column)) && !differ(copies, column));
     }
 
-    private static StoredFile list(Store store, String path) throws IOException {
-        List<StoredFile> found = new ArrayList<>();
+    private static List<Split> list(Store store, String path) throws IOException {
+        List<Split> found = new ArrayList<>();
         String folder = path.substring(0, path.lastIndexOf('/') + 1);
         store.listing().visit(folder, new PathRange(null, path), file -> {
             if (file.path().equals(path)) {
-                found.add(file);
+                found.add(Split.of(file));
             }
             return found.isEmpty();
         });
-        if (found.isEmpty()) {
-            throw new IOException(path + ": is gone since the verdict; run verify");
-        }
-        return found.getFirst();
+        return found;
     }
 }

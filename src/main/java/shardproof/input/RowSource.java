@@ -20,4 +20,9 @@ public interface RowSource {
             RowReader.@Nullable RowChoice choice,
             RowReader.BatchSink sink)
             throws FileFault;
+
+    /** Where the split's file stores a row, if rows before it are deleted. Both count from 0. */
+    default long positionOf(long row) {
+        return row;
+    }
 }

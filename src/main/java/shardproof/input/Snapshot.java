@@ -3,6 +3,7 @@ package shardproof.input;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
+import shardproof.common.Json;
 import shardproof.store.StoredFile;
 
 /**
@@ -32,6 +33,11 @@ public record Snapshot<P>(
     public Snapshot {
         parts = List.copyOf(parts);
         metadata = List.copyOf(metadata);
+    }
+
+    /** Differs between two states of a table. */
+    public String id() {
+        return Json.sha256(metadata);
     }
 
     public static <P> Snapshot<P> of(List<P> parts) {

@@ -19,8 +19,6 @@ public record Split(StoredFile file, String details) {
 
     /** How manifests and task ids name the split. It covers all that {@link Input#open} is given. */
     public StoredFile identity() {
-        return details.isEmpty()
-                ? file
-                : new StoredFile(file.path(), file.size(), file.version() + "+" + Sha256.hex(details), file.regular());
+        return details.isEmpty() ? file : file.logical(Sha256.hex(details));
     }
 }

@@ -37,6 +37,12 @@ public sealed interface FileRole {
             boolean emptySegment,
             @Nullable Refusal pathFault)
             implements FileRole {
+
+        /** Folder names mean nothing in a table, and its metadata names only files of rows. */
+        public static Data inTable() {
+            return new Data(ARCHIVE, -1, Map.of());
+        }
+
         public Data(int owner, int pathShard, Map<String, byte[]> pathValues) {
             this(owner, pathShard, pathValues, Map.of(), false, null);
         }

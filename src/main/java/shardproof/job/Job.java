@@ -63,6 +63,9 @@ public record Job(
                 .checked(JobRules.typeOf(shardColumn, columns), sources.size(), mapSha256);
         JobRules.checkSources(sources, shardScheme.names());
         JobRules.checkArchive(archivePath, columns, sources);
+        if (archiveSettings.table() != null) {
+            TableSettings.checkArchive(archivePath, archiveSettings.skip());
+        }
         JobRules.checkOffenderCap(offenderCap);
         range = range == null ? null : JobRules.canonical(range, columns);
         ColumnRules.checkOptional(optional, columns, key, range, archivePath);

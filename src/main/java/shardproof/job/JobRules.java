@@ -146,6 +146,9 @@ final class JobRules {
     }
 
     static void checkSettings(SideSettings archive, List<Job.Source> sources, List<Column> columns, List<String> key) {
+        require(
+                sources.stream().allMatch(source -> source.settings().table() == null),
+                "only the archive can be a table");
         archive.assume().forEach(assumption -> assumption.checkSide(true));
         sources.forEach(source -> source.settings().assume().forEach(assumption -> assumption.checkSide(false)));
         Stream.concat(Stream.of(archive), sources.stream().map(Job.Source::settings))

@@ -184,6 +184,9 @@ public final class Layout {
     }
 
     private FileRole classifyArchive(StoredFile file) {
+        if (job.archiveSettings().table() != null) {
+            return FileRole.Data.inTable();
+        }
         String path = file.path();
         FileRole special = special(file, ARCHIVE);
         if (special != null) {

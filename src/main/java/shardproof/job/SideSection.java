@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import shardproof.row.Column;
 import shardproof.store.Place;
 
@@ -61,7 +62,20 @@ final class SideSection {
         List<Assumption> assume = section.apply("assume")
                 .map(given -> assumptions(given, archive))
                 .orElse(List.of());
-        return new SideSettings(profileName, names, uncomparedNames, globs, at, assume, units, nulls);
+        return new SideSettings(profileName, names, uncomparedNames, globs, at, assume, units, nulls, null);
+    }
+
+    /** The archive's keys that make it a table; null if it has none. */
+    static @Nullable TableSettings table(Setting archive) {
+        String catalog = archive.find("catalog").map(Setting::text).orElse(null);
+        String signAs = archive.find("signAs").map(Setting::text).orElse(null);
+        if (archive.find("format").isEmpty() && catalog == null && signAs == null) {
+            return null;
+        }
+        String word = archive.get("format").text();
+        TableSettings.Format format = archive.get("format").locate(() -> TableSettings.Format.parse(word));
+        archive.find("catalog").ifPresent(given -> given.locate(() -> new TableSettings(format, catalog, null)));
+        return archive.find("signAs").orElse(archive).locate(() -> new TableSettings(format, catalog, signAs));
     }
 
     private static List<Assumption> assumptions(Setting given, boolean archive) {

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param assume what the operator has checked of that store, sorted
  * @param units for a job's column, what its stored values count where a file does not say
  * @param nulls for a job's column, the text that is read as NULL
+ * @param table null for plain folders, as every source is
  */
 public record SideSettings(
         @Nullable String profile,
@@ -38,8 +39,8 @@ public record SideSettings(
         @JsonInclude(NON_EMPTY) List<String> at,
         @JsonInclude(NON_EMPTY) List<Assumption> assume,
         @JsonInclude(NON_EMPTY) Map<String, Unit> units,
-        @JsonInclude(NON_EMPTY) Map<String, String> nulls) {
-
+        @JsonInclude(NON_EMPTY) Map<String, String> nulls,
+        @Nullable TableSettings table) {
     public static final SideSettings NONE = new SideSettings(null, Map.of(), List.of(), List.of());
 
     public SideSettings {
@@ -63,21 +64,26 @@ public record SideSettings(
                 List.of(),
                 List.of(),
                 Map.of(),
-                Map.of());
+                Map.of(),
+                null);
     }
 
     public SideSettings withAt(List<String> other) {
-        return new SideSettings(profile, names, uncompared, skip, other, assume, units, nulls);
+        return new SideSettings(profile, names, uncompared, skip, other, assume, units, nulls, table);
     }
 
     public SideSettings withAssume(List<Assumption> other) {
-        return new SideSettings(profile, names, uncompared, skip, at, other, units, nulls);
+        return new SideSettings(profile, names, uncompared, skip, at, other, units, nulls, table);
+    }
+
+    public SideSettings withTable(@Nullable TableSettings other) {
+        return new SideSettings(profile, names, uncompared, skip, at, assume, units, nulls, other);
     }
 
     /** The same with other settings for single columns. */
     public SideSettings withColumns(
             Map<String, List<String>> otherNames, Map<String, Unit> otherUnits, Map<String, String> otherNulls) {
-        return new SideSettings(profile, otherNames, uncompared, skip, at, assume, otherUnits, otherNulls);
+        return new SideSettings(profile, otherNames, uncompared, skip, at, assume, otherUnits, otherNulls, table);
     }
 
     /** The same for a job that has only the columns which are keys of {@code others}, and calls them by its values. */

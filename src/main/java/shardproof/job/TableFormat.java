@@ -37,7 +37,7 @@ public record TableFormat(String name, String folder) {
 
     /** What is wrong with the file that betrayed the table. */
     public String cause() {
-        return "shows that %s is part of %s table, whose folder holds files that the table does not; only plain Parquet folders can be compared"
+        return "shows that %s is part of %s table, whose folder holds files that the table does not. Only the archive can be a table: give the table's own folder as its path, with `format: iceberg` or `format: delta`"
                 .formatted(folder, name);
     }
 }

@@ -57,7 +57,8 @@ public final class Changes {
 
     /** Finds files that are gone, and files whose rows have given way to other content, until {@code enough}. */
     public void findLosses(BooleanSupplier enough) throws IOException {
-        findLosses(enough, FileEntry::sha256);
+        // A table can delete a file's rows, and leave its bytes.
+        findLosses(enough, entry -> entry.sha256() + entry.file().detailsSha256());
     }
 
     /** The same for files that have only been listed, of which any new version may have other content. */

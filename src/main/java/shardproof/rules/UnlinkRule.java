@@ -21,6 +21,7 @@ public final class UnlinkRule {
     /** Whether a listed file differs from a verified one in nothing but its time of change. */
     public static boolean mayHaveLostName(FileEntry verified, StoredFile listed) {
         return verified.path().equals(listed.path())
+                && verified.file().detailsSha256().equals(listed.detailsSha256())
                 && identity(listed).isPresent()
                 && identity(listed).equals(identity(verified.file()));
     }

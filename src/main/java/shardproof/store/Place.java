@@ -166,7 +166,7 @@ public record Place(@JsonValue String name) implements Comparable<Place> {
     }
 
     /** By its spelling alone: a lookup would be a request. */
-    private static boolean isLoopback(String host) {
+    public static boolean isLoopback(String host) {
         String bare = host.replaceAll("^\\[|]$", "");
         if (!InetAddresses.isInetAddress(bare)) {
             return bare.matches("(.*\\.)?localhost(\\.localdomain)?\\.?");

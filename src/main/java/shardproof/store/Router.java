@@ -2,6 +2,7 @@ package shardproof.store;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.net.URI;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -109,6 +110,11 @@ final class Router implements Store {
     @Override
     public Retention retention(String folder) throws IOException {
         return storeOfFolder(folder).retention(folder);
+    }
+
+    @Override
+    public Map<String, String> sign(String folder, URI url, String service) throws IOException {
+        return storeOfFolder(folder).sign(folder, url, service);
     }
 
     @Override

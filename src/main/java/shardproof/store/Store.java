@@ -2,9 +2,11 @@ package shardproof.store;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import shardproof.common.Code;
 
 /**
  * Files in local folders or S3. A path is absolute ({@code /data/a}) or a URL ({@code s3://bucket/a}), never
@@ -63,6 +65,12 @@ public interface Store extends AutoCloseable {
      */
     default Store withProfiles(Map<String, String> profileByFolder) {
         return this;
+    }
+
+    /** The headers that sign a GET for another service of the folder's provider, with the keys that read the folder. */
+    default Map<String, String> sign(String folder, URI url, String service) throws IOException {
+        throw new WorkerFaultException(
+                Code.CREDENTIALS, folder + ": is not in S3, so it has no AWS keys to sign with; remove signAs");
     }
 
     /** Which bucket has told this process to slow down in the last few seconds, and in what words. */

@@ -25,7 +25,7 @@ public sealed interface CustodyTask<R extends Result> extends Task<R> {
     /**
      * Finds the files of {@code pages} that {@code now} has at the same versions.
      *
-     * @param deletable true to name pages of those that may be deleted; false to name the first few paths
+     * @param deletable true to name pages of those that may be deleted; false to name the first few paths in the archive, a table's delete and metadata files included
      */
     @JsonTypeName("covered")
     record Covered(List<Page> pages, List<Files> now, boolean deletable) implements CustodyTask<Result.Named> {}
@@ -76,20 +76,29 @@ public sealed interface CustodyTask<R extends Result> extends Task<R> {
             implements CustodyTask<CustodyResult.Tables> {}
 
     /**
-     * Lists some folders afresh, for the files in which a job has last seen the rows of some shards.
+     * Lists a folder afresh, for the files in which a job has last seen the rows of some shards.
      *
      * @param shardsByNode nodes of that archive, or manifests that stand for them, with the shards that count in each
-     * @param ofSource whether a manifest stands for its source instead
-     * @param places the names of the folders' store, if they are known. Elsewhere a folder is a namesake, and shows no file.
+     * @param archive the job whose archive the folder is; null if each manifest stands for its source instead
+     * @param places the names of the folder's store, if they are known. Elsewhere a folder is a namesake, and shows no file.
      */
     @JsonTypeName("remains")
     record Remains(
             SortedMap<String, List<Integer>> shardsByNode,
-            List<String> folders,
+            String folder,
             Map<String, String> profiles,
-            boolean ofSource,
+            @Nullable Job archive,
             List<Place> places)
-            implements CustodyTask<CustodyResult.Recognized> {}
+            implements CustodyTask<CustodyResult.Recognized> {
+        public Remains(
+                SortedMap<String, List<Integer>> shardsByNode,
+                List<String> folders,
+                Map<String, String> profiles,
+                boolean ofSource,
+                List<Place> places) {
+            this(shardsByNode, folders.getFirst(), profiles, null, places);
+        }
+    }
 
     /**
      * Finds whether a listing differs from an archive's node only in hard links of {@code released} files.

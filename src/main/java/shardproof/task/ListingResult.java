@@ -7,12 +7,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import shardproof.common.Json;
 import shardproof.common.Refusal;
+import shardproof.input.Snapshot;
 import shardproof.job.ListingFindings;
 import shardproof.reconcile.Digest;
 import shardproof.store.PathRange;
 import shardproof.store.Place;
+import shardproof.workstore.Ref;
+import tools.jackson.databind.JsonNode;
 
 /** How a {@link ListingTask} ended. */
 public sealed interface ListingResult extends Result {
@@ -39,6 +43,22 @@ public sealed interface ListingResult extends Result {
             List<PathRange> left =
                     Stream.concat(rest.stream(), Stream.of(later)).toList();
             return new Listed(chunks, digests, strays, strayCount, left, dataFiles, findings);
+        }
+    }
+
+    /** A table's {@link Snapshot}, with its id as {@code state}. */
+    @JsonTypeName("resolved")
+    record Resolved(@Nullable String name, String state, List<JsonNode> parts, Snapshot.@Nullable Totals totals)
+            implements ListingResult {}
+
+    @JsonTypeName("planned")
+    record Planned(List<SortedRun> runs) implements ListingResult {}
+
+    /** Some of a table's logical files in scratch, from the path {@code first} to {@code last} in the order of folders. */
+    record SortedRun(Ref ref, int files, long bytes, String first, String last) {
+        public boolean overlaps(PathRange range) {
+            return new PathRange(range.after(), null).holdsInFolderOrder(last)
+                    && new PathRange(null, range.upTo()).holdsInFolderOrder(first);
         }
     }
 

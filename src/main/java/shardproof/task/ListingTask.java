@@ -2,9 +2,11 @@ package shardproof.task;
 
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import shardproof.manifest.Span;
 import shardproof.store.PathRange;
 import shardproof.workstore.Ref;
+import tools.jackson.databind.JsonNode;
 
 /** Finds out which files there are, and cuts them into chunks. */
 public sealed interface ListingTask<R extends Result> extends Task<R> {
@@ -15,9 +17,17 @@ public sealed interface ListingTask<R extends Result> extends Task<R> {
      * @param known chunks that may start in the range, and keep their bounds if their files are unchanged
      * @param keep the owners for whose unscanned chunks a list of files is stored
      * @param bytesSeen a lower bound on the job's size, by which new chunks are sized
+     * @param runs for a table, those that may hold paths of the range. They take the place of the store's listing.
      */
     @JsonTypeName("list-files")
-    record ListFiles(String pass, String folder, PathRange range, List<Known> known, List<Integer> keep, long bytesSeen)
+    record ListFiles(
+            String pass,
+            String folder,
+            PathRange range,
+            List<Known> known,
+            List<Integer> keep,
+            long bytesSeen,
+            @Nullable List<ListingResult.SortedRun> runs)
             implements ListingTask<ListingResult.Listed> {
         /** Chunks are small enough for every core to have many, and large enough for their results to stay few. */
         private static final int CHUNKS_PER_JOB = 256;
@@ -25,8 +35,13 @@ public sealed interface ListingTask<R extends Result> extends Task<R> {
         private static final long LEAST_CHUNK_BYTES = 16 << 20;
         private static final long MOST_CHUNK_BYTES = 4L << 30;
 
+        public ListFiles(
+                String pass, String folder, PathRange range, List<Known> known, List<Integer> keep, long bytesSeen) {
+            this(pass, folder, range, known, keep, bytesSeen, null);
+        }
+
         public ListFiles over(PathRange other) {
-            return new ListFiles(pass, folder, other, known, keep, bytesSeen);
+            return new ListFiles(pass, folder, other, known, keep, bytesSeen, runs);
         }
 
         /** The size of new chunks, once this task has itself listed {@code listedBytes}. */
@@ -40,6 +55,14 @@ public sealed interface ListingTask<R extends Result> extends Task<R> {
     }
 
     record Known(Span span, boolean scanned) {}
+
+    /** Finds the present state of an archive that is a table. */
+    @JsonTypeName("resolve-table")
+    record ResolveTable() implements ListingTask<ListingResult.Resolved> {}
+
+    /** Writes the logical files of one part of that state to scratch. */
+    @JsonTypeName("plan-table")
+    record PlanTable(String pass, String state, JsonNode part) implements ListingTask<ListingResult.Planned> {}
 
     /**
      * Asks one worker where it finds the job's folders. It sends no request to S3.

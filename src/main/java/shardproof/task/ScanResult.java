@@ -23,6 +23,7 @@ public sealed interface ScanResult extends Result {
      * @param page the files' manifest page
      * @param index the runs of the index of their keys
      * @param otherContent names a file whose checksum is not the one on the task's earlier page
+     * @param splits for a table, the list of the files, which has the details that a second read needs
      */
     @JsonTypeName("scanned")
     record Scanned(
@@ -35,10 +36,11 @@ public sealed interface ScanResult extends Result {
             Ref summary,
             List<Ref> index,
             List<Deferred> deferredFaults,
-            @Nullable Refusal otherContent)
+            @Nullable Refusal otherContent,
+            @Nullable Ref splits)
             implements ScanOutcome {
         public Scanned(Chunk chunk, Digest files, int dataFiles, long rows, String page, Ref summary, List<Ref> index) {
-            this(chunk, files, dataFiles, rows, 0, page, summary, index, List.of(), null);
+            this(chunk, files, dataFiles, rows, 0, page, summary, index, List.of(), null, null);
         }
 
         @Override
@@ -47,13 +49,14 @@ public sealed interface ScanResult extends Result {
         }
 
         public Task.Stored stored() {
-            return new Task.Stored(page, summary, index);
+            return new Task.Stored(page, summary, index, splits);
         }
 
         @Override
         public Stream<String> objects() {
             return Stream.concat(
-                    Stream.of(page, summary.sha256()), index.stream().map(Ref::sha256));
+                    Stream.of(page, summary.sha256()),
+                    Stream.concat(index.stream(), Stream.ofNullable(splits)).map(Ref::sha256));
         }
     }
 

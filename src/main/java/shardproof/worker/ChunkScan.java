@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Refusal;
 import shardproof.format.FileFault;
+import shardproof.input.Split;
 import shardproof.job.FileRole;
 import shardproof.manifest.FileEntry;
 import shardproof.reconcile.ArchiveIndex;
@@ -58,12 +59,10 @@ final class ChunkScan {
 
     static ScanResult.ScanOutcome run(TaskContext context, TaskStores stores, InputReader reader, ScanTask.Scan task)
             throws IOException {
-        List<StoredFile> files = FileLists.get(stores.scratch(), task.files()).stream()
-                .map(FileEntry::file)
-                .toList();
+        List<Split> splits = FileLists.splits(stores.scratch(), task.files());
         for (int attempt = 1; ; attempt++) {
             try (SpillDirectory own = context.newOwnDisk()) {
-                return new ChunkScan(context, stores, task, own).run(reader, files);
+                return new ChunkScan(context, stores, task, own).run(reader, splits);
             } catch (FileScans.BadRead bad) {
                 if (attempt == ATTEMPTS) {
                     throw new RefusalException(Result.Refused.of(bad.refusal));
@@ -72,17 +71,17 @@ final class ChunkScan {
         }
     }
 
-    private ScanResult.ScanOutcome run(InputReader reader, List<StoredFile> files) throws IOException {
-        Map<StoredFile, ScannedFile> inherited = task.base() == null ? Map.of() : inherit(task.base(), files);
+    private ScanResult.ScanOutcome run(InputReader reader, List<Split> splits) throws IOException {
+        Map<StoredFile, ScannedFile> inherited = task.base() == null ? Map.of() : inherit(task.base(), splits);
         ScanFaults faults = new ScanFaults(new ScanFindings(context, stores, task));
-        List<ScannedFile> all = new FileScans(context, reader, summary, index, faults).scan(files, inherited);
+        List<ScannedFile> all = new FileScans(context, reader, summary, index, faults).scan(splits, inherited);
         faults.requireAllRead();
         return faults.outcome(store(all, faults.findings.otherContent()));
     }
 
     /** Takes over the sound files that are unchanged, if the others can be taken out of the summary. */
-    private Map<StoredFile, ScannedFile> inherit(Task.Stored base, List<StoredFile> files) throws IOException {
-        Set<StoredFile> listed = Set.copyOf(files);
+    private Map<StoredFile, ScannedFile> inherit(Task.Stored base, List<Split> splits) throws IOException {
+        Set<StoredFile> listed = splits.stream().map(Split::identity).collect(Collectors.toSet());
         Scratch.Index stored = stores.scratch().open(base.summary());
         List<ScannedFile> kept = new ArrayList<>();
         List<FileRecord> removed = new ArrayList<>();
@@ -127,7 +126,8 @@ final class ChunkScan {
                 storeSummary(all),
                 index.finish(),
                 ScanFaults.deferred(all, context.job.shardCount()),
-                otherContent);
+                otherContent,
+                archive && context.job.archiveSettings().table() != null ? task.files() : null);
     }
 
     private Ref storeSummary(List<ScannedFile> all) throws IOException {

@@ -97,7 +97,7 @@ record CrossCheck(TaskContext context, Manifests manifests) {
 
     private static String identity(FileEntry entry) {
         String name = entry.path().substring(entry.path().lastIndexOf('/'));
-        return entry.file().size() + " " + entry.file().version() + " " + name;
+        return entry.file().size() + " " + entry.file().physical().version() + " " + name;
     }
 
     private static long hash(String text) {

@@ -30,11 +30,11 @@ final class FileIdentities {
         return hash(
                 switch (by) {
                     case CONTENT -> String.valueOf(entry.sha256());
-                    case LOCAL_VERSION -> entry.file().version();
+                    case LOCAL_VERSION -> entry.file().physical().version();
                     case SAME_FILE ->
                         LocalVersion.of(entry.file())
                                 .map(version -> version.inode() + " " + entry.sha256())
-                                .orElse(entry.file().toString());
+                                .orElse(entry.file().physical().toString());
                 });
     }
 
@@ -42,12 +42,12 @@ final class FileIdentities {
     static long listed(StoredFile file) {
         String identity = LocalVersion.of(file)
                 .map(version -> version.inode() + " " + version.modifiedNanos())
-                .orElseGet(() -> ObjectTime.without(file));
+                .orElseGet(() -> ObjectTime.without(file.physical()));
         long hidden = Splitter.on('/')
                 .splitToStream(file.path())
                 .filter(Layout::isHidden)
                 .count();
-        return hash(file.size() + " " + identity + " " + hidden);
+        return hash(file.size() + " " + identity + " " + hidden + " " + file.detailsSha256());
     }
 
     static long path(FileEntry entry) {

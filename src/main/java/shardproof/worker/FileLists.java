@@ -1,8 +1,10 @@
 package shardproof.worker;
 
+import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import shardproof.input.Split;
 import shardproof.manifest.FileEntry;
 import shardproof.manifest.Span;
 import shardproof.store.StoredFile;
@@ -10,21 +12,27 @@ import shardproof.task.Chunk;
 import shardproof.task.ListingResult;
 import shardproof.task.ListingTask;
 import shardproof.task.Task;
+import shardproof.workstore.Block;
 import shardproof.workstore.Ref;
 import shardproof.workstore.Scratch;
 
-/** The files of a chunk that is yet to be scanned, as a scratch object. */
+/** The splits of a chunk, as a scratch object: a page of their identities, and for a table a block of their details. */
 final class FileLists {
+    private static final int DETAILS = 1;
+
     private FileLists() {}
 
-    static Ref put(Scratch scratch, List<StoredFile> files) throws IOException {
-        byte[] page = FileEntry.page(files.stream().map(FileEntry::unread).toList());
-        return scratch.putWhole(page);
+    static Ref put(Scratch scratch, List<Split> splits) throws IOException {
+        Block identities = SplitBlocks.identities(0, splits);
+        return scratch.put(
+                splits.stream().allMatch(split -> split.details().isEmpty())
+                        ? List.of(identities)
+                        : List.of(identities, SplitBlocks.details(DETAILS, splits)));
     }
 
     static ListingResult.Parts split(Scratch scratch, ListingTask.Split task) throws IOException {
-        List<StoredFile> files =
-                get(scratch, task.files()).stream().map(FileEntry::file).toList();
+        List<Split> splits = splits(scratch, task.files());
+        List<StoredFile> files = splits.stream().map(Split::identity).toList();
         List<Task.Files> parts = new ArrayList<>();
         int from = 0;
         long bytes = 0;
@@ -33,7 +41,9 @@ final class FileLists {
             if (to == files.size() || bytes + files.get(to).size() > task.bytes()) {
                 List<StoredFile> part = files.subList(from, to);
                 parts.add(new Task.Files(
-                        new Chunk(task.chunk().owner(), Span.of(part), bytes), null, put(scratch, part)));
+                        new Chunk(task.chunk().owner(), Span.of(part), bytes),
+                        null,
+                        put(scratch, splits.subList(from, to))));
                 from = to;
                 bytes = 0;
             }
@@ -43,5 +53,17 @@ final class FileLists {
 
     static List<FileEntry> get(Scratch scratch, Ref list) throws IOException {
         return FileEntry.parsePage(scratch.readWhole(list));
+    }
+
+    static List<Split> splits(Scratch scratch, Ref list) throws IOException {
+        List<Block> blocks = scratch.open(list).read(0, DETAILS);
+        List<StoredFile> identities = SplitBlocks.identities(blocks.getFirst());
+        return blocks.size() == 1
+                ? identities.stream().map(Split::of).toList()
+                : Streams.zip(
+                                identities.stream().map(StoredFile::physical),
+                                SplitBlocks.details(blocks.getLast()).stream(),
+                                Split::new)
+                        .toList();
     }
 }

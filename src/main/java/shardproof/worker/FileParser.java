@@ -56,7 +56,7 @@ final class FileParser implements AutoCloseable {
     /** Parses a whole split, whose file has been fetched. */
     RowScanner.Result parse(Split split, FileRole.Data role, InputReader.Fetched fetched, Sink sink)
             throws IOException, FileFault {
-        RowSource source = context.input.open(split, role, fetched::content);
+        RowSource source = context.inputOf(split).open(split, role, fetched::content);
         return parse(source, split.file().size() / BYTES_PER_THREAD, role, null, sink);
     }
 

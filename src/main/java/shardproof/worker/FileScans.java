@@ -46,34 +46,34 @@ final class FileScans {
     }
 
     /** Returns what is known of each file, in order. Those in {@code inherited} are not read. */
-    List<ScannedFile> scan(List<StoredFile> files, Map<StoredFile, ScannedFile> inherited) throws IOException {
+    List<ScannedFile> scan(List<Split> splits, Map<StoredFile, ScannedFile> inherited) throws IOException {
         nextSerial = inherited.values().stream()
                 .mapToInt(file -> file.record().serial() + 1)
                 .max()
                 .orElse(0);
-        ScannedFile[] done = new ScannedFile[files.size()];
+        ScannedFile[] done = new ScannedFile[splits.size()];
         Map<Integer, FileRole.Data> toRead = new TreeMap<>();
-        for (int number = 0; number < files.size(); number++) {
-            StoredFile file = files.get(number);
-            ScannedFile known = inherited.isEmpty() ? null : inherited.get(file);
+        for (int number = 0; number < splits.size(); number++) {
+            Split split = splits.get(number);
+            ScannedFile known = inherited.isEmpty() ? null : inherited.get(split.identity());
             if (known != null) {
                 done[number] = known;
                 continue;
             }
-            FileRole role = context.input.roleOf(Split.of(file));
+            FileRole role = context.inputOf(split).roleOf(split);
             if (role instanceof FileRole.Data data) {
                 toRead.put(number, data);
             } else {
-                done[number] = withoutRows(file, examine(file, role));
+                done[number] = withoutRows(split, examine(split.file(), role));
             }
         }
         try (FileParser parser = new FileParser(context, null)) {
             reader.forEachConfirmed(
                     List.copyOf(toRead.entrySet()),
-                    each -> files.get(each.getKey()),
+                    each -> splits.get(each.getKey()).file(),
                     (each, fetched) -> done[each.getKey()] = fetched.failure() != null
-                            ? withoutRows(fetched.file(), fetched.failure())
-                            : read(fetched, each.getValue(), parser));
+                            ? withoutRows(splits.get(each.getKey()), fetched.failure())
+                            : read(splits.get(each.getKey()), fetched, each.getValue(), parser));
         }
         return List.of(done);
     }
@@ -103,21 +103,22 @@ final class FileScans {
         return context.layout.examineSkipped(file, context.store);
     }
 
-    private ScannedFile withoutRows(StoredFile file, @Nullable Refusal fault) {
+    private ScannedFile withoutRows(Split split, @Nullable Refusal fault) {
         if (fault != null) {
             faults.note(fault, fault.code() != Code.FILE_UNREADABLE && fault.code() != Code.FILE_UNSTABLE);
         }
-        return new ScannedFile(FileEntry.unread(file), FileRecord.withoutRows(nextSerial++, fault == null));
+        return new ScannedFile(FileEntry.unread(split.identity()), FileRecord.withoutRows(nextSerial++, fault == null));
     }
 
-    private ScannedFile read(InputReader.Fetched fetched, FileRole.Data role, FileParser parser) throws IOException {
-        StoredFile file = fetched.file();
+    private ScannedFile read(Split split, InputReader.Fetched fetched, FileRole.Data role, FileParser parser)
+            throws IOException {
+        StoredFile file = split.identity();
         String sha256 = fetched.sha256();
         int serial = nextSerial++;
         summary.beginFile(file.size(), context.job.mapSha256() != null);
         RowScanner.Result result;
         try {
-            result = parser.parse(Split.of(file), role, fetched, (thread, batch) -> {
+            result = parser.parse(split, role, fetched, (thread, batch) -> {
                 summary.add(batch);
                 index.add(thread, serial, batch);
             });

@@ -12,12 +12,15 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
+import shardproof.input.InputException;
+import shardproof.input.Split;
 import shardproof.input.folder.FolderInput;
 import shardproof.job.FileRole;
 import shardproof.job.ListingCheck;
 import shardproof.job.ListingFindings;
 import shardproof.manifest.Span;
 import shardproof.reconcile.Digest;
+import shardproof.store.FileChangedException;
 import shardproof.store.NoSuchBucketException;
 import shardproof.store.PathRange;
 import shardproof.store.StoreAccessException;
@@ -57,6 +60,10 @@ final class Lister {
     private final ImmutableListMultimap<String, ListingTask.Known> knownByFirst;
     private final Set<Integer> keep;
     private final ListingCheck check;
+
+    /** Null unless the folder is a table. */
+    private final @Nullable MergedRuns table;
+
     private final List<String> seen = new ArrayList<>();
     private final List<StoredFile> files = new ArrayList<>();
     private final List<Integer> owners = new ArrayList<>();
@@ -81,6 +88,9 @@ final class Lister {
         knownByFirst = Multimaps.index(task.known(), known -> known.span().first());
         keep = Set.copyOf(task.keep());
         check = new ListingCheck(context.layout, context.store);
+        boolean isTable =
+                context.job.archiveSettings().table() != null && task.folder().equals(context.layout.archiveRoot());
+        table = isTable ? new MergedRuns(scratch, Objects.requireNonNull(task.runs())) : null;
     }
 
     ListingResult.Listed run() throws IOException {
@@ -107,6 +117,13 @@ final class Lister {
             return visit.run();
         } catch (StoreAccessException e) {
             throw e;
+        } catch (InputException e) {
+            throw new RefusalException(
+                    e.refusal().code() == Code.CREDENTIALS
+                            ? Result.Refused.of(e.refusal())
+                            : Result.Refused.finding(e.refusal()));
+        } catch (FileChangedException e) {
+            throw new RefusalException(Result.Refused.of(InputReader.unreadable(e)));
         } catch (IOException e) {
             throw new RefusalException(
                     Result.Refused.of(new Refusal(Code.STORE_UNAVAILABLE, String.valueOf(e.getMessage()))));
@@ -114,6 +131,10 @@ final class Lister {
     }
 
     private ListingFindings list() throws IOException {
+        if (table != null) {
+            table.visit(task.range(), this::visit);
+            return check.finish(task.folder(), task.range().after() == null);
+        }
         try {
             new FolderInput(context.layout, () -> context.listing(task.pass()))
                     .plan(new FolderInput.Range(task.folder(), task.range()), split -> visit(split.identity()));
@@ -259,7 +280,13 @@ final class Lister {
     private Task.Files store(Cut cut) throws IOException {
         Chunk chunk = new Chunk(owners.get(cut.from()), cut.span(), bytes(filesOf(cut)));
         boolean wanted = !cut.scanned() && keep.contains(chunk.owner());
-        return new Task.Files(chunk, null, wanted ? FileLists.put(scratch, filesOf(cut)) : null);
+        return new Task.Files(chunk, null, wanted ? FileLists.put(scratch, splitsOf(cut)) : null);
+    }
+
+    private List<Split> splitsOf(Cut cut) throws IOException {
+        return table != null
+                ? table.splitsOf(filesOf(cut))
+                : filesOf(cut).stream().map(Split::of).toList();
     }
 
     /** Splits what is left of the range, but never inside a known chunk. */

@@ -12,6 +12,8 @@ final class ListingRunner {
     static Result run(ListingTask<?> any, TaskContext context, TaskStores stores) throws IOException {
         return switch (any) {
             case ListingTask.ListFiles task -> new Lister(context, stores.scratch(), task).run();
+            case ListingTask.ResolveTable _ -> new TablePlanner(context, stores.scratch()).resolve();
+            case ListingTask.PlanTable task -> new TablePlanner(context, stores.scratch()).plan(task);
             case ListingTask.Locate task -> context.places.locate(task);
             case ListingTask.FindAbsent task ->
                 new Result.Named(

@@ -1,6 +1,7 @@
 package shardproof.worker;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -89,12 +90,15 @@ record Manifests(TaskContext context, Scratch scratch) {
 
     Result.Named covered(CustodyTask.Covered task) throws IOException {
         List<String> names = new ArrayList<>();
+        Set<StoredFile> supporting = task.deletable()
+                ? Set.of()
+                : Lister.refusing(() -> new ArchiveListing(context, context.job).askOfSupportingFiles(files -> files));
         context.evidence
                 .readAhead()
                 .forEach(
                         task.pages(),
                         page -> page.span().files() * ENTRY_BYTES,
-                        page -> covered(page, task),
+                        page -> covered(page, task, supporting),
                         (page, found) -> names.addAll(found));
         return new Result.Named(
                 task.deletable()
@@ -126,7 +130,10 @@ record Manifests(TaskContext context, Scratch scratch) {
         Set<StoredFile> listed = new HashSet<>();
         for (Task.Files files : now) {
             if (files.chunk().span().mayOverlap(page.span())) {
-                part(files).source().read().forEach(entry -> listed.add(entry.file()));
+                part(files)
+                        .source()
+                        .read()
+                        .forEach(entry -> listed.add(entry.file().physical()));
             }
         }
         return listed;
@@ -139,8 +146,8 @@ record Manifests(TaskContext context, Scratch scratch) {
                 .toList();
     }
 
-    private List<String> covered(Page page, CustodyTask.Covered task) throws IOException {
-        Set<StoredFile> listed = listed(page, task.now());
+    private List<String> covered(Page page, CustodyTask.Covered task, Set<StoredFile> supporting) throws IOException {
+        Set<StoredFile> listed = Sets.union(listed(page, task.now()), supporting);
         if (listed.isEmpty()) {
             return List.of();
         }

@@ -3,13 +3,15 @@ package shardproof.worker;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -17,13 +19,13 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 import shardproof.format.FileFault;
-import shardproof.input.folder.FileRows;
+import shardproof.input.Input;
+import shardproof.input.Split;
 import shardproof.job.FileRole;
-import shardproof.job.Layout;
+import shardproof.job.Locations;
 import shardproof.manifest.FileEntry;
 import shardproof.manifest.Page;
 import shardproof.manifest.Span;
-import shardproof.store.PathRange;
 import shardproof.store.Place;
 import shardproof.store.Store;
 import shardproof.store.StoredFile;
@@ -54,18 +56,22 @@ record ProofRunner(TaskContext context, TaskStores stores, InputReader reader) {
                     .read(
                             targets,
                             (target, open, role) -> rows.add(
-                                    target.file(),
+                                    target.scanned().entry().file(),
                                     requireNonNull(target.scanned().entry().sha256()),
                                     open,
                                     role));
-            return rows.result(Lists.transform(targets, Target::file));
+            return rows.result(
+                    Lists.transform(targets, target -> target.scanned().entry().file()));
         }
     }
 
     private ProofSums sum(ProofTask.SumListed task) throws IOException {
-        Layout layout = new Layout(task.layout());
-
-        List<StoredFile> listed = list(layout, task);
+        ProofTask.Reading reading = task.pick().reading();
+        var archive =
+                new ArchiveListing(context, task.layout(), reading.ownSettings() ? reading.table() : task.layout());
+        Input<?> input = archive.input();
+        Map<StoredFile, Split> splits = Maps.uniqueIndex(list(archive, task), Split::identity);
+        List<StoredFile> listed = List.copyOf(splits.keySet());
         Set<String> excluded = new HashSet<>();
         forEachEntry(task.without().pages(), listed, entry -> excluded.add(entry.path()));
         Set<StoredFile> unrelated = new HashSet<>();
@@ -82,11 +88,15 @@ record ProofRunner(TaskContext context, TaskStores stores, InputReader reader) {
                 .toList();
         long[] twins = marksOf(task.without().twins());
         try (var rows = new PickedRows(context, task.layout(), task.pick().reading(), task.shards())) {
-            reader.forEachConfirmed(files, file -> file, (file, fetched) -> {
+            reader.forEachConfirmed(files, StoredFile::physical, (file, fetched) -> {
+                Split split = requireNonNull(splits.get(file));
                 try {
                     if (fetched.failure() == null && Arrays.binarySearch(twins, markOf(fetched.sha256())) < 0) {
-                        rows.add(file, fetched.sha256(), role -> new FileRows(role, fetched::content), (FileRole.Data)
-                                layout.classify(file));
+                        rows.add(
+                                file,
+                                fetched.sha256(),
+                                role -> input.open(split, role, fetched::content),
+                                (FileRole.Data) input.roleOf(split));
                     }
                 } catch (FileFault | FileBlocks.Failure e) {
                     LoggerFactory.getLogger(ProofRunner.class).debug("A damaged file proves nothing", e);
@@ -118,22 +128,17 @@ record ProofRunner(TaskContext context, TaskStores stores, InputReader reader) {
     }
 
     /** A folder that cannot be listed shows no file. */
-    private List<StoredFile> list(Layout layout, ProofTask.SumListed task) {
-        List<StoredFile> files = new ArrayList<>();
+    private List<Split> list(ArchiveListing archive, ProofTask.SumListed task) {
+        Input<?> input = archive.input();
         try {
-            if (!isAt(context.store, layout.archiveRoot(), task.places())) {
+            if (!isAt(context.store, Locations.topFolder(task.layout().archivePath()), task.places())) {
                 return List.of();
             }
-            context.store.listing().visit(layout.archiveRoot(), PathRange.ALL, file -> {
-                context.counters.listed(1);
-                if (Math.floorMod(file.path().hashCode(), task.parts()) == task.part()
-                        && task.without().folders().stream().noneMatch(file.path()::startsWith)
-                        && layout.classify(file) instanceof FileRole.Data) {
-                    files.add(file);
-                }
-                return true;
-            });
-            return files;
+            return archive.select(split -> Optional.of(split)
+                    .filter(_ -> Math.floorMod(split.file().path().hashCode(), task.parts()) == task.part()
+                            && task.without().folders().stream()
+                                    .noneMatch(split.file().path()::startsWith)
+                            && input.roleOf(split) instanceof FileRole.Data));
         } catch (IOException e) {
             LoggerFactory.getLogger(ProofRunner.class).debug("The home of an obligation cannot be listed", e);
             return List.of();

@@ -11,9 +11,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
@@ -23,6 +25,7 @@ import shardproof.manifest.Node;
 import shardproof.manifest.Page;
 import shardproof.store.PathRange;
 import shardproof.store.Store;
+import shardproof.store.StoredFile;
 import shardproof.store.local.LocalVersion;
 import shardproof.task.CustodyResult;
 import shardproof.task.CustodyTask;
@@ -72,7 +75,7 @@ record SameFiles(TaskContext context, Manifests manifests) {
     CustodyResult.Recognized remains(CustodyTask.Remains task) throws IOException {
         Map<Page, Set<Integer>> shardsByPage = new LinkedHashMap<>();
         for (var node : task.shardsByNode().entrySet()) {
-            pages(List.of(), List.of(node.getKey()), !task.ofSource())
+            pages(List.of(), List.of(node.getKey()), task.archive() != null)
                     .forEach(page -> shardsByPage
                             .computeIfAbsent(page, _ -> new HashSet<>(Set.of(FileEntry.ANY_SHARD)))
                             .addAll(node.getValue()));
@@ -85,7 +88,7 @@ record SameFiles(TaskContext context, Manifests manifests) {
                                     ? LongStream.of(FileIdentities.listed(entry.file()))
                                     : LongStream.empty());
             BitSet found = new BitSet();
-            task.folders().forEach(folder -> list(folder, task, earlier, found));
+            list(task, earlier, found);
             if (found.cardinality() < earlier.marks().length) {
                 return new CustodyResult.Recognized(List.of(), false);
             }
@@ -93,18 +96,23 @@ record SameFiles(TaskContext context, Manifests manifests) {
         return new CustodyResult.Recognized(List.of(), true);
     }
 
-    private void list(String folder, CustodyTask.Remains task, Batch earlier, BitSet found) {
+    private void list(CustodyTask.Remains task, Batch earlier, BitSet found) {
+        Function<StoredFile, Optional<Integer>> indexOf = file ->
+                Optional.of(earlier.indexOf(FileIdentities.listed(file))).filter(index -> index >= 0);
         try {
             Store store = context.store.withProfiles(task.profiles());
-            if (!ProofRunner.isAt(store, folder, task.places())) {
+            if (!ProofRunner.isAt(store, task.folder(), task.places())) {
                 return;
             }
-            store.listing().visit(folder, PathRange.ALL, file -> {
+            if (task.archive() != null) {
+                new ArchiveListing(context, task.archive())
+                        .select(split -> indexOf.apply(split.identity()))
+                        .forEach(found::set);
+                return;
+            }
+            store.listing().visit(task.folder(), PathRange.ALL, file -> {
                 context.counters.listed(1);
-                int index = earlier.indexOf(FileIdentities.listed(file));
-                if (index >= 0) {
-                    found.set(index);
-                }
+                indexOf.apply(file).ifPresent(found::set);
                 return true;
             });
         } catch (IOException e) {
@@ -251,7 +259,9 @@ record SameFiles(TaskContext context, Manifests manifests) {
     private static LongStream marksOf(FileEntry entry, By by) {
         long mark = FileIdentities.mark(entry, by);
         return switch (by) {
-            case SAME_FILE -> LongStream.of(mark, FileIdentities.path(entry));
+            // No release prints a file with rows outside its range.
+            case SAME_FILE ->
+                entry.outside() > 0 ? LongStream.empty() : LongStream.of(mark, FileIdentities.path(entry));
             case CONTENT, LOCAL_VERSION -> LongStream.of(mark);
         };
     }

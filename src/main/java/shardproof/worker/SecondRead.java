@@ -137,9 +137,9 @@ record SecondRead(TaskContext context, TaskStores stores, InputReader reader) {
 
     private void parse(Target target, Supplier<FileContent> content, Parse parse) throws IOException {
         try {
-            Split split = Split.of(target.file());
-            parse.accept(target, role -> context.input.open(split, role, content), (FileRole.Data)
-                    context.input.roleOf(split));
+            Split split = target.split();
+            parse.accept(target, role -> context.inputOf(split).open(split, role, content), (FileRole.Data)
+                    context.inputOf(split).roleOf(split));
         } catch (FileBlocks.Failure failure) {
             throw contradiction(target, failure.refusal);
         } catch (FileFault fault) {

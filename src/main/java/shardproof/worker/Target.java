@@ -1,6 +1,9 @@
 package shardproof.worker;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -9,7 +12,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import shardproof.input.Split;
 import shardproof.reconcile.ArchiveIndex;
 import shardproof.reconcile.BlockChecksums;
 import shardproof.reconcile.FileRecord;
@@ -30,7 +35,11 @@ import shardproof.workstore.Scratch;
  * @param page of the scan that has read it
  * @param wantedRows the row groups to parse, each as often as it may hold a wanted row; or null to parse all rows
  */
-record Target(String page, ScannedFile scanned, @Nullable Multiset<Integer> wantedRows) {
+record Target(
+        String page,
+        ScannedFile scanned,
+        Split split,
+        @Nullable Multiset<Integer> wantedRows) {
     private static final long SMALL_SEARCH_BYTES = 1 << 20;
 
     /** A remote file up to this size is fetched with one request, while earlier ones are parsed. */
@@ -42,8 +51,10 @@ record Target(String page, ScannedFile scanned, @Nullable Multiset<Integer> want
             throws IOException {
         List<Target> all = new ArrayList<>();
         for (Task.Stored scan : scans) {
+            Function<StoredFile, Split> splits = splitsOf(stores, scan);
             ScannedFile.read(context.job, stores, scan.page(), stores.scratch().open(scan.summary()))
-                    .forEach(file -> all.add(new Target(scan.page(), file, wantedRows)));
+                    .forEach(file -> all.add(new Target(
+                            scan.page(), file, splits.apply(file.entry().file()), wantedRows)));
         }
         return all;
     }
@@ -64,8 +75,9 @@ record Target(String page, ScannedFile scanned, @Nullable Multiset<Integer> want
         return targets;
     }
 
+    /** As the store knows it. */
     StoredFile file() {
-        return scanned.entry().file();
+        return split.file();
     }
 
     BlockChecksums checksums() {
@@ -115,15 +127,30 @@ record Target(String page, ScannedFile scanned, @Nullable Multiset<Integer> want
         }
         List<FileRecord> records = FileRecord.read(scratch.open(scan.summary()));
         if (!rowsBySerial.isEmpty() || records.stream().anyMatch(wanted::wantsBucketsOf)) {
+            Function<StoredFile, Split> splits = splitsOf(stores, scan);
             for (ScannedFile file : ScannedFile.of(context.job, stores, scan.page(), records)) {
                 if (wanted.wantsBucketsOf(file.record())) {
-                    targets.add(new Target(scan.page(), file, null));
+                    targets.add(new Target(
+                            scan.page(), file, splits.apply(file.entry().file()), null));
                 } else if (rowsBySerial.containsKey(file.record().serial())) {
                     targets.add(new Target(
-                            scan.page(), file, rowsBySerial.get(file.record().serial())));
+                            scan.page(),
+                            file,
+                            splits.apply(file.entry().file()),
+                            rowsBySerial.get(file.record().serial())));
                 }
             }
         }
         return targets;
+    }
+
+    /** Gives the split of each identity on the scan's page. */
+    private static Function<StoredFile, Split> splitsOf(TaskStores stores, Task.Stored scan) throws IOException {
+        if (scan.splits() == null) {
+            return Split::of;
+        }
+        Map<StoredFile, Split> splits =
+                Maps.uniqueIndex(FileLists.splits(stores.scratch(), scan.splits()), Split::identity);
+        return identity -> requireNonNull(splits.get(identity));
     }
 }

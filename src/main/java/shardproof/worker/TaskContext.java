@@ -17,6 +17,8 @@ import shardproof.api.UnavailableException;
 import shardproof.common.Refusal;
 import shardproof.format.Meanings;
 import shardproof.input.Input;
+import shardproof.input.Split;
+import shardproof.input.archive.ArchiveTable;
 import shardproof.input.folder.FolderInput;
 import shardproof.job.Job;
 import shardproof.job.Layout;
@@ -52,7 +54,7 @@ public final class TaskContext {
 
     final Job job;
     final Layout layout;
-    final Input<?> input;
+
     final Store store;
     final EvidenceStore evidence;
     final ListingDigest listingDigest;
@@ -73,14 +75,13 @@ public final class TaskContext {
     /** Is told of a bad file at once, while the task that met it goes on. */
     volatile BiConsumer<Chunk, Refusal> findings = (_, _) -> {};
 
+    private final Input<?> folders;
+    private final Input<?> archive;
     private final Reply.Context context;
     private final Path folder;
     private final Scanners.Pool scanners;
-    private final Cache<String, Listing> listings = CacheBuilder.newBuilder()
-            .concurrencyLevel(1)
-            .maximumSize(2)
-            .expireAfterAccess(Duration.ofMinutes(1))
-            .build();
+    private final Cache<String, Listing> listings = byPass();
+    private final Cache<String, ArchiveTable> tables = byPass();
     private final Store workStore;
     private final TaskContext whole;
 
@@ -106,7 +107,8 @@ public final class TaskContext {
         workStore = store;
         writeProbe = new WriteProbe(store);
         layout = new Layout(job);
-        input = new FolderInput(layout, this.store::listing);
+        folders = new FolderInput(layout, this.store::listing);
+        archive = job.archiveSettings().table() == null ? folders : newTable();
         places = new OwnPlaces(this.store, job, layout.roots());
         evidence = new EvidenceStore(store, context.workFolder());
         listingDigest = new ListingDigest(context.context().hashKeyBytes());
@@ -139,7 +141,8 @@ public final class TaskContext {
         workStore = whole.workStore;
         writeProbe = whole.writeProbe;
         layout = whole.layout;
-        input = whole.input;
+        folders = whole.folders;
+        archive = whole.archive;
         places = whole.places;
         evidence = whole.evidence;
         listingDigest = whole.listingDigest;
@@ -226,6 +229,27 @@ public final class TaskContext {
 
     Listing listing(String pass) {
         return listings.asMap().computeIfAbsent(pass, _ -> store.listing());
+    }
+
+    /** The archive, which must be a table, as all of one pass's tasks see it. */
+    ArchiveTable table(String pass) {
+        return tables.asMap().computeIfAbsent(pass, _ -> newTable());
+    }
+
+    ArchiveTable newTable() {
+        return ArchiveTable.of(job, store).orElseThrow();
+    }
+
+    Input<?> inputOf(Split split) {
+        return split.file().path().startsWith(layout.archiveRoot()) ? archive : folders;
+    }
+
+    private static <V> Cache<String, V> byPass() {
+        return CacheBuilder.newBuilder()
+                .concurrencyLevel(1)
+                .maximumSize(2)
+                .expireAfterAccess(Duration.ofMinutes(1))
+                .build();
     }
 
     RowScanner borrowScanner() throws IOException {

@@ -107,6 +107,8 @@ record Answers(Estate estate, Set<Integer> damaged, Map<String, List<Page>> page
             case ProofTask _, ScanTask.Reread _, ManifestTask.WritePages _, CompareTask.Decode _ ->
                 throw new UnsupportedOperationException(
                         "the load's archive is neither live nor audited, and its tables clear");
+            case ListingTask.ResolveTable _, ListingTask.PlanTable _ ->
+                throw new UnsupportedOperationException("the load's archive is no table");
             case CompareTask.Extract task -> extracted(task);
             case CompareTask.Join task -> joined(task);
             case ManifestTask.Seal task -> {

@@ -155,6 +155,8 @@ record Costs(Answers answers, double compression) {
                 yield onScratch(2L * objects, (long) objects * SHARD_SUMMARY_BYTES);
             }
             case ListingTask.FindAbsent _,
+                    ListingTask.ResolveTable _,
+                    ListingTask.PlanTable _,
                     ManifestTask.CrossCheck _,
                     ProofTask _,
                     CustodyTask.Recognize _,

@@ -28,6 +28,7 @@ import shardproof.common.Code;
 import shardproof.common.Sha256;
 import shardproof.format.TestColumn;
 import shardproof.format.TestFile;
+import shardproof.input.Split;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.manifest.Span;
@@ -185,7 +186,9 @@ class LargeFileTest {
         TaskContext context = context(heapBytes);
         ScanTask.Scan task = new ScanTask.Scan(
                 new Chunk(FileRole.ARCHIVE, Span.of(files), CONTENT.length),
-                FileLists.put(context.newStores().scratch(), files));
+                FileLists.put(
+                        context.newStores().scratch(),
+                        files.stream().map(Split::of).toList()));
         watchedReads.set(0);
         return TaskRunner.run(new Assignment("", "notes", "", task, false), context, _ -> {})
                 .result();

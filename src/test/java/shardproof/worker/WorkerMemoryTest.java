@@ -35,6 +35,7 @@ import shardproof.api.Request;
 import shardproof.common.Code;
 import shardproof.format.TestColumn;
 import shardproof.format.TestFile;
+import shardproof.input.Split;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.manifest.Span;
@@ -191,7 +192,9 @@ class WorkerMemoryTest {
         var context = new TaskContext(context("notes"), store, folder, 1, HEAP_BYTES);
         return new ScanTask.Scan(
                 new Chunk(FileRole.ARCHIVE, Span.of(files), content.length),
-                FileLists.put(context.newStores().scratch(), files));
+                FileLists.put(
+                        context.newStores().scratch(),
+                        files.stream().map(Split::of).toList()));
     }
 
     private Reply.Context context(String name) {

@@ -171,12 +171,18 @@ public final class ChangeDetector {
         pass = started;
         CompletableFuture<Void> listed = session.places
                 .admitWorkers(scope.sources())
-                .thenCompose(admitted -> started.run())
+                .thenCompose(admitted -> session.job.archiveSettings().table() == null
+                        ? started.run()
+                        : started.runOnTable(dealer::plan))
                 .thenRun(deal::remember);
         return listed.thenCompose(done -> record(started, scope, by)).exceptionallyCompose(failure -> {
             Result.Trouble trouble = TaskFailedException.of(failure);
             if (started.isOutOfRoom()) {
                 return voidOutgrown(started, by).thenCompose(voided -> CompletableFuture.failedFuture(failure));
+            }
+            Optional<Refusal> finding = TablePlan.finding(trouble).filter(_ -> listed.isCompletedExceptionally());
+            if (finding.isPresent()) {
+                return voidAll(finding.get(), by).thenCompose(voided -> CompletableFuture.failedFuture(failure));
             }
             if (attempt < MAX_LISTINGS && trouble instanceof Result.Lost lost) {
                 return session.forgetObjects(Set.copyOf(lost.names()))
@@ -270,6 +276,20 @@ public final class ChangeDetector {
                 List.copyOf(byCause.keySet()),
                 cause -> session.commit(
                         new VerdictCommand.Invalidate(session.job.name(), byCause.get(cause), cause, stamp)));
+    }
+
+    private CompletableFuture<Void> voidAll(Refusal cause, String by) {
+        JobState state = session.state();
+        List<Integer> standing = session.job.shards().stream()
+                .filter(shard -> state.shard(shard).standing() != null)
+                .toList();
+        return standing.isEmpty()
+                ? Futures.done()
+                : session.commit(new VerdictCommand.Invalidate(
+                        session.job.name(),
+                        standing,
+                        TaskFailures.shortened(cause).reason(),
+                        session.environment.stamp(by)));
     }
 
     /** New files are what leaves a listing without room, and those that it has seen void as they would in a whole one. */

@@ -17,6 +17,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import shardproof.common.Refusal;
 import shardproof.control.session.Futures;
 import shardproof.control.session.HeapBudget;
@@ -24,6 +25,7 @@ import shardproof.control.session.Session;
 import shardproof.job.FileRole;
 import shardproof.job.Layout;
 import shardproof.job.ListingRefusals;
+import shardproof.job.Locations;
 import shardproof.ledger.Strays;
 import shardproof.reconcile.Digest;
 import shardproof.store.PathRange;
@@ -61,6 +63,7 @@ public final class ListingPass {
     private final ListingRefusals refusals = new ListingRefusals();
     private final List<String> strays = new ArrayList<>();
     private Set<Chunk> knownChunks = Set.of();
+    private @Nullable TablePlan table;
     private long strayCount;
     private long knownBytes;
     private long files;
@@ -98,6 +101,21 @@ public final class ListingPass {
     public CompletableFuture<Void> run() {
         // Files whose chunk is not yet known would be cut anew, and scanned again.
         return session.inherited().thenCompose(known -> listAll());
+    }
+
+    /** The same for an archive that is a table, whose files come from its metadata. */
+    CompletableFuture<Void> runOnTable(TablePlan.Dealer workers) {
+        return TablePlan.make(id, workers).thenCompose(plan -> {
+            table = plan;
+            return run().thenRun(() -> plan.requireListed(
+                    digests.getOrDefault(FileRole.ARCHIVE, Digest.EMPTY).count()));
+        });
+    }
+
+    /** See {@link TablePlan#snapshot}. */
+    @Nullable
+    String tableSnapshot() {
+        return table == null ? null : table.snapshot();
     }
 
     private CompletableFuture<Void> listAll() {
@@ -226,8 +244,14 @@ public final class ListingPass {
                 .sorted(BY_END)
                 .toList();
         busyRanges++;
-        return lister.apply(
-                        new ListingTask.ListFiles(id, folder, part.range(), known, keep, Math.max(bytes, knownBytes)))
+        return lister.apply(new ListingTask.ListFiles(
+                        id,
+                        folder,
+                        part.range(),
+                        known,
+                        keep,
+                        Math.max(bytes, knownBytes),
+                        runsOf(folder, part.range())))
                 .thenCompose(listed -> {
                     busyRanges--;
                     add(listed);
@@ -277,6 +301,12 @@ public final class ListingPass {
                     .forEach(session::scanAhead);
             archiveChunksOffered = archive.size();
         }
+    }
+
+    private @Nullable List<ListingResult.SortedRun> runsOf(String folder, PathRange range) {
+        return table != null && folder.equals(Locations.topFolder(session.job.archivePath()))
+                ? table.runsOf(range)
+                : null;
     }
 
     private int wantedRanges() {

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.control.schedule.Scheduler;
 import shardproof.control.schedule.WorkerChoice;
@@ -19,6 +20,8 @@ import shardproof.control.session.TaskCache;
 import shardproof.store.PathRange;
 import shardproof.task.ListingResult.Listed;
 import shardproof.task.ListingTask.ListFiles;
+import shardproof.task.Result;
+import shardproof.task.Task;
 
 /**
  * Deals each range of a listing to another worker than the last listings did, if there is one. One name can lead to two
@@ -35,10 +38,31 @@ final class RangeDealer {
     /** By folder, and newest first, which worker has listed which paths. */
     private final Map<String, List<RangeMap<String, String>>> earlier = new HashMap<>();
 
+    /** By step of a table's planning, and newest first, the workers that have had it. */
+    private final Map<String, List<String>> planners = new HashMap<>();
+
     RangeDealer(String job, Scheduler scheduler, TaskCache tasks) {
         this.job = job;
         this.scheduler = scheduler;
         this.tasks = tasks;
+    }
+
+    /** Deals a step of a table's planning in the same way. */
+    <R extends Result> CompletableFuture<R> plan(String step, Task<R> task) {
+        List<String> before = planners.getOrDefault(step, List.of());
+        int count = before.size();
+        while (count > 0 && !scheduler.hasWorkerBesides(job, Set.copyOf(before.subList(0, count)))) {
+            count--;
+        }
+        WorkerChoice choice = WorkerChoice.avoiding(Set.copyOf(before.subList(0, count)));
+        return tasks.run(task, choice).thenApply(result -> {
+            planners.put(
+                    step,
+                    Stream.concat(Stream.of(choice.finisher()), before.stream())
+                            .limit(REMEMBERED_LISTINGS)
+                            .toList());
+            return result;
+        });
     }
 
     /** The ranges of one listing. */

@@ -40,15 +40,16 @@ record ListedFiles(Session session, Job layout, List<Place> places, ProofTask.Wi
     @Override
     public CompletableFuture<Set<String>> unchanged(List<Provable> records) {
         SortedMap<String, List<Integer>> shardsByNode = new TreeMap<>();
-        List<Provable> known =
-                records.stream().filter(record -> record.home().node() != null).toList();
+        List<Provable> known = records.stream()
+                .filter(record -> record.home().node() != null && SearchedFiles.versionsCover(layout, record))
+                .toList();
         known.forEach(record -> shardsByNode
                 .computeIfAbsent(Objects.requireNonNull(record.home().node()), _ -> new ArrayList<>())
                 .add(record.shard()));
         if (known.isEmpty()) {
             return completedFuture(Set.of());
         }
-        var task = new CustodyTask.Remains(shardsByNode, List.of(folder()), layout.profiles(), false, places);
+        var task = new CustodyTask.Remains(shardsByNode, folder(), layout.profiles(), layout, places);
         return TaskFailures.ignore(
                 session.run(task)
                         .thenApply(found -> found.all()

@@ -73,6 +73,17 @@ record ScannedFiles(ScanStage sides, Map<Integer, ScanStage.Scans> byOwner) impl
     @Override
     public CompletableFuture<ProofSums> sum(ProofTask.Pick pick, List<Provable> records) {
         Job job = sides.session().job;
+        if (pick.reading().ownSettings()
+                && byOwner.containsKey(FileRole.ARCHIVE)
+                && job.archiveSettings().table() != null) {
+            // The scans know nothing of a table's other columns, which may have been dropped since.
+            return new ListedFiles(
+                            sides.session(),
+                            job,
+                            sides.session().places.of(FileRole.ARCHIVE),
+                            ProofTask.Without.NOTHING)
+                    .sum(pick, records);
+        }
         Job table = pick.reading().table();
         boolean amongCompared = Placing.of(table).equals(Placing.of(job))
                 && ProofRule.includes(job.range(), job.columns(), table.range());
@@ -112,7 +123,7 @@ record ScannedFiles(ScanStage sides, Map<Integer, ScanStage.Scans> byOwner) impl
 
     private ManifestTask.@Nullable Diff archiveDiff(Provable record) {
         String node = record.home().node();
-        return node == null
+        return node == null || !SearchedFiles.versionsCover(sides.session().job, record)
                 ? null
                 : new ManifestTask.Diff(
                         node,

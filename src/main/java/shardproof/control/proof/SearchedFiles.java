@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import shardproof.job.Job;
 import shardproof.rules.custody.Provable;
 import shardproof.task.ProofSums;
 import shardproof.task.ProofTask;
@@ -21,5 +22,11 @@ interface SearchedFiles {
 
     static List<Integer> shardsOf(List<Provable> records) {
         return records.stream().map(Provable::shard).distinct().sorted().toList();
+    }
+
+    /** Whether unchanged archive files have the record's rows. A table's versions cover only the columns that the job compares. */
+    static boolean versionsCover(Job job, Provable record) {
+        return job.archiveSettings().table() == null
+                || job.columns().containsAll(record.terms().columns());
     }
 }

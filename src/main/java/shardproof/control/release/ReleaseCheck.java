@@ -113,6 +113,10 @@ public final class ReleaseCheck {
                     if (TaskFailedException.of(failure) instanceof Result.Lost && attempt < MAX_ATTEMPTS) {
                         return again();
                     }
+                    if (TaskFailedException.of(failure) instanceof Result.Refused refused && refused.found() != null) {
+                        candidates.objectToAll(refused.found());
+                        return outcomes();
+                    }
                     throw new UnavailableException("the stores cannot be read: "
                             + Futures.cause(failure).getMessage());
                 });

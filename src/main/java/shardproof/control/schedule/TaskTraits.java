@@ -28,7 +28,8 @@ record TaskTraits(int rank, int owner, long bytes, Kind kind, long effort) {
         int rank = switch (task) {
             case ScanTask.Scan scan -> scan.chunk().owner() == FileRole.ARCHIVE ? 4 : 3;
             case Task.Kept<?> _ -> 2;
-            case ListingTask.ListFiles _, ListingTask.Locate _ -> 0;
+            case ListingTask.ListFiles _, ListingTask.Locate _, ListingTask.ResolveTable _, ListingTask.PlanTable _ ->
+                0;
             default -> 1;
         };
         // Shards end one after another, so that their large uniqueness tasks do not all go out at once.

@@ -127,6 +127,7 @@ public final class Certificates {
     }
 
     private static ObjectNode side(ObjectNode side, @Nullable String path, SideSettings settings) {
-        return side.put("path", path).setAll(Json.MAPPER.<ObjectNode>valueToTree(settings));
+        side.put("path", path).setAll(Json.MAPPER.<ObjectNode>valueToTree(settings));
+        return side.remove("table") instanceof ObjectNode table ? side.setAll(table) : side;
     }
 }

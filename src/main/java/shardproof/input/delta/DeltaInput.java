@@ -17,7 +17,7 @@ import shardproof.input.Split;
 import shardproof.input.table.TableFaults;
 import shardproof.input.table.TableFolder;
 import shardproof.input.table.TableInput;
-import shardproof.job.Job;
+import shardproof.input.table.TableProjection;
 import shardproof.store.FileChangedException;
 import shardproof.store.Listing;
 import shardproof.store.Store;
@@ -31,7 +31,7 @@ public final class DeltaInput implements TableInput<DeltaInput.LogPiece> {
     /** So many files are looked up in the store together. */
     private static final int FILES_AT_ONCE = 8192;
 
-    private final Job job;
+    private final TableProjection projection;
     private final Store store;
     private final Supplier<Listing> listing;
     private final long partBytes;
@@ -50,12 +50,12 @@ public final class DeltaInput implements TableInput<DeltaInput.LogPiece> {
     public record LogPiece(Version version, @Nullable StoredFile file, int share, int shares) {}
 
     /**
-     * Takes the table from the job's archive path.
+     * Reads nothing yet.
      *
      * @param listing gives each part a look at the store that began after its snapshot was taken
      */
-    public DeltaInput(Job job, Store store, Supplier<Listing> listing, long partBytes) {
-        this.job = job;
+    public DeltaInput(TableProjection projection, Store store, Supplier<Listing> listing, long partBytes) {
+        this.projection = projection;
         this.store = store;
         this.listing = listing;
         this.partBytes = partBytes;
@@ -66,7 +66,7 @@ public final class DeltaInput implements TableInput<DeltaInput.LogPiece> {
         TableFolder folder = folder(store.listing());
         LogSegment segment = LogSegment.latest(folder);
         DeltaState state = new DeltaState(folder, segment);
-        state.table(folder).bind(job);
+        state.table(folder).bind(projection);
         Version version = new Version(segment.version(), segment.checkpointVersion(), segment.digest());
         List<LogPiece> parts = new ArrayList<>(List.of(new LogPiece(version, null, 0, 1)));
         for (StoredFile file : state.checkpointFiles()) {
@@ -85,7 +85,7 @@ public final class DeltaInput implements TableInput<DeltaInput.LogPiece> {
         TableFolder folder = folder(listing.get());
         DeltaState state = state(folder, part.version());
         DeltaTable table = state.table(folder);
-        Planning planning = new Planning(folder, new AddedFileFacts(table, table.bind(job)), visitor);
+        Planning planning = new Planning(folder, new AddedFileFacts(table, table.bind(projection)), visitor);
         StoredFile file = part.file();
         if (file == null) {
             for (FileAction add : state.addedLater()) {
@@ -105,7 +105,7 @@ public final class DeltaInput implements TableInput<DeltaInput.LogPiece> {
     }
 
     private TableFolder folder(Listing look) {
-        return new TableFolder(store, look, job.archivePath());
+        return new TableFolder(store, look, projection.folder());
     }
 
     private synchronized DeltaState state(TableFolder folder, Version version) throws IOException {

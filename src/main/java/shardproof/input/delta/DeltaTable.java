@@ -12,7 +12,7 @@ import shardproof.format.TableBinding;
 import shardproof.format.TableField;
 import shardproof.input.InputException;
 import shardproof.input.table.TableFaults;
-import shardproof.job.Job;
+import shardproof.input.table.TableProjection;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
@@ -97,11 +97,11 @@ final class DeltaTable {
                 && partitionColumns.equals(other.partitionColumns);
     }
 
-    DeltaSchema.Bound bind(Job job) throws InputException {
+    DeltaSchema.Bound bind(TableProjection projection) throws InputException {
         try {
             DeltaSchema fields = new DeltaSchema(path, !mappingMode.equals("none"));
             List<JsonNode> columns = schema.required("fields").valueStream().toList();
-            List<TableField> bound = fields.bind(job, columns);
+            List<TableField> bound = fields.bind(projection, columns);
             return new DeltaSchema.Bound(
                     new TableBinding(
                             mappingMode.equals("id") ? TableBinding.Match.IDS : TableBinding.Match.NAMES, bound),

@@ -24,7 +24,7 @@ import shardproof.input.table.DeletedRows;
 import shardproof.input.table.FieldClaim;
 import shardproof.input.table.TableFaults;
 import shardproof.input.table.TableFile;
-import shardproof.job.Job;
+import shardproof.input.table.TableProjection;
 import shardproof.row.ColumnType;
 
 /** Turns a manifest's entry into what it says of the job's columns. */
@@ -36,12 +36,12 @@ final class DataFileFacts {
     private final TableBinding.Match match;
     private final List<TableField> fields;
 
-    DataFileFacts(Job job, String path, TableMetadata table) throws InputException {
+    DataFileFacts(TableProjection projection, String path, TableMetadata table) throws InputException {
         this.table = table;
         String mapping = table.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
         match = mapping == null ? TableBinding.Match.IDS : TableBinding.Match.IDS_OR_NAMES;
         fields = new IcebergSchema(path, mapping == null ? null : NameMappingParser.fromJson(mapping))
-                .bind(job, table.schema().columns());
+                .bind(projection, table.schema().columns());
     }
 
     TableFile describe(String path, DataFile file, RoaringBitmap deleted) throws InputException {

@@ -19,7 +19,7 @@ import shardproof.input.Split;
 import shardproof.input.table.TableFaults;
 import shardproof.input.table.TableFolder;
 import shardproof.input.table.TableInput;
-import shardproof.job.Job;
+import shardproof.input.table.TableProjection;
 import shardproof.store.FileChangedException;
 import shardproof.store.Listing;
 import shardproof.store.Store;
@@ -30,7 +30,7 @@ public final class IcebergInput implements TableInput<IcebergInput.ManifestRun> 
     /** About 35,000 files with statistics for ten columns. */
     public static final long PART_BYTES = 8 << 20;
 
-    private final Job job;
+    private final TableProjection projection;
     private final Store store;
     private final Supplier<Listing> listing;
     private final @Nullable RestCatalog catalog;
@@ -43,14 +43,18 @@ public final class IcebergInput implements TableInput<IcebergInput.ManifestRun> 
     public record ManifestRun(StoredFile metadata, StoredFile manifestList, int from, int to) {}
 
     /**
-     * Takes the table from the job's archive path.
+     * Reads nothing yet.
      *
      * @param listing gives each part a look at the store that began after its snapshot was taken
      * @param catalog null for a table that its folder alone describes
      */
     public IcebergInput(
-            Job job, Store store, Supplier<Listing> listing, @Nullable RestCatalog catalog, long partBytes) {
-        this.job = job;
+            TableProjection projection,
+            Store store,
+            Supplier<Listing> listing,
+            @Nullable RestCatalog catalog,
+            long partBytes) {
+        this.projection = projection;
         this.store = store;
         this.listing = listing;
         this.catalog = catalog;
@@ -64,7 +68,7 @@ public final class IcebergInput implements TableInput<IcebergInput.ManifestRun> 
         StoredFile metadata =
                 location == null ? VersionHint.follow(folder) : folder.require(folder.pathOf(location), -1);
         // A look may remember a folder as it was before this metadata was written.
-        IcebergState state = IcebergState.read(job, folder(store.listing()), metadata);
+        IcebergState state = IcebergState.read(projection, folder(store.listing()), metadata);
         StoredFile list = state.manifestList();
         if (list == null) {
             return new Snapshot<>(null, List.of(), List.of(metadata), null);
@@ -119,14 +123,14 @@ public final class IcebergInput implements TableInput<IcebergInput.ManifestRun> 
     }
 
     private TableFolder folder(Listing look) {
-        return new TableFolder(store, look, job.archivePath());
+        return new TableFolder(store, look, projection.folder());
     }
 
     private synchronized IcebergState state(TableFolder folder, ManifestRun part) throws IOException {
         if (last == null
                 || !last.metadata().equals(part.metadata())
                 || !part.manifestList().equals(last.manifestList())) {
-            last = IcebergState.read(job, folder, part.metadata());
+            last = IcebergState.read(projection, folder, part.metadata());
         }
         if (!part.manifestList().equals(last.manifestList())) {
             throw new FileChangedException(part.manifestList().path());

@@ -23,7 +23,7 @@ import shardproof.common.Json;
 import shardproof.input.InputException;
 import shardproof.input.table.TableFaults;
 import shardproof.input.table.TableFolder;
-import shardproof.job.Job;
+import shardproof.input.table.TableProjection;
 import shardproof.store.StoredFile;
 
 /** What all parts of one state share: a metadata file and its manifest list, found to be supported and whole. */
@@ -51,11 +51,11 @@ final class IcebergState {
         this.manifests = manifests;
     }
 
-    static IcebergState read(Job job, TableFolder folder, StoredFile metadata) throws IOException {
+    static IcebergState read(TableProjection projection, TableFolder folder, StoredFile metadata) throws IOException {
         String path = metadata.path();
         FetchedFile json = new FetchedFile(folder, metadata);
         TableMetadata table = json.parse(io -> parse(path, io));
-        DataFileFacts files = json.parse(_ -> new DataFileFacts(job, path, table));
+        DataFileFacts files = json.parse(_ -> new DataFileFacts(projection, path, table));
         var snapshot = table.currentSnapshot();
         if (table.properties().containsKey(TableProperties.ENCRYPTION_TABLE_KEY)
                 || (snapshot != null && snapshot.keyId() != null)) {

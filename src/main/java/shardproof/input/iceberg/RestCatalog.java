@@ -1,7 +1,6 @@
 package shardproof.input.iceberg;
 
 import com.google.common.base.Throwables;
-import com.google.common.net.InetAddresses;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.URI;
@@ -10,20 +9,13 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Supplier;
-import shardproof.common.BadInputException;
 import shardproof.common.Code;
 import shardproof.common.Json;
 import shardproof.input.InputException;
 import shardproof.input.table.TableFaults;
-import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
-import software.amazon.awssdk.http.SdkHttpMethod;
-import software.amazon.awssdk.http.SdkHttpRequest;
-import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
@@ -33,39 +25,11 @@ import tools.jackson.databind.JsonNode;
  * @param table the table's own URL
  * @param headers gives each request its authorization
  */
-public record RestCatalog(URI table, Supplier<Map<String, String>> headers) {
+public record RestCatalog(URI table, Authorization headers) {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
-    public RestCatalog {
-        String host = String.valueOf(table.getHost());
-        boolean loopback = host.equals("localhost")
-                || (InetAddresses.isUriInetAddress(host)
-                        && InetAddresses.forUriString(host).isLoopbackAddress());
-        if (table.getHost() == null
-                || table.getUserInfo() != null
-                || !("https".equals(table.getScheme()) || ("http".equals(table.getScheme()) && loopback))) {
-            throw new BadInputException(
-                    "a catalog's URL starts with https://, or on loopback with http://, and holds no password");
-        }
-    }
-
-    /** Signs each request with AWS keys, for a service such as {@code glue} or {@code s3tables}. */
-    public static RestCatalog signed(URI table, String service, String region, AwsCredentialsProvider keys) {
-        SdkHttpRequest unsigned =
-                SdkHttpRequest.builder().method(SdkHttpMethod.GET).uri(table).build();
-        return new RestCatalog(table, () -> {
-            Map<String, String> headers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-            AwsV4HttpSigner.create()
-                    .sign(request -> request.identity(keys.resolveCredentials())
-                            .request(unsigned)
-                            .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, service)
-                            .putProperty(AwsV4HttpSigner.REGION_NAME, region))
-                    .request()
-                    .forEachHeader((name, values) -> headers.put(name, values.getFirst()));
-            // The client sets this one itself.
-            headers.remove("Host");
-            return headers;
-        });
+    public interface Authorization {
+        Map<String, String> get() throws IOException;
     }
 
     String metadataLocation() throws IOException {

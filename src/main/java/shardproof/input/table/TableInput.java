@@ -1,6 +1,5 @@
 package shardproof.input.table;
 
-import java.util.Map;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import shardproof.format.FileContent;
@@ -12,10 +11,10 @@ import shardproof.job.FileRole;
 
 /** A table as a job's archive. The formats differ only in how they plan. */
 public interface TableInput<P> extends Input<P> {
-    /** Folder names mean nothing in a table, and its metadata names only files of rows. */
+
     @Override
     default FileRole roleOf(Split split) {
-        return new FileRole.Data(FileRole.ARCHIVE, -1, Map.of());
+        return FileRole.Data.inTable();
     }
 
     @Override

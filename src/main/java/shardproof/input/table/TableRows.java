@@ -94,6 +94,15 @@ final class TableRows implements RowSource {
         }
     }
 
+    @Override
+    public long positionOf(long row) {
+        long position = row;
+        for (int each : deleted) {
+            position += Integer.toUnsignedLong(each) <= position ? 1 : 0;
+        }
+        return position;
+    }
+
     private RowReader.Result readAndCheck(
             FileContent bytes,
             RowReader reader,

@@ -10,7 +10,6 @@ import shardproof.common.Code;
 import shardproof.format.FileFault;
 import shardproof.format.TableField;
 import shardproof.input.InputException;
-import shardproof.job.Job;
 import shardproof.job.SideSettings;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
@@ -38,28 +37,28 @@ public abstract class TableSchema<F> {
     protected abstract @Nullable TableField describe(F field, String jobName);
 
     /** The table's field for each of the job's columns, in their order. */
-    public final List<TableField> bind(Job job, List<F> fields) throws InputException {
-        SideSettings side = job.archiveSettings();
+    public final List<TableField> bind(TableProjection projection, List<F> fields) throws InputException {
+        SideSettings side = projection.side();
         List<String> unlisted = new ArrayList<>(fields.stream().map(this::name).toList());
         List<TableField> bound = new ArrayList<>();
-        for (Column column : job.columns()) {
+        for (Column column : projection.columns()) {
             List<String> names = side.namesInFiles(column.name());
             unlisted.removeAll(names);
             F field = find(fields, names);
             if (field == null
                     && column.defaultValue() == null
-                    && !job.optional().contains(column.name())) {
+                    && !projection.optional().contains(column.name())) {
                 throw differs("the table lacks the column " + quote(names)
                         + " (if it was renamed, give its name in the archive's `names`)");
             }
-            bound.add(field == null ? lacking(column) : bind(job, column, field));
+            bound.add(field == null ? lacking(column) : bind(projection, column, field));
         }
         unlisted.removeAll(side.uncompared());
-        requireListed(job, unlisted, "the table");
+        requireListed(projection, unlisted, "the table");
         return bound;
     }
 
-    private TableField bind(Job job, Column column, F field) throws InputException {
+    private TableField bind(TableProjection projection, Column column, F field) throws InputException {
         TableField bound = describe(field, column.name());
         if (bound == null) {
             throw TableFaults.unsupported(
@@ -80,13 +79,13 @@ public abstract class TableSchema<F> {
             if (part == null) {
                 throw differs("the struct " + FileFault.quote(name(field)) + " lacks " + FileFault.quote(child.name()));
             }
-            children.add(bind(job, child, part));
+            children.add(bind(projection, child, part));
         }
         if (bound.type() == ColumnType.STRUCT) {
             List<String> unlisted =
                     new ArrayList<>(parts.stream().map(this::name).toList());
             unlisted.removeAll(Column.names(column.children()));
-            requireListed(job, unlisted, "the struct " + FileFault.quote(name(field)));
+            requireListed(projection, unlisted, "the struct " + FileFault.quote(name(field)));
         }
         return bound.with(bound.absent(), children);
     }
@@ -100,9 +99,8 @@ public abstract class TableSchema<F> {
         return found.isEmpty() ? null : found.getFirst();
     }
 
-    /** Rows beyond a range may follow a later schema, and the job of a released range cannot be edited to fit it. */
-    private void requireListed(Job job, List<String> unlisted, String owner) throws InputException {
-        if (!unlisted.isEmpty() && job.range() == null) {
+    private void requireListed(TableProjection projection, List<String> unlisted, String owner) throws InputException {
+        if (!unlisted.isEmpty() && projection.listsAll()) {
             throw differs(owner + " has " + quote(unlisted)
                     + ", which the job does not list (add to `columns`, or a column to the archive's `uncompared`)");
         }

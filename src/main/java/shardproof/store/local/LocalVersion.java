@@ -11,7 +11,7 @@ public record LocalVersion(long changedNanos, long modifiedNanos, long inode) {
 
     /** Empty for a file of another store. */
     public static Optional<LocalVersion> of(StoredFile file) {
-        Matcher parts = FORM.matcher(file.version());
+        Matcher parts = FORM.matcher(file.physical().version());
         return parts.matches()
                 ? Optional.of(new LocalVersion(number(parts, 1), number(parts, 2), number(parts, 3)))
                 : Optional.empty();

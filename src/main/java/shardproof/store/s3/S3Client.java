@@ -88,6 +88,10 @@ final class S3Client implements AutoCloseable {
         }
     }
 
+    ServiceSigner signer() {
+        return new ServiceSigner(settings, credentials);
+    }
+
     RetryPolicy policy() {
         return policy;
     }

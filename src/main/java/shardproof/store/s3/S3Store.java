@@ -86,6 +86,11 @@ public final class S3Store implements Store {
     }
 
     @Override
+    public Map<String, String> sign(String folder, URI url, String service) throws IOException {
+        return client.signer().sign(url, service);
+    }
+
+    @Override
     public Optional<String> throttling() {
         return client.throttling();
     }

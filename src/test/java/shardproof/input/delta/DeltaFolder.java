@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.UUID;
 import shardproof.common.Json;
 import shardproof.input.Inputs;
+import shardproof.input.table.TableProjection;
 import shardproof.input.table.Vectors;
 import shardproof.job.Job;
 import tools.jackson.databind.node.ObjectNode;
@@ -38,7 +39,7 @@ final class DeltaFolder {
 
     /** Each row group of a checkpoint is a part of its own. */
     static DeltaInput input(Job job) {
-        return new DeltaInput(job, Inputs.LOCAL, Inputs.LOCAL::listing, 1000);
+        return new DeltaInput(TableProjection.of(job), Inputs.LOCAL, Inputs.LOCAL::listing, 1000);
     }
 
     static ObjectNode json(String text) {

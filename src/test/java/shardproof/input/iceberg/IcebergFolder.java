@@ -29,6 +29,7 @@ import org.apache.iceberg.io.LocationProvider;
 import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.types.Types;
 import shardproof.input.Inputs;
+import shardproof.input.table.TableProjection;
 import shardproof.input.table.Vectors;
 import shardproof.job.Job;
 
@@ -59,7 +60,7 @@ final class IcebergFolder implements TableOperations {
 
     /** Each manifest is a part of its own. */
     static IcebergInput input(Job job) {
-        return new IcebergInput(job, Inputs.LOCAL, Inputs.LOCAL::listing, null, 1);
+        return new IcebergInput(TableProjection.of(job), Inputs.LOCAL, Inputs.LOCAL::listing, null, 1);
     }
 
     /** Writes a data file, which is not yet part of the table. */

@@ -24,6 +24,8 @@ import shardproof.common.BadInputException;
 import shardproof.common.Code;
 import shardproof.input.InputException;
 import shardproof.input.Inputs;
+import shardproof.input.table.TableProjection;
+import shardproof.job.TableSettings;
 
 class RestCatalogTest {
     private final List<String> requests = new CopyOnWriteArrayList<>();
@@ -54,7 +56,12 @@ class RestCatalogTest {
         URI table = URI.create("http://127.0.0.1:" + server.getAddress().getPort() + "/v1/namespaces/n/tables/t");
         reader = new Inputs(Inputs.job(folder, "id int", "body string"), Inputs.LOCAL);
         RestCatalog catalog = new RestCatalog(table, () -> Map.of("Authorization", "Bearer token"));
-        input = new IcebergInput(reader.job(), Inputs.LOCAL, Inputs.LOCAL::listing, catalog, IcebergInput.PART_BYTES);
+        input = new IcebergInput(
+                TableProjection.of(reader.job()),
+                Inputs.LOCAL,
+                Inputs.LOCAL::listing,
+                catalog,
+                IcebergInput.PART_BYTES);
     }
 
     @AfterEach
@@ -97,6 +104,7 @@ class RestCatalogTest {
     @ParameterizedTest
     @ValueSource(strings = {"http://catalog.invalid/v1", "https://user:secret@catalog.invalid/v1", "file:/v1"})
     void aTokenNeverTravelsInTheClear(String url) {
-        assertThatThrownBy(() -> new RestCatalog(URI.create(url), Map::of)).isInstanceOf(BadInputException.class);
+        assertThatThrownBy(() -> new TableSettings(TableSettings.Format.ICEBERG, url, null))
+                .isInstanceOf(BadInputException.class);
     }
 }

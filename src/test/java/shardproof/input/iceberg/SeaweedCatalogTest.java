@@ -15,12 +15,12 @@ import shardproof.format.Tables;
 import shardproof.input.Inputs;
 import shardproof.input.folder.FolderInput;
 import shardproof.input.table.Engines;
+import shardproof.input.table.TableProjection;
 import shardproof.job.Job;
 import shardproof.job.Layout;
 import shardproof.store.S3Server;
 import shardproof.store.Store;
 import shardproof.store.Stores;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 
 /** A table that pyiceberg writes to S3 through a real REST catalog, held to pyiceberg's own reading of it. */
 @Tag("slow")
@@ -39,13 +39,12 @@ class SeaweedCatalogTest {
 
             Inputs reader = new Inputs(Inputs.job(location, answer.columns()), store);
             URI url = server.catalog().resolve("/v1/lake/namespaces/history/tables/revisions");
-            AwsBasicCredentials keys = AwsBasicCredentials.create(
-                    variables.get("AWS_ACCESS_KEY_ID"), variables.get("AWS_SECRET_ACCESS_KEY"));
-            RestCatalog catalog = RestCatalog.signed(url, "s3", variables.get("AWS_REGION"), () -> keys);
-            IcebergInput input = new IcebergInput(reader.job(), store, store::listing, catalog, 1);
+            RestCatalog catalog = new RestCatalog(url, () -> store.sign(location + "/", url, "s3"));
+            IcebergInput input = new IcebergInput(TableProjection.of(reader.job()), store, store::listing, catalog, 1);
             assertThat(reader.rows(input)).hasSize(58).containsExactlyInAnyOrderElementsOf(expected);
 
-            assertThat(reader.refusal(new IcebergInput(reader.job(), store, store::listing, null, 1)))
+            assertThat(reader.refusal(
+                            new IcebergInput(TableProjection.of(reader.job()), store, store::listing, null, 1)))
                     .isEqualTo(Code.TABLE_UNSUPPORTED);
             store.delete(Inputs.splits(input).getFirst().file().path());
             assertThat(reader.refusal(input)).isEqualTo(Code.TABLE_DAMAGED);

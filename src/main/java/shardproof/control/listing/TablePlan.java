@@ -1,0 +1,82 @@
+package shardproof.control.listing;
+
+import com.google.common.collect.ContiguousSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import shardproof.common.Refusal;
+import shardproof.control.session.Futures;
+import shardproof.control.session.TaskFailedException;
+import shardproof.input.InputException;
+import shardproof.input.Snapshot;
+import shardproof.rules.Judge;
+import shardproof.store.PathRange;
+import shardproof.task.ListingResult;
+import shardproof.task.ListingTask;
+import shardproof.task.Result;
+import shardproof.task.Task;
+
+/**
+ * One state of an archive that is a table. Workers plan its parts into scratch, so the leader hears only of a run for each
+ * few tens of thousands of files.
+ *
+ * @param snapshot the snapshot's id or the version; null for a table that has none yet
+ */
+record TablePlan(@Nullable String snapshot, List<ListingResult.SortedRun> runs) {
+    /** Runs a task, if it can on another worker than the last that had this step. */
+    interface Dealer {
+        <R extends Result> CompletableFuture<R> run(String step, Task<R> task);
+    }
+
+    static CompletableFuture<TablePlan> make(String pass, Dealer workers) {
+        return workers.run("resolve", new ListingTask.ResolveTable())
+                .thenCompose(table -> Futures.each(
+                                ContiguousSet.closedOpen(0, table.parts().size()),
+                                part -> workers.run(
+                                        "part " + part,
+                                        new ListingTask.PlanTable(
+                                                pass,
+                                                table.state(),
+                                                table.parts().get(part))))
+                        .thenApply(parts -> new TablePlan(
+                                        table.name(),
+                                        parts.stream()
+                                                .flatMap(part -> part.runs().stream())
+                                                .toList())
+                                .heldTo(table.totals())));
+    }
+
+    /** What a failed listing has found wrong with the table itself. No verdict outlasts that, as none outlasts a changed file. */
+    static Optional<Refusal> finding(Result.Trouble trouble) {
+        return trouble instanceof Result.Refused refused ? Optional.ofNullable(refused.found()) : Optional.empty();
+    }
+
+    List<ListingResult.SortedRun> runsOf(PathRange range) {
+        return runs.stream().filter(run -> run.overlaps(range)).toList();
+    }
+
+    /** Only a defect could lose a file between the parts and the ranges. */
+    void requireListed(long listedFiles) {
+        if (listedFiles != files()) {
+            throw new TaskFailedException(Result.Refused.of(Judge.NOT_COVERED));
+        }
+    }
+
+    private long files() {
+        return runs.stream().mapToLong(ListingResult.SortedRun::files).sum();
+    }
+
+    private TablePlan heldTo(Snapshot.@Nullable Totals totals) {
+        try {
+            if (totals != null) {
+                totals.require(
+                        files(),
+                        runs.stream().mapToLong(ListingResult.SortedRun::bytes).sum());
+            }
+            return this;
+        } catch (InputException e) {
+            throw new TaskFailedException(Result.Refused.finding(e.refusal()));
+        }
+    }
+}

@@ -1,0 +1,165 @@
+package shardproof.input.archive;
+
+import java.io.IOException;
+import java.net.URI;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
+import shardproof.common.Json;
+import shardproof.format.FileContent;
+import shardproof.input.Input;
+import shardproof.input.InputException;
+import shardproof.input.RowSource;
+import shardproof.input.Snapshot;
+import shardproof.input.Split;
+import shardproof.input.Splits;
+import shardproof.input.delta.DeltaInput;
+import shardproof.input.iceberg.IcebergInput;
+import shardproof.input.iceberg.RestCatalog;
+import shardproof.input.table.TableProjection;
+import shardproof.job.FileRole;
+import shardproof.job.Job;
+import shardproof.job.TableSettings;
+import shardproof.store.FileChangedException;
+import shardproof.store.ListedButAbsentException;
+import shardproof.store.Store;
+import shardproof.store.StoredFile;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * One look at an Iceberg or Delta table, whose parts are plain JSON. It remembers metadata that it has read, so each
+ * look needs a new one.
+ */
+public final class ArchiveTable implements Input<JsonNode> {
+    /** An expiry or a vacuum that removes a file under a reader looks like damage, until the table is resolved again. */
+    private static final int MOST_RESOLUTIONS = 4;
+
+    private final Typed<?> table;
+
+    /** Reads something of one state. */
+    public interface Reading<T> {
+        T of(Snapshot<JsonNode> snapshot) throws IOException;
+    }
+
+    private record Typed<P>(Input<P> input, Class<P> partType) {
+        List<StoredFile> plan(JsonNode part, Predicate<Split> visitor) throws IOException {
+            return input.plan(Json.MAPPER.treeToValue(part, partType), visitor);
+        }
+    }
+
+    /** Sends no request yet. {@code store} must have the archive's profile. */
+    public ArchiveTable(TableSettings settings, TableProjection projection, Store store) {
+        table = switch (settings.format()) {
+            case ICEBERG ->
+                new Typed<>(
+                        new IcebergInput(
+                                projection,
+                                store,
+                                store::listing,
+                                catalog(settings, projection.folder(), store),
+                                IcebergInput.PART_BYTES),
+                        IcebergInput.ManifestRun.class);
+            case DELTA ->
+                new Typed<>(
+                        new DeltaInput(projection, store, store::listing, DeltaInput.PART_BYTES),
+                        DeltaInput.LogPiece.class);
+        };
+    }
+
+    /** Empty if the job's archive is plain folders. */
+    public static Optional<ArchiveTable> of(Job job, Store store) {
+        return Optional.ofNullable(job.archiveSettings().table())
+                .map(settings -> new ArchiveTable(settings, TableProjection.of(job), store));
+    }
+
+    /** Whether a concurrent writer could have caused this failure. */
+    public static boolean mayBeRace(IOException failure) {
+        return failure instanceof FileChangedException
+                || failure instanceof ListedButAbsentException
+                || (failure instanceof InputException input && input.refusal().code() == Code.TABLE_DAMAGED);
+    }
+
+    @Override
+    public Snapshot<JsonNode> snapshot() throws IOException {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                Snapshot<?> found = table.input().snapshot();
+                List<JsonNode> parts = found.parts().stream()
+                        .<JsonNode>map(Json.MAPPER::valueToTree)
+                        .toList();
+                return new Snapshot<>(found.name(), parts, found.metadata(), found.totals());
+            } catch (IOException e) {
+                if (attempt == MOST_RESOLUTIONS || !mayBeRace(e)) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /** Reads the present state. A failure counts only if the table still has that state afterwards. */
+    public <T> T read(Reading<T> reading) throws IOException {
+        Snapshot<JsonNode> snapshot = snapshot();
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return reading.of(snapshot);
+            } catch (IOException e) {
+                String failed = snapshot.id();
+                snapshot = mayBeRace(e) ? snapshot() : snapshot;
+                if (attempt == MOST_RESOLUTIONS || snapshot.id().equals(failed)) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /** See {@link Splits#select}. */
+    public <T> List<T> select(Function<Split, Optional<T>> selector) throws IOException {
+        return read(snapshot -> Splits.select(this, snapshot, selector));
+    }
+
+    /** The metadata and delete files of a state. If one of them were lost, its rows would be lost too, or come back. */
+    public Set<StoredFile> supportingFiles(Snapshot<JsonNode> snapshot, Runnable afterFile) throws IOException {
+        Set<StoredFile> files = new LinkedHashSet<>(snapshot.metadata());
+        for (JsonNode part : snapshot.parts()) {
+            files.addAll(plan(part, _ -> {
+                afterFile.run();
+                return true;
+            }));
+        }
+        return files;
+    }
+
+    @Override
+    public List<StoredFile> plan(JsonNode part, Predicate<Split> visitor) throws IOException {
+        return table.plan(part, visitor);
+    }
+
+    @Override
+    public FileRole roleOf(Split split) {
+        return table.input().roleOf(split);
+    }
+
+    @Override
+    public RowSource open(Split split, FileRole.Data role, Supplier<FileContent> content) {
+        return table.input().open(split, role, content);
+    }
+
+    private static @Nullable RestCatalog catalog(TableSettings settings, String folder, Store store) {
+        if (settings.catalog() == null) {
+            return null;
+        }
+        URI url = URI.create(settings.catalog());
+        String service = settings.signAs();
+        return new RestCatalog(
+                url,
+                () -> service != null
+                        ? store.sign(folder, url, service)
+                        : CatalogTokens.headers(System.getenv(CatalogTokens.VARIABLE), url));
+    }
+}

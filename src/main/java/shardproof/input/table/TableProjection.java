@@ -1,0 +1,33 @@
+package shardproof.input.table;
+
+import java.util.List;
+import shardproof.job.Job;
+import shardproof.job.Locations;
+import shardproof.job.SideSettings;
+import shardproof.row.Column;
+
+/**
+ * The columns in which a table is read.
+ *
+ * @param folder the table's, ending in a slash
+ * @param optional the columns that the table may lack
+ * @param side gives each column's name in the table
+ * @param listsAll whether any other column is refused, unless {@code side} leaves it uncompared
+ */
+public record TableProjection(
+        String folder, List<Column> columns, List<String> optional, SideSettings side, boolean listsAll) {
+    /** Rows beyond a range may follow a later schema, and the job of a released range cannot be edited to fit it. */
+    public static TableProjection of(Job job) {
+        return new TableProjection(
+                Locations.topFolder(job.archivePath()),
+                job.columns(),
+                job.optional(),
+                job.archiveSettings(),
+                job.range() == null);
+    }
+
+    /** For a search for owed rows, which other columns do not concern. */
+    public static TableProjection ignoringOthers(String folder, Job terms) {
+        return new TableProjection(folder, terms.columns(), terms.optional(), terms.archiveSettings(), false);
+    }
+}

@@ -1,0 +1,73 @@
+package shardproof.job;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import com.google.common.base.Ascii;
+import com.google.common.base.Enums;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import shardproof.common.BadInputException;
+import shardproof.store.Place;
+
+/**
+ * Says that an archive is a table, whose metadata decides which files and rows it has.
+ *
+ * @param catalog the table's own URL in an Iceberg REST catalog
+ * @param signAs the AWS service for which the archive's keys sign each request to the catalog
+ */
+public record TableSettings(
+        Format format, @Nullable String catalog, @Nullable String signAs) {
+    public enum Format {
+        ICEBERG,
+        DELTA;
+
+        static Format parse(String text) {
+            return Enums.getIfPresent(Format.class, Ascii.toUpperCase(text))
+                    .toJavaUtil()
+                    .orElseThrow(() -> new BadInputException(
+                            "unknown format '" + text + "': give iceberg or delta, or none for plain Parquet folders"));
+        }
+
+        @JsonValue
+        @Override
+        public String toString() {
+            return Ascii.toLowerCase(name());
+        }
+    }
+
+    public TableSettings {
+        JobRules.require(format != null, "a table needs a format");
+        JobRules.require(catalog == null || format == Format.ICEBERG, "only an Iceberg table takes a catalog");
+        JobRules.require(
+                catalog == null || isSafe(catalog),
+                "a catalog's URL starts with https://, or on loopback with http://, and holds no password");
+        JobRules.require(signAs == null || catalog != null, "signAs needs a catalog");
+        JobRules.require(
+                signAs == null || signAs.matches("[a-z0-9-]{1,64}"), "signAs names an AWS service, such as glue");
+    }
+
+    public static TableSettings of(Format format) {
+        return new TableSettings(format, null, null);
+    }
+
+    /** Throws a {@code BadInputException} for the settings that only folders have. */
+    static void checkArchive(String path, List<String> skip) {
+        JobRules.require(
+                path.equals(Locations.literal(Locations.topFolder(path))),
+                "a table's path is its folder, without placeholders, since its metadata names its files");
+        JobRules.require(skip.isEmpty(), "a table takes no skip, since its metadata names its files");
+    }
+
+    private static boolean isSafe(String url) {
+        try {
+            URI parsed = new URI(url);
+            return parsed.getHost() != null
+                    && parsed.getUserInfo() == null
+                    && ("https".equals(parsed.getScheme())
+                            || ("http".equals(parsed.getScheme()) && Place.isLoopback(parsed.getHost())));
+        } catch (URISyntaxException e) {
+            return false;
+        }
+    }
+}

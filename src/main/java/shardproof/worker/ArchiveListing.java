@@ -1,0 +1,100 @@
+package shardproof.worker;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
+import shardproof.input.Input;
+import shardproof.input.InputException;
+import shardproof.input.Split;
+import shardproof.input.archive.ArchiveTable;
+import shardproof.input.folder.FolderInput;
+import shardproof.input.table.TableProjection;
+import shardproof.job.Job;
+import shardproof.job.Layout;
+import shardproof.job.Surroundings;
+import shardproof.job.TableFormat;
+import shardproof.job.TableSettings;
+import shardproof.store.PathRange;
+import shardproof.store.Store;
+import shardproof.store.StoredFile;
+
+/** A fresh look at any job's archive, from one worker. In a table, only the current snapshot's logical files show. */
+final class ArchiveListing {
+    private final Store store;
+    private final Job job;
+    private final Layout layout;
+    private final ProgressCounters counters;
+    private final @Nullable ArchiveTable table;
+
+    /** Asks something about a table's metadata and delete files. */
+    interface Question<T> {
+        T about(Set<StoredFile> files) throws IOException;
+    }
+
+    /** {@code job} says where the archive lies, and how it is read. */
+    ArchiveListing(TaskContext context, Job job) {
+        this(context, job, job);
+    }
+
+    /** The same, but a table is read in the columns of {@code terms}, under their names there. */
+    ArchiveListing(TaskContext context, Job job, Job terms) {
+        this.job = job;
+        store = context.reaching(job.profiles()).store;
+        layout = new Layout(job);
+        counters = context.counters;
+        TableSettings settings = job.archiveSettings().table();
+        table = settings == null
+                ? null
+                : new ArchiveTable(settings, TableProjection.ignoringOthers(layout.archiveRoot(), terms), store);
+    }
+
+    Input<?> input() {
+        return table != null ? table : new FolderInput(layout, store::listing);
+    }
+
+    /**
+     * What {@code selector} takes of each split, in the order of their paths. A folder that has since become part of a table is
+     * refused, because the table may have deleted rows and left their files.
+     */
+    <T> List<T> select(Function<Split, Optional<T>> selector) throws IOException {
+        Function<Split, Optional<T>> counted = split -> {
+            counters.listed(1);
+            return selector.apply(split);
+        };
+        if (table != null) {
+            return table.select(counted);
+        }
+        List<T> selected = new ArrayList<>();
+        List<String> tableFiles =
+                new ArrayList<>(new Surroundings(store, job.profiles(), layout.archiveRoot()).tableFiles());
+        store.listing().visit(layout.archiveRoot(), PathRange.ALL, file -> {
+            counted.apply(Split.of(file)).ifPresent(selected::add);
+            if (TableFormat.of(file.path()) != null) {
+                tableFiles.add(file.path());
+            }
+            return tableFiles.isEmpty();
+        });
+        if (!tableFiles.isEmpty()) {
+            String path = tableFiles.getFirst();
+            throw new InputException(
+                    Code.TABLE_FORMAT,
+                    path + ": " + requireNonNull(TableFormat.of(path)).cause());
+        }
+        return selected;
+    }
+
+    /** Plain folders have no such files. The question is asked again if it fails because the table has moved on. */
+    <T> T askOfSupportingFiles(Question<T> question) throws IOException {
+        ArchiveTable own = table;
+        return own == null
+                ? question.about(Set.of())
+                : own.read(snapshot -> question.about(own.supportingFiles(snapshot, () -> counters.listed(1))));
+    }
+}

@@ -1,0 +1,79 @@
+package shardproof.worker;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import shardproof.input.Snapshot;
+import shardproof.input.Split;
+import shardproof.input.archive.ArchiveTable;
+import shardproof.store.FileChangedException;
+import shardproof.task.ListingResult;
+import shardproof.task.ListingTask;
+import shardproof.workstore.Scratch;
+import tools.jackson.databind.JsonNode;
+
+/** The tasks that turn a table's metadata into sorted runs of its logical files. */
+record TablePlanner(TaskContext context, Scratch scratch) {
+    /** What a split takes in memory beside its details. */
+    private static final int SPLIT_BYTES = 600;
+
+    ListingResult.Resolved resolve() throws IOException {
+        Snapshot<JsonNode> snapshot = Lister.refusing(context.newTable()::snapshot);
+        return new ListingResult.Resolved(snapshot.name(), snapshot.id(), snapshot.parts(), snapshot.totals());
+    }
+
+    ListingResult.Planned plan(ListingTask.PlanTable task) throws IOException {
+        Runs runs = new Runs();
+        Lister.refusing(() -> {
+            try {
+                return context.table(task.pass()).plan(task.part(), runs::add);
+            } catch (IOException e) {
+                throw ArchiveTable.mayBeRace(e)
+                                && !context.newTable().snapshot().id().equals(task.state())
+                        ? new FileChangedException(context.layout.archiveRoot())
+                        : e;
+            }
+        });
+        return runs.finish();
+    }
+
+    private final class Runs {
+        private final List<ListingResult.SortedRun> written = new ArrayList<>();
+        private final List<Split> held = new ArrayList<>();
+        private long heldBytes;
+
+        /** The work store's, which must not be taken for the table's. */
+        private @Nullable IOException failure;
+
+        boolean add(Split split) {
+            context.counters.listed(1);
+            held.add(split);
+            heldBytes += SPLIT_BYTES + split.details().length();
+            if (heldBytes > context.budgetBytes / 2) {
+                flush();
+            }
+            return failure == null;
+        }
+
+        ListingResult.Planned finish() throws IOException {
+            if (failure == null && !held.isEmpty()) {
+                flush();
+            }
+            if (failure != null) {
+                throw failure;
+            }
+            return new ListingResult.Planned(written);
+        }
+
+        private void flush() {
+            try {
+                written.add(SplitRun.write(scratch, held));
+            } catch (IOException e) {
+                failure = e;
+            }
+            held.clear();
+            heldBytes = 0;
+        }
+    }
+}
