@@ -59,6 +59,11 @@ public record ReadOptions(
         return new ReadOptions(side, optional, archive, other, ignoresOthers, holdsLaterRows, table);
     }
 
+    /** For a reader with other columns than the job's. */
+    public ReadOptions withColumns(SideSettings settings, Set<String> mayLack) {
+        return new ReadOptions(settings, mayLack, archive, meanings, ignoresOthers, holdsLaterRows, table);
+    }
+
     public ReadOptions inTable(TableBinding binding) {
         return new ReadOptions(side, optional, archive, meanings, ignoresOthers, holdsLaterRows, binding);
     }

@@ -4,6 +4,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import shardproof.row.Column;
 import shardproof.row.ColumnVector;
@@ -56,10 +57,24 @@ public interface RowReader extends AutoCloseable {
         void accept(Batch batch) throws FileFault;
     }
 
+    /** What a row group's statistics say of its values. */
+    interface Statistics {
+        /**
+         * False only if {@code between} rejects the encodings of a column's least and greatest value. Ints, dates and
+         * timestamps are ordered by value, and all else by its payload's bytes.
+         */
+        boolean admit(int column, BiPredicate<byte[], byte[]> between);
+    }
+
     /** Chooses the rows of a second read by some of their columns. */
     interface RowChoice {
         /** Whether {@link #choose} may ask for this one of the job's columns. */
         boolean needs(int column);
+
+        /** Whether a row group may hold a wanted row. If not, none of its pages is read. */
+        default boolean admits(Statistics group) {
+            return true;
+        }
 
         /** Lists the wanted rows of the batch in rising order, and returns how many they are. */
         int choose(Batch batch, int[] wanted) throws FileFault;

@@ -54,7 +54,7 @@ final class MapFile {
 
     private static byte[] read(Path file, ColumnType type, int shardCount) {
         MapFile map = new MapFile(file, type);
-        PairFile.read(
+        CsvFile.readPairs(
                 file,
                 "value",
                 "shard",

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.format.ColumnValues;
 import shardproof.format.FileFault;
 import shardproof.format.RowReader;
+import shardproof.row.ColumnVector;
 import shardproof.row.Encoder;
 
 /** The arrays that a scanner fills for each of a reader's batches. */
@@ -141,5 +142,17 @@ final class PlacedRows implements RowBatch {
             column.entries().encode(column.indexes()[numbers[row]], encoder);
         }
         return encoder.toByteArray();
+    }
+
+    @Override
+    public int endOfRun(int keyColumn, int first) {
+        ColumnVector entries = key[keyColumn].entries();
+        int[] indexes = key[keyColumn].indexes();
+        int entry = indexes[numbers[first]];
+        int end = first + 1;
+        while (end < size && (indexes[numbers[end]] == entry || entries.same(indexes[numbers[end]], entries, entry))) {
+            end++;
+        }
+        return end;
     }
 }

@@ -41,4 +41,9 @@ public interface RowBatch {
 
     /** The canonical encoding of the row's key. */
     byte[] key(int row);
+
+    /** The end of some rows from {@code first} on that all have one value in this column of the key. */
+    default int endOfRun(int keyColumn, int first) {
+        return first + 1;
+    }
 }

@@ -91,6 +91,11 @@ final class Claims {
         return claims;
     }
 
+    /** Every value lies within each of these. */
+    List<Bounds> bounds() {
+        return bounds;
+    }
+
     private static boolean isInfinite(StoredColumn column, @Nullable Cursor bound) throws FileFault {
         return bound != null
                 && column.meaning() == Meaning.FLOAT

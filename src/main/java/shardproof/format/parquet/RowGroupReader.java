@@ -72,7 +72,7 @@ final class RowGroupReader implements RowReader.Batch {
         try {
             if (choice == null) {
                 readBatches(rowGroup, _ -> true, _ -> false, sink);
-            } else {
+            } else if (choice.admits(new GroupStatistics(rowGroup))) {
                 others = others != null ? others : new RowGroupReader(columns, shardColumn, context);
                 readBatches(
                         rowGroup,

@@ -73,6 +73,11 @@ final class LiveRows implements RowReader.Batch {
     RowReader.RowChoice choosing(RowReader.RowChoice choice) {
         return new RowReader.RowChoice() {
             @Override
+            public boolean admits(RowReader.Statistics group) {
+                return choice.admits(group);
+            }
+
+            @Override
             public boolean needs(int column) {
                 return choice.needs(column);
             }

@@ -1,0 +1,248 @@
+package shardproof.scan;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import shardproof.format.FileFault;
+import shardproof.format.ReadOptions;
+import shardproof.format.RowReader;
+import shardproof.format.parquet.ParquetReader;
+import shardproof.input.RowSource;
+import shardproof.job.FileRole;
+import shardproof.job.Job;
+import shardproof.job.Selector;
+import shardproof.job.SideSettings;
+import shardproof.row.Column;
+import shardproof.row.ColumnVector;
+
+/**
+ * Shows a file's rows as some erasures would leave them. Each selects from the stored rows, and never from another's
+ * redactions. Selectors are known by their places in the list. One thread uses it, for many files.
+ */
+public final class Eraser implements AutoCloseable {
+    private final List<Column> columns;
+    private final List<RowSelector> selectors = new ArrayList<>();
+    private final Set<String> optional;
+    private final RowReader reader;
+    private SideSettings side;
+
+    /**
+     * What the erasures make of a row.
+     *
+     * @param changing those of the {@code selecting} ones that have not been carried out on it
+     */
+    public record Fate(Set<Integer> selecting, Set<Integer> changing) {}
+
+    /**
+     * For files that are read with these options.
+     *
+     * @param hashed the columns of a scanner that will read {@link #rows}
+     * @param layout the job that gives the files their roles. Its columns may lie in the paths.
+     */
+    public Eraser(List<Selector> all, List<Column> hashed, ReadOptions options, Job layout) {
+        columns = new ArrayList<>(hashed);
+        side = options.side().forColumns(Column.names(hashed));
+        optional = new HashSet<>(options.optional());
+        List<Map<String, Integer>> indexes = all.stream()
+                .<Map<String, Integer>>map(
+                        each -> Maps.toMap(each.selection().named(), name -> bind(each, name, layout)))
+                .toList();
+        for (int index = 0; index < all.size(); index++) {
+            selectors.add(new RowSelector(all.get(index), indexes.get(index), columns, side));
+        }
+        reader = new ParquetReader(columns);
+    }
+
+    /** The hashed columns, and then those that only the selectors need. */
+    public List<Column> columns() {
+        return columns;
+    }
+
+    /** Whether a file with this role can hold a row that one of the selectors from {@code first} on selects. */
+    public boolean admits(FileRole.Data role, int first) {
+        return selectors.subList(first, selectors.size()).stream()
+                .anyMatch(selector -> IntStream.range(0, columns.size()).allMatch(column -> {
+                    byte[] value = role.pathValues().get(columns.get(column).name());
+                    return value == null || selector.admits(column, value, value);
+                }));
+    }
+
+    /** Counts by their fates the rows that one of the selectors from {@code first} on selects. */
+    public Multiset<Fate> count(RowSource source, ReadOptions options, int first) throws FileFault {
+        Multiset<Fate> fates = LinkedHashMultiset.create();
+        var choice = new Choice(
+                null,
+                selectors.subList(first, selectors.size()),
+                fate -> fate.selecting.stream().anyMatch(index -> index >= first));
+        source.read(reader, widened(options), RowReader.RowGroups.ALL, choice, batch -> {
+            for (int row = 0; row < batch.size(); row++) {
+                fates.add(requireNonNull(fateOf(batch, row)));
+            }
+        });
+        return fates;
+    }
+
+    public boolean deletes(int selector) {
+        return selectors.get(selector).redactions().isEmpty();
+    }
+
+    /** Whether it no longer selects a row that it has redacted. */
+    public boolean redactsItsOwnColumns(int selector) {
+        return selectors.get(selector).redactions().keySet().stream().anyMatch(selectors.get(selector)::selectsBy);
+    }
+
+    /** The rows of one fate, with the redactions of the {@code applied} selectors. It must be read with a choice. */
+    public RowSource rows(RowSource source, Fate fate, Set<Integer> applied) {
+        Map<Integer, byte[]> redactions = new HashMap<>();
+        applied.forEach(index -> redactions.putAll(selectors.get(index).redactions()));
+        List<RowSelector> needed = List.of(selectors.get(Collections.max(fate.selecting)));
+        return (_, options, groups, choice, sink) -> source.read(
+                reader,
+                widened(options),
+                groups,
+                new Choice(requireNonNull(choice), needed, fate::equals),
+                batch -> sink.accept(new Redacted(batch, redactions)));
+    }
+
+    @Override
+    public void close() {
+        reader.close();
+    }
+
+    /** Finds a selector's column among those that are read, or adds it. */
+    private int bind(Selector selector, String own, Job layout) {
+        int known = Iterables.indexOf(columns, column -> selector.isReadAs(own, side, column));
+        if (known >= 0) {
+            return known;
+        }
+        String name = layout.columns().stream()
+                .filter(column -> selector.isReadAs(own, layout.archiveSettings(), column))
+                .map(Column::name)
+                .filter(each -> !Column.names(columns).contains(each))
+                .findFirst()
+                .orElse(own + " (" + columns.size() + ")");
+        SideSettings added = selector.settings().renamed(Map.of(own, name));
+        side = side.withColumns(
+                joined(side.names(), added.names()),
+                joined(side.units(), added.units()),
+                joined(side.nulls(), added.nulls()));
+        if (selector.optional().contains(own)) {
+            optional.add(name);
+        }
+        columns.add(selector.column(own).named(name));
+        return columns.size() - 1;
+    }
+
+    private static <V> Map<String, V> joined(Map<String, V> one, Map<String, V> other) {
+        return ImmutableMap.<String, V>builder().putAll(one).putAll(other).buildKeepingLast();
+    }
+
+    private ReadOptions widened(ReadOptions options) {
+        return options.withColumns(SideSettings.NONE.withColumns(side.names(), side.units(), side.nulls()), optional)
+                .ignoringOthers();
+    }
+
+    /** Null for a row that none selects. */
+    private @Nullable Fate fateOf(RowReader.Batch batch, int row) throws FileFault {
+        Fate fate = null;
+        for (int index = 0; index < selectors.size(); index++) {
+            if (selectors.get(index).selects(batch, row)) {
+                fate = fate != null ? fate : new Fate(new TreeSet<>(), new TreeSet<>());
+                fate.selecting.add(index);
+                if (selectors.get(index).changes(batch, row)) {
+                    fate.changing.add(index);
+                }
+            }
+        }
+        return fate;
+    }
+
+    /** Narrows a scanner's choice, or all rows, to those of some fates. */
+    private final class Choice implements RowReader.RowChoice {
+        private final RowReader.@Nullable RowChoice within;
+        private final List<RowSelector> needed;
+        private final Predicate<Fate> wanted;
+
+        /** Each wanted row is selected by one of the {@code needed} selectors. */
+        Choice(RowReader.@Nullable RowChoice within, List<RowSelector> needed, Predicate<Fate> wanted) {
+            this.within = within;
+            this.needed = needed;
+            this.wanted = wanted;
+        }
+
+        @Override
+        public boolean needs(int column) {
+            return (within != null && within.needs(column))
+                    || selectors.stream()
+                            .anyMatch(each ->
+                                    each.selectsBy(column) || each.redactions().containsKey(column));
+        }
+
+        @Override
+        public boolean admits(RowReader.Statistics group) {
+            return needed.stream()
+                    .anyMatch(selector -> IntStream.range(0, columns.size())
+                            .filter(selector::selectsBy)
+                            .allMatch(column -> group.admit(
+                                    column, (least, greatest) -> selector.admits(column, least, greatest))));
+        }
+
+        @Override
+        public int choose(RowReader.Batch batch, int[] rows) throws FileFault {
+            int offered = within == null ? batch.size() : within.choose(batch, rows);
+            int count = 0;
+            for (int index = 0; index < offered; index++) {
+                int row = within == null ? index : rows[index];
+                Fate fate = fateOf(batch, row);
+                if (fate != null && wanted.test(fate)) {
+                    rows[count++] = row;
+                }
+            }
+            return count;
+        }
+    }
+
+    /** A batch in which some columns hold one value. */
+    private record Redacted(RowReader.Batch stored, Map<Integer, byte[]> redactions) implements RowReader.Batch {
+        @Override
+        public int size() {
+            return stored.size();
+        }
+
+        @Override
+        public int rowGroup() {
+            return stored.rowGroup();
+        }
+
+        @Override
+        public ColumnVector column(int index) throws FileFault {
+            ColumnVector values = stored.column(index);
+            byte[] constant = redactions.get(index);
+            if (constant != null) {
+                values = new ColumnVector(values.type(), RowReader.BATCH_ROWS);
+                values.repeat(constant, size());
+            }
+            return values;
+        }
+
+        @Override
+        public boolean isStored(int index) {
+            return stored.isStored(index);
+        }
+    }
+}
