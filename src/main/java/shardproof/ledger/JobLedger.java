@@ -492,7 +492,7 @@ final class JobLedger {
         List<Integer> decided = new ArrayList<>();
         for (Decision decision : command.decisions()) {
             if (listings.admits(decision, shards.get(decision.shard()))) {
-                shards.decide(decision, job(), command.stamp(), version);
+                shards.decide(decision, job(), owed().of(decision.shard()), command.stamp(), version);
                 decided.add(decision.shard());
             }
         }

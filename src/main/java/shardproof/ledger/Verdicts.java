@@ -19,6 +19,8 @@ import shardproof.rules.Placing;
 import shardproof.rules.Release;
 import shardproof.rules.ShardState;
 import shardproof.rules.Terms;
+import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.VanishedSourceRule;
 
 /** The states of a job's shards, with the history of how they came to be. {@link ShardState} has the transitions. */
 final class Verdicts {
@@ -124,7 +126,7 @@ final class Verdicts {
     }
 
     /** Records a decision that its shard accepts. */
-    void decide(Decision decision, Job job, Command.Stamp stamp, int version) {
+    void decide(Decision decision, Job job, List<Obligation> obligations, Command.Stamp stamp, int version) {
         int shard = decision.shard();
         ShardState state = Migration.withReader(shards.get(shard).withDecision(decision));
         // In format 1, a released shard could be VERIFIED without its released rows.
@@ -132,7 +134,13 @@ final class Verdicts {
             Decision.Basis basis = requireNonNull(decision.basis());
             state = placingReleasedRows(state, job);
             state = guarded
-                    ? state.withVerified(basis.manifest(), basis.source().rows())
+                    ? state.withVerified(
+                            basis.manifest(),
+                            basis.source().rows(),
+                            version >= Entry.ERASABLE
+                                    ? VanishedSourceRule.earlierEndings(
+                                            obligations, basis.source().rows())
+                                    : 0)
                     : state;
         }
         shards.set(shard, state);

@@ -2,6 +2,7 @@ package shardproof.rules;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -47,8 +48,12 @@ public record ShardState(
      * The last VERIFIED, void or not. An operator may have deleted its source without asking the gate.
      *
      * @param rows the digest of its rows; null if an earlier VERIFIED had other rows, which its files may lack
+     * @param earlierEndings how many of the shard's obligations had been answered for by acts that did not know these rows
      */
-    public record Verified(String manifest, @Nullable Digest rows) {}
+    public record Verified(
+            String manifest,
+            @Nullable Digest rows,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) int earlierEndings) {}
 
     public static ShardState initial(long generation) {
         return new ShardState(generation, null, null, null, null, null, List.of(), null);
@@ -174,7 +179,12 @@ public record ShardState(
 
     /** Remembers a VERIFIED on these rows, which are null if they are not known. */
     public ShardState withVerified(String manifest, @Nullable Digest rows) {
-        var last = new Verified(manifest, verified == null || Objects.equals(verified.rows(), rows) ? rows : null);
+        return withVerified(manifest, rows, 0);
+    }
+
+    public ShardState withVerified(String manifest, @Nullable Digest rows, int earlierEndings) {
+        var last = new Verified(
+                manifest, verified == null || Objects.equals(verified.rows(), rows) ? rows : null, earlierEndings);
         return new ShardState(
                 generation, sourceFiles, archiveFiles, dataFiles, decision, raisedBecause, releases, last);
     }

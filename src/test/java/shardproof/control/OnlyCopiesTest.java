@@ -710,6 +710,21 @@ class OnlyCopiesTest extends OnSite {
     }
 
     @Test
+    void aWithdrawalEndsTheWaiverOfItsCertificate() throws IOException {
+        site.write("cold/all", allRows());
+        site.verifyAs(lossy("archive/"));
+        SiteActs.waive(site, 0);
+        SiteActs.withdraw(site, "lossy", 0);
+        site.write("job.yaml", Site.JOB);
+        clear(Way.RELEASE);
+
+        assertThat(release(lossy("archive/"))).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+
+        assertThat(SiteActs.waive(site, 0).columns()).containsExactly("body");
+        assertThat(site.release(0, null).code()).isNull();
+    }
+
+    @Test
     void aCheckWithoutACertificateIsAWholeCheck() {
         site.verify();
         site.store.fuseMount = "/mnt/bucket";

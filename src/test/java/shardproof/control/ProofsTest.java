@@ -163,6 +163,20 @@ class ProofsTest extends OnSite {
         assertThat(site.status().shards().get(2).lacksReleasedRows()).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRetirementAnswersForNoRowsThatAreVerifiedLater(boolean otherRows) throws Exception {
+        site.verifyAndRelease();
+        SiteActs.retire(site, "notes", 2);
+        site.writeBoth(2, otherRows ? Row.range(2, 11, 12) : Row.all(2).reversed());
+        assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+        site.delete("source");
+        site.delete(archive(2));
+
+        assertThat(auditor().findings()).endsWith(otherRows ? "2 unaccounted" : "2 retired");
+        assertThat(Auditor.findings(site.verify())).endsWith(otherRows ? "2 source-absent" : "2 retired");
+    }
+
     @Test
     void aRetiredShardIsNamedAndFailsNoAudit() throws Exception {
         site.verifyAndRelease();

@@ -196,7 +196,7 @@ public final class AuditStage {
 
     private Finding finding(int shard, Custody custody, boolean wholeJob, @Nullable String note) {
         if (AuditRule.isRetired(custody.of(shard))) {
-            return Finding.refused(shard, AuditRule.RETIRED);
+            return Finding.refused(shard, vanished.getOrDefault(shard, AuditRule.RETIRED));
         }
         Obligation blank = wholeJob ? custody.blank(shard) : null;
         Refusal unaccounted = blank != null ? AuditRule.blank(blank) : null;

@@ -33,6 +33,7 @@ import shardproof.rules.RemainingSource;
 import shardproof.rules.ShardState;
 import shardproof.rules.custody.AuditRule;
 import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.VanishedSourceRule;
 import shardproof.scan.RowScanner;
 import shardproof.task.ListingTask;
 import shardproof.task.Result;
@@ -117,7 +118,10 @@ final class CompareStage {
                                         .equals(listing.state().shard(shard).dataFiles())))) {
             listed = sourceFault(shard, ScanStage.Scans.NONE);
         }
-        if (listed != null && listed.code() == Code.SOURCE_ABSENT && AuditRule.isRetired(owed)) {
+        if (listed != null
+                && listed.code() == Code.SOURCE_ABSENT
+                && AuditRule.isRetired(owed)
+                && !VanishedSourceRule.mustBeSeen(owed, listing.state().shard(shard), 0)) {
             listed = AuditRule.RETIRED;
         }
         if (listed != null) {

@@ -1,9 +1,14 @@
 package shardproof.rules.custody;
 
+import com.google.common.collect.ImmutableSet;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,14 +62,36 @@ public final class ActRule {
                 .sorted(Comparator.comparing(Obligation::kind).reversed())
                 .filter(owed -> owed.kind() != Obligation.Kind.CERTIFICATE || !whole.test(owed))
                 .findFirst()
-                .map(owed -> "the job is needed to audit " + ObligationText.describe(owed)
-                        + switch (owed.kind()) {
-                            case RELEASE -> ". If its rows are no longer needed, `retire` it first";
-                            case CHECK -> ". If nothing was deleted on it, `withdraw` it first";
-                            case CERTIFICATE ->
-                                ", since not all certified source files are still there. If no row has gone with them, `withdraw` its certificates first";
-                        })
+                .map(owed -> owed.isBlank()
+                        ? "shard " + owed.shard()
+                                + " may have been released, for all that this ledger knows. Restore its bundle, or `withdraw` the shard first if nothing of it was deleted"
+                        : "the job is needed to audit " + ObligationText.describe(owed)
+                                + switch (owed.kind()) {
+                                    case RELEASE -> ". If its rows are no longer needed, `retire` it first";
+                                    case CHECK -> ". If nothing was deleted on it, `withdraw` it first";
+                                    case CERTIFICATE ->
+                                        ", since not all certified source files are still there. If no row has gone with them, `withdraw` its certificates first";
+                                })
                 .orElse(null);
+    }
+
+    /**
+     * The SHA-256 of each certificate's statement for which a waiver holds. A withdrawal ends it, since the files that it
+     * uncovers may become the home of rows that the waiver never meant.
+     *
+     * @param acts oldest first
+     */
+    static ImmutableSet<String> waived(List<Act> acts, Function<String, @Nullable Obligation> byId) {
+        Set<String> waived = new HashSet<>();
+        for (Act act : acts) {
+            waived.addAll(act.verdicts());
+            if (act.type() == Act.Type.WITHDRAW && !waived.isEmpty()) {
+                act.obligations().stream()
+                        .flatMap(id -> Optional.ofNullable(byId.apply(id)).map(Obligation::certificate).stream())
+                        .forEach(certificate -> waived.remove(Sha256.hex(certificate)));
+            }
+        }
+        return ImmutableSet.copyOf(waived);
     }
 
     /** Who decides what, when and why. */

@@ -64,7 +64,7 @@ public final class Custody {
         var heirs = ImmutableListMultimap.<String, Heir>builder();
         stored.heirs.forEach(heir -> heir.of().forEach(id -> heirs.put(id, heir)));
         heirsOf = heirs.build();
-        waived = stored.acts.stream().flatMap(act -> act.verdicts().stream()).collect(ImmutableSet.toImmutableSet());
+        waived = ActRule.waived(stored.acts, this::find);
     }
 
     /** Records of one id are united. */

@@ -73,7 +73,8 @@ public record LastCopyRule(Job job, SideSettings side, SourceTraits traits, Set<
                 .filter(column -> !Collections.disjoint(side.uncompared(), names(column, owed))
                         || !keepsLongEnough(owed)
                         || readers(column, owed)
-                                .noneMatch(own -> keeps(own, column) && hasHomesUnit(own, column, owed)))
+                                .noneMatch(own ->
+                                        keeps(own, column) && hasHomesUnit(own, column, owed) && !merges(own, owed)))
                 .toList());
     }
 
@@ -142,6 +143,15 @@ public record LastCopyRule(Job job, SideSettings side, SourceTraits traits, Set<
                 && !side.nulls().containsKey(own.name());
     }
 
+    /** Whether one column of the job reads several owed ones, so that nothing tells their values apart. */
+    private boolean merges(Column own, Owed owed) {
+        return side.namesInFiles(own.name()).size() > 1
+                && owed.obligation().terms().columns().stream()
+                                .filter(column -> reads(own, names(column, owed)))
+                                .count()
+                        > 1;
+    }
+
     /** Plain integers that are read in another unit than the home's are other values. Without a unit they are not read. */
     private boolean hasHomesUnit(Column own, Column column, Owed owed) {
         Unit unit = side.units().get(own.name());
@@ -154,6 +164,7 @@ public record LastCopyRule(Job job, SideSettings side, SourceTraits traits, Set<
                 || !side.nulls().isEmpty()
                 || traits.unreadFolder()
                 || traits.parsesText()
+                || job.columns().stream().anyMatch(own -> merges(own, owed))
                 || mayMisreadUnit(owed)
                 || fillsInOtherValue(owed)
                 || liesInOwedFolder(owed)
@@ -171,8 +182,7 @@ public record LastCopyRule(Job job, SideSettings side, SourceTraits traits, Set<
     private boolean fillsInOtherValue(Owed owed) {
         Terms terms = owed.obligation().terms();
         return terms.columns().stream()
-                .filter(column ->
-                        column.defaultValue() != null || terms.optional().contains(column.name()))
+                .filter(column -> mayLack(terms, column))
                 .anyMatch(column -> readers(column, owed)
                         .anyMatch(own -> traits.lacking().contains(own.name())
                                 && !Objects.equals(own.defaultValue(), column.defaultValue())));
@@ -186,22 +196,31 @@ public record LastCopyRule(Job job, SideSettings side, SourceTraits traits, Set<
     /** A pattern that spells a folder out compares no column with its name. */
     private boolean liesInOwedFolder(Owed owed) {
         return owed.obligation().terms().columns().stream()
-                .filter(column -> reader(column, owed).isEmpty())
+                .filter(column -> isAbsent(column, owed))
                 .flatMap(column -> names(column, owed).stream())
                 .anyMatch(name -> traits.folderNames().contains(name.toLowerCase(Locale.ROOT)));
     }
 
     /** Such a source may be the home's files, taken out of their folders. */
     private boolean lacksOnlyFolderColumns(Owed owed) {
-        List<Column> columns = owed.obligation().terms().columns();
-        List<String> absent = Column.names(columns.stream()
-                .filter(column ->
-                        readers(column, owed).allMatch(own -> traits.lacking().contains(own.name())))
-                .toList());
-        return !absent.isEmpty()
-                && owed.homes().stream()
-                        .anyMatch(home ->
-                                Locations.columnsInFolders(home.path(), columns).containsAll(absent));
+        Terms terms = owed.obligation().terms();
+        List<Column> absent = terms.columns().stream()
+                .filter(column -> isAbsent(column, owed))
+                .toList();
+        return owed.homes().stream()
+                .map(home -> Locations.columnsInFolders(home.path(), terms.columns()))
+                .anyMatch(inFolders -> !Collections.disjoint(inFolders, Column.names(absent))
+                        && absent.stream()
+                                .allMatch(column -> inFolders.contains(column.name()) || mayLack(terms, column)));
+    }
+
+    /** Whether some source file may give the job no value of an owed column. */
+    private boolean isAbsent(Column column, Owed owed) {
+        return readers(column, owed).allMatch(own -> traits.lacking().contains(own.name()));
+    }
+
+    private static boolean mayLack(Terms terms, Column column) {
+        return column.defaultValue() != null || terms.optional().contains(column.name());
     }
 
     /** An obligation from before names were recorded may be of any table. */
@@ -211,7 +230,11 @@ public record LastCopyRule(Job job, SideSettings side, SourceTraits traits, Set<
 
     private Stream<Column> readers(Column column, Owed owed) {
         Set<String> names = names(column, owed);
-        return job.columns().stream().filter(own -> !Collections.disjoint(side.namesInFiles(own.name()), names));
+        return job.columns().stream().filter(own -> reads(own, names));
+    }
+
+    private boolean reads(Column own, Set<String> names) {
+        return !Collections.disjoint(side.namesInFiles(own.name()), names);
     }
 
     /** Whether a home's files have another owed column under this one's name. */

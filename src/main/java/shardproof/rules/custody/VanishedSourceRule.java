@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
+import shardproof.reconcile.Digest;
 import shardproof.rules.ShardState;
 
 /**
@@ -25,14 +26,30 @@ public final class VanishedSourceRule {
     /**
      * Whether an audit of all shards has to see the shard's source.
      *
-     * @param obligations all that the shard has had. An open one is tested itself, and a retired one or a withdrawn blank has
-     *     been answered for. To withdraw any other says that the source stays.
+     * @param obligations all that the shard has had. An open one is tested itself.
      * @param mostFiles the most data files that a listing has shown in the source
      */
     public static boolean mustBeSeen(List<Obligation> obligations, ShardState state, long mostFiles) {
-        return obligations.stream()
-                        .allMatch(each -> each.state() == Obligation.State.WITHDRAWN && each.digest() != null)
+        ShardState.Verified verified = state.verified();
+        boolean answeredSince = answeredFor(obligations).size() > (verified == null ? 0 : verified.earlierEndings());
+        return obligations.stream().noneMatch(Obligation::isOpen)
+                && !answeredSince
                 && (hadRows(state) || mostFiles > 0);
+    }
+
+    /** For a new VERIFIED on these rows: see {@link ShardState.Verified#earlierEndings}. */
+    public static int earlierEndings(List<Obligation> obligations, Digest rows) {
+        return (int) answeredFor(obligations).stream()
+                .filter(each -> !rows.equals(each.digest()))
+                .count();
+    }
+
+    /** Retired ones and withdrawn blanks. To withdraw any other says that the source stays. */
+    private static List<Obligation> answeredFor(List<Obligation> obligations) {
+        return obligations.stream()
+                .filter(each -> each.state() == Obligation.State.RETIRED
+                        || (each.state() == Obligation.State.WITHDRAWN && each.digest() == null))
+                .toList();
     }
 
     /** Whether the shard was once VERIFIED with rows, or may have been. */

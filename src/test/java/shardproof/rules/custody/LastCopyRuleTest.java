@@ -152,6 +152,52 @@ class LastCopyRuleTest {
                 .isEqualTo(excused);
     }
 
+    @ParameterizedTest
+    @CsvSource({"debit, true, false", "debit, false, false", "former, true, true", "former, false, true"})
+    void oneColumnStandsForOnlyOneOwedColumn(String secondName, boolean overlaps, boolean excused) {
+        String columns = "id: int, credit: int, debit: int";
+        Obligation owed = Owings.owed(
+                Owings.job("notes", columns, "path: '/export/{shard}/'", "path: /kept/", "optional: [credit, debit]"),
+                Obligation.Kind.RELEASE,
+                0);
+        Job job = Owings.job(
+                "move",
+                excused ? columns : "id: int, credit: int",
+                "path: '/moved/{shard}/', names: {credit: [credit, " + secondName + "]}",
+                "path: /cold/",
+                "");
+        LastCopyRule rule = LastCopyRule.of(job, job.settingsOf(0)).with(SourceTraits.NONE);
+
+        assertThat(rule.excuses(new Owed(owed, List.of(owed.home()), overlaps, new Lifetime(null))))
+                .isEqualTo(excused);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "/kept/{year}/, lacks-year lacks-body, false",
+        "/kept/, lacks-year named-year, false",
+        "/kept/{year}/, lacks-body, true",
+        "/kept/, lacks-year lacks-body, true"
+    })
+    void anAbsentOptionalColumnHidesNoColumnOfAFolder(String home, String facts, boolean excused) {
+        Obligation owed = Owings.owed(
+                Owings.job(
+                        "notes",
+                        Owings.COLUMNS,
+                        "path: '/export/{shard}/'",
+                        "path: '" + home + "'",
+                        "optional: [body]"),
+                Obligation.Kind.RELEASE,
+                0);
+        Job job =
+                Owings.job("move", Owings.COLUMNS, "path: '/moved/{shard}/'", "path: /cold/", "optional: [year, body]");
+        LastCopyRule rule = LastCopyRule.of(job, job.settingsOf(0))
+                .with(traits(Splitter.on(' ').splitToList(facts)));
+
+        assertThat(rule.excuses(new Owed(owed, List.of(owed.home()), false, new Lifetime(null))))
+                .isEqualTo(excused);
+    }
+
     @Test
     void aRefusalNamesTheObligationAndTheColumn() {
         Job job = job("fewer", "uncompared: [body]");
