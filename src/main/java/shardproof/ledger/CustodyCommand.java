@@ -1,7 +1,9 @@
 package shardproof.ledger;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import shardproof.rules.custody.Act;
 import shardproof.rules.custody.AuditReport;
@@ -20,6 +22,7 @@ public sealed interface CustodyCommand extends Command {
      * @param waiver like {@code moved} and {@code voids}, it counts only if a shard is recorded
      * @param moved about the obligations of any job
      * @param voids the verdicts whose lists of keys were made without regard to these obligations
+     * @param cautions the ids of the jobs whose extra keys may be those of these obligations, in a copy of the archive
      */
     @JsonTypeName("Owe")
     record Owe(
@@ -29,8 +32,24 @@ public sealed interface CustodyCommand extends Command {
             Stamp stamp,
             @Nullable Act waiver,
             Proofs moved,
-            List<Listed> voids)
-            implements CustodyCommand, OfCustody {}
+            List<Listed> voids,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> cautions)
+            implements CustodyCommand, OfCustody {
+        public Owe {
+            cautions = List.copyOf(Objects.requireNonNullElse(cautions, List.of()));
+        }
+
+        public Owe(
+                String job,
+                List<Grant> shards,
+                Fence fence,
+                Stamp stamp,
+                @Nullable Act waiver,
+                Proofs moved,
+                List<Listed> voids) {
+            this(job, shards, fence, stamp, waiver, moved, voids, List.of());
+        }
+    }
 
     /**
      * One shard's passage through the gate. It counts only while the verdict of that generation stands.

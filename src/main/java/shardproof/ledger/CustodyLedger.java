@@ -11,9 +11,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.job.Job;
 import shardproof.job.Locations;
+import shardproof.reconcile.Offender;
 import shardproof.row.Column;
 import shardproof.rules.Decision;
 import shardproof.rules.custody.Act;
+import shardproof.rules.custody.AdviceRule;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.Proofs;
@@ -141,6 +143,10 @@ final class CustodyLedger {
             jobs.lasting().forEach(each -> each.custody.prove(command.moved()));
             left = left.after(command.moved());
             voidListed(command.voids(), "the job " + command.job() + " has let a source go", command.stamp());
+            jobs.all().stream()
+                    .filter(other -> command.cautions().contains(other.id()))
+                    .forEach(other -> other.shards.advise(
+                            Offender.Kind.EXTRA, AdviceRule.owesRows(command.job()), AdviceRule.KEEP_IN_A_COPY));
         }
         if (job.shards.countReleases() > releases) {
             jobs.voidArchivesInSourcesOf(job, command.stamp());

@@ -199,7 +199,7 @@ final class JobCustody {
                             .filter(release -> release.certificate().equals(each.certificate()))
                             .flatMap(release -> Stream.ofNullable(release.terms())
                                     .map(terms -> each.withTerms(
-                                            terms, release.source().rows())))
+                                            terms, release.basis().rows())))
                             .findFirst()
                             .orElse(each);
         });

@@ -163,6 +163,7 @@ public record JobState(
     /** Whether some rows were VERIFIED that no obligation has. An operator may have deleted their source on that alone. */
     public boolean hasVerifiedUnowedRows() {
         Set<Digest> recorded = custody.obligations().stream()
+                .filter(owed -> owed.state() != Obligation.State.WITHDRAWN)
                 .flatMap(owed -> Stream.ofNullable(owed.digest()))
                 .collect(Collectors.toSet());
         return shards.stream()
@@ -205,7 +206,7 @@ public record JobState(
     public Heir heir(Decision verified, Set<String> of) {
         int shard = verified.shard();
         Decision.Basis basis = Objects.requireNonNull(verified.basis());
-        Digest rows = basis.source().rows();
+        Digest rows = basis.rows();
         // The digest of a released source is not made again, so it keeps its reader.
         int reader = custody.open(shard).stream()
                 .filter(owed -> owed.kind() == Obligation.Kind.RELEASE && rows.equals(owed.digest()))

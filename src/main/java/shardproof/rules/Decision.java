@@ -2,6 +2,7 @@ package shardproof.rules;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ import shardproof.reconcile.Verdict;
  * @param basis null if and only if the verdict is REFUSED
  * @param statement what the certificate signs, if the verdict is VERIFIED
  * @param reader the last {@link #READER} whose rules the files have been held to
+ * @param keepsRows whether the reason says to keep every archive row that the offences list
  */
 public record Decision(
         int shard,
@@ -32,7 +34,8 @@ public record Decision(
         @Nullable Basis basis,
         @Nullable Offences offences,
         @Nullable String statement,
-        int reader) {
+        int reader,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepsRows) {
 
     /** Raise this whenever input that used to pass may now be refused. It was 0 up to 0.3.0, 1 in 0.4.0, 2 in 0.5.0, and 3 in 0.6.0. */
     public static final int READER = 4;
@@ -40,6 +43,19 @@ public record Decision(
     public Decision {
         code = code == null && verdict == Verdict.REFUSED ? Code.UNSPECIFIED : code;
         statement = statement == null ? null : Shared.copyOf(statement);
+    }
+
+    public Decision(
+            int shard,
+            long generation,
+            Verdict verdict,
+            @Nullable Code code,
+            @Nullable String reason,
+            @Nullable Basis basis,
+            @Nullable Offences offences,
+            @Nullable String statement,
+            int reader) {
+        this(shard, generation, verdict, code, reason, basis, offences, statement, reader, false);
     }
 
     public static Decision refused(int shard, long generation, Refusal refusal) {
@@ -57,7 +73,8 @@ public record Decision(
                 basis,
                 offences,
                 statement,
-                reader);
+                reader,
+                keepsRows);
     }
 
     public boolean listsExtraKeys() {
@@ -74,7 +91,7 @@ public record Decision(
 
     /** The same verdict, as borne out by the given reader. */
     Decision confirmedBy(int other) {
-        return new Decision(shard, generation, verdict, code, reason, basis, offences, statement, other);
+        return new Decision(shard, generation, verdict, code, reason, basis, offences, statement, other, keepsRows);
     }
 
     public Objection objection() {
@@ -83,7 +100,16 @@ public record Decision(
 
     public Decision withObjection(Objection other) {
         return new Decision(
-                shard, generation, verdict, other.code(), other.reason(), basis, offences, statement, reader);
+                shard,
+                generation,
+                verdict,
+                other.code(),
+                other.reason(),
+                basis,
+                offences,
+                statement,
+                reader,
+                keepsRows);
     }
 
     /** What stops the deletion of a released source whose shard is VERIFIED. Nothing does if there is no code. */
@@ -107,6 +133,11 @@ public record Decision(
             requireNonNull(manifest);
             requireNonNull(archiveNode);
             requireNonNull(source);
+        }
+
+        /** The digest that a VERIFIED gives the shard's archive rows, and that its obligations owe. */
+        public Digest rows() {
+            return source.rows();
         }
     }
 

@@ -97,8 +97,13 @@ public final class Judge {
         public static final Drilled NOTHING = new Drilled(Digest.EMPTY, Digest.EMPTY, 0, 0);
     }
 
+    /** {@code keepsRows} is as in a {@link Decision}. */
     public record Ruling(
-            Verdict verdict, @Nullable Code code, @Nullable String reason) {
+            Verdict verdict, @Nullable Code code, @Nullable String reason, boolean keepsRows) {
+        public Ruling(Verdict verdict, @Nullable Code code, @Nullable String reason) {
+            this(verdict, code, reason, false);
+        }
+
         static Ruling of(Verdict verdict, @Nullable Refusal cause) {
             return cause == null ? new Ruling(verdict, null, null) : new Ruling(verdict, cause.code(), cause.reason());
         }

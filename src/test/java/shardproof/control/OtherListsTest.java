@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.JobStatus;
 import shardproof.api.Request;
 import shardproof.common.Code;
+import shardproof.rules.custody.AdviceRule;
 
 /** The job {@code other} has a MISMATCH in shard 0, and then {@code notes}, which has the same key, releases. */
 class OtherListsTest extends OnSite {
@@ -92,7 +93,7 @@ class OtherListsTest extends OnSite {
         assertThat(verdicts(afterReleasing(OTHER, 0)).getFirst()).isEqualTo(MISMATCH);
     }
 
-    /** The list is of a rewritten copy, and needs no advice while the checked rows are at their home. */
+    /** The list is of a rewritten copy, and needs only a caution while the checked rows are at their home. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aListIsMadeAgainOnceTheOwedRowsHaveLeftTheirHome(boolean homeMovesHere) throws IOException {
@@ -102,7 +103,7 @@ class OtherListsTest extends OnSite {
         site.write("cold/a", Row.all(0).reversed());
         site.write("cold/b", Row.all(3).reversed());
         JobStatus first = site.verifyAs(OTHER);
-        assertThat(reason(first, 0)).isNull();
+        assertThat(reason(first, 0)).endsWith(AdviceRule.KEEP_IN_A_COPY);
         assertThat(site.verify().shards().getFirst()).isEqualTo(first.shards().getFirst());
 
         if (homeMovesHere) {
@@ -115,6 +116,7 @@ class OtherListsTest extends OnSite {
         site.delete("archive");
 
         assertThat(reason(site.verifyAs(OTHER), 0)).contains("keep it");
+        assertThat(site.shardState(0).decision().keepsRows()).isTrue();
     }
 
     private JobStatus afterReleasing(String other, Integer... shards) throws IOException {

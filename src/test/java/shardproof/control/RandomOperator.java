@@ -75,7 +75,7 @@ final class RandomOperator {
     private RandomOperator(Consumer<String> log) {
         this.log = log;
         files = new RandomOperatorFiles(line -> log.accept("    " + line));
-        model = new RandomOperatorModel(files);
+        model = new RandomOperatorModel(files, id -> custody().homeOf(id, files));
         data = new RandomOperatorData(files, job);
         service = newState();
         jobFiles.add(job);

@@ -16,6 +16,8 @@ import shardproof.common.BadInputException;
 import shardproof.common.Code;
 import shardproof.control.RandomOperatorModel.Promise;
 import shardproof.evidence.ServiceEvidence;
+import shardproof.manifest.Manifest;
+import shardproof.rules.Decision;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.Obligation.Kind;
 
@@ -126,8 +128,13 @@ record RandomOperatorCustody(
 
     /** Whatever has happened, an operator who retires everything can forget every job. */
     void windUp() {
-        List<String> ids =
-                service.open().stream().map(Obligation::id).distinct().toList();
+        Stream<Obligation> blanks = service.jobs().stream()
+                .flatMap(job -> service.custody(job).obligations().stream())
+                .filter(Obligation::isBlank);
+        List<String> ids = Stream.concat(service.open().stream(), blanks)
+                .map(Obligation::id)
+                .distinct()
+                .toList();
         ids.forEach(id -> end(List.of(id), true));
         for (String job : service.jobs()) {
             try {
@@ -136,6 +143,28 @@ record RandomOperatorCustody(
                 require(false, WAY_OUT, "%s", e.getMessage());
             }
         }
+    }
+
+    RandomOperatorModel.Home homeOf(String id, RandomOperatorFiles files) {
+        Obligation owed = service.open().stream()
+                .filter(each -> each.id().equals(id))
+                .findFirst()
+                .orElseThrow();
+        Decision.Basis basis = Objects.requireNonNull(owed.basis());
+        List<RandomOperatorFiles.File> known = new ArrayList<>();
+        if (basis.archiveNode().equals(owed.home().node())
+                && files.store.paths(service.workFolder).stream().anyMatch(path -> path.contains(basis.manifest()))) {
+            try {
+                new Manifest(basis.manifest(), new ServiceEvidence(service))
+                        .forEachArchiveFile(entry -> Stream.ofNullable(files.at(entry.path()))
+                                .filter(file -> entry.rows() > 0
+                                        && RandomOperatorFiles.sha256(file).equals(entry.sha256()))
+                                .forEach(known::add));
+            } catch (IOException e) {
+                throw new AssertionError(e);
+            }
+        }
+        return new RandomOperatorModel.Home(owed.home().folder(), known);
     }
 
     /** The ledger holds every obligation that the operator was promised and has not ended. */

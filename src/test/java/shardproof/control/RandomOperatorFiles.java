@@ -17,6 +17,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Sha256;
 import shardproof.format.TestColumn;
 import shardproof.format.TestFile;
 import shardproof.store.StoredFile;
@@ -178,6 +179,10 @@ final class RandomOperatorFiles {
             rotten.add(now);
             log.accept("rot " + file + " " + now.rows());
         }
+    }
+
+    static String sha256(File file) {
+        return file.textColumn() == null ? "" : Sha256.hex(parquet(file));
     }
 
     int reads(String path) {

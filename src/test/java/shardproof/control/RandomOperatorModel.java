@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.ShardStatus;
@@ -53,6 +54,7 @@ final class RandomOperatorModel {
     private final Set<Content> waived = new HashSet<>();
 
     private final RandomOperatorFiles files;
+    private final Function<String, Home> homes;
 
     /** The rows that were once VERIFIED, or were purged from a source because the archive had them, and by which jobs. */
     private final SetMultimap<Content, RandomOperatorJob> owed = LinkedHashMultimap.create();
@@ -104,8 +106,7 @@ final class RandomOperatorModel {
             int shard,
             List<Content> rows,
             List<File> covered,
-            List<File> printed,
-            List<File> archived) {}
+            List<File> printed) {}
 
     /** What a backup or a bundle knows. */
     record Known(List<Promise> promises, Map<String, Boolean> ended) {
@@ -134,7 +135,11 @@ final class RandomOperatorModel {
         }
     }
 
-    RandomOperatorModel(RandomOperatorFiles files) {
+    /** Where the service has last found some rows, with those of the files that are still there and that it can still name. */
+    record Home(String folder, List<File> files) {}
+
+    RandomOperatorModel(RandomOperatorFiles files, Function<String, Home> homes) {
+        this.homes = homes;
         this.files = files;
     }
 
@@ -341,17 +346,7 @@ final class RandomOperatorModel {
         for (Row row : rowsOf(printed)) {
             require(job.inRange(row) && Content.of(job, row).isIn(archived), PRINTED, "%s of %s", row, printed);
         }
-        Promise promise = new Promise(
-                id,
-                kind,
-                job,
-                shard,
-                rows,
-                source,
-                printed,
-                archive(job).stream()
-                        .filter(file -> !compared(job, shard, List.of(file)).isEmpty())
-                        .toList());
+        Promise promise = new Promise(id, kind, job, shard, rows, source, printed);
         advised(job, () -> promises.add(promise));
         return promise;
     }
@@ -485,20 +480,22 @@ final class RandomOperatorModel {
                 shard.reason());
     }
 
-    /** The service cannot tell a copy in which every file is rewritten from another table with the same columns. That
-     * excuses it only while the row has another copy that may not be deleted, or if the columns or the key differ too. */
+    /**
+     * A released key may be listed, to be kept, only outside the archive in which its job last found it. If the row has no
+     * other copy that lasts, the columns or the key must differ too, since the list must otherwise be refused.
+     */
     private boolean keptElsewhere(Promise release, RandomOperatorJob job, Predicate<Row> key) {
         List<File> elsewhere = files.below(DATA).stream()
                 .filter(file -> !file.path().startsWith(job.archiveTop()))
                 .toList();
-        RandomOperatorJob then = release.job();
-        boolean recognized = archive(job).stream()
-                .anyMatch(file -> release.archived().stream()
-                        .anyMatch(old ->
-                                old.rows().equals(file.rows()) && Objects.equals(old.textColumn(), file.textColumn())));
+        Home home = homes.apply(release.id());
+        boolean recognized = home.folder().equals(job.archiveTop())
+                || archive(job).stream()
+                        .anyMatch(file -> home.files().stream()
+                                .anyMatch(old -> old.rows().equals(file.rows())
+                                        && Objects.equals(old.textColumn(), file.textColumn())));
         return !recognized
-                && !then.archiveTop().equals(job.archiveTop())
-                && (!areAlike(then, job) || lasting(elsewhere).stream().anyMatch(key));
+                && (!areAlike(release.job(), job) || lasting(elsewhere).stream().anyMatch(key));
     }
 
     /** Whether an archive file lets a shard pass. */

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import shardproof.common.KnownBug;
 
 /** {@code -Doperator.seeds=N} and {@code -Doperator.first=N} choose other seeds. Each runs with its complement. */
 @Tag("slow")
@@ -119,7 +118,6 @@ class RandomOperatorTest {
     }
 
     @Test
-    @KnownBug("a released key is listed as extra, without advice to keep it, in a rewritten copy under other columns")
     void aReleasedKeyInACopyWithOtherColumnsIsToBeKept() {
         String steps = "RANGE 1 48, SECOND_JOB 2 30, ARCHIVE_PATH 3 31, TEXT_COLUMN 1 71, RELEASE 0 72,"
                 + " DELETE_PRINTED 3 25, OTHER_JOB 5 84, COMPACT 5 56, RELEASE 4 81";

@@ -38,7 +38,7 @@ class RangedListsTest extends OnSite {
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',
-            value = {"'' | MISMATCH", "id: workspace, workspace: id | REFUSED"})
+            value = {"'' | MISMATCH", "id: [id, number] | MISMATCH", "id: workspace, workspace: id | REFUSED"})
     void rangesAreDisjointOnlyOnOneColumnOfTheArchive(String names, Verdict verdict) throws IOException {
         site.write("early/all", Row.range(70, 1, 1));
         site.write("cold/early", Row.range(70, 1, 1));

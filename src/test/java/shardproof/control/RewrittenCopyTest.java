@@ -11,8 +11,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.JobStatus;
 import shardproof.common.Code;
+import shardproof.rules.custody.AdviceRule;
 
 /**
  * A copy of a released archive that shares no file with it looks like another table. Its released keys may be listed,
@@ -65,6 +67,37 @@ class RewrittenCopyTest extends OnSite {
 
         assertThat(code(site.verifyAs(job.replace("name: next", "name: again")), 1))
                 .isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void soAreTheyUnderOtherColumnsWhicheverCameFirst(boolean listedFirst) throws IOException {
+        String fewer = NEXT.replace(", body: string", "").replace("  path:", "  uncompared: [body]\n  path:");
+        site.write("copy/workspace=2/part", Row.all(2).reversed());
+        site.write("export/shard=2/part", Row.range(2, 1, 2));
+        SiteActs.retire(site, "notes", 2);
+        if (listedFirst) {
+            assertThat(Site.reason(site.verifyAs(fewer), 2)).isNull();
+        }
+        site.write(Site.source(2), Row.all(2));
+        site.write(Site.source(5), Row.all(5));
+        site.verifyAs(Site.JOB);
+        checkState(site.release(2, null).refusal() == null);
+
+        JobStatus listed = site.verifyAs(fewer);
+        assertThat(offenders(listed, 2)).hasSize(1);
+        assertThat(Site.reason(listed, 2)).contains(AdviceRule.KEEP_IN_A_COPY);
+    }
+
+    @Test
+    void aDuplicateIsToBeKeptIfTheSourceIsTheHome() throws IOException {
+        site.write("archive/workspace=1/again", List.of(Row.of(1, 1).withBody("the key was given out again")));
+        site.delete("copy/workspace=4");
+
+        JobStatus listed = site.verifyAs(NEXT.replace("export/shard=", "archive/workspace="));
+
+        assertThat(offenders(listed, 1)).containsExactly("duplicate 1/1");
+        assertThat(site.shardState(1).decision().keepsRows()).isTrue();
     }
 
     @Test

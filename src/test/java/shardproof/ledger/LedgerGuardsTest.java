@@ -77,7 +77,7 @@ class LedgerGuardsTest {
                         "Restore[context, releases, temporary, stamp, custody]",
                         "Remove[job, withdrawal]",
                         "PinPlaces[job, revision, places]",
-                        "Owe[job, shards, fence, stamp, waiver, moved, voids]",
+                        "Owe[job, shards, fence, stamp, waiver, moved, voids, cautions]",
                         "Prove[job, revision, proofs]",
                         "End[act, voids]",
                         "RecordAudit[job, report, proofs]",

@@ -59,7 +59,7 @@ final class CustodyStep {
         tables = new TableNames(session);
         moves = new HomeMoves(candidates);
         lastCopies = new LastCopyStep(candidates, tables, moves);
-        lists = new StaleLists(candidates);
+        lists = new StaleLists(candidates, tables);
     }
 
     /** Finds the table names that the new obligations are to record. */
@@ -136,7 +136,9 @@ final class CustodyStep {
             List<Obligation> added = Lists.transform(grants, CustodyCommand.Grant::obligation);
             List<Integer> shards = Lists.transform(added, Obligation::shard);
             CompletableFuture<Map<String, Home>> moved = TaskFailures.ignore(moves(shards), Map.of());
-            return moved.thenCompose(homes -> lists.find(added))
+            CompletableFuture<List<String>> cautions = lists.inCopies(added);
+            return CompletableFuture.allOf(moved, cautions)
+                    .thenCompose(known -> lists.find(added))
                     .thenCompose(voids -> passing.get().equals(claims)
                             ? session.attempt(new CustodyCommand.Owe(
                                             session.job.name(),
@@ -145,7 +147,8 @@ final class CustodyStep {
                                             stamp,
                                             waiver(shards, stamp),
                                             Proofs.ofHomes(moved.join()),
-                                            voids))
+                                            voids,
+                                            cautions.join()))
                                     .thenApply(outcome -> outcome.effect() != Outcome.Effect.UNMET
                                             || fence.equals(session.ledger.fence()))
                             : completedFuture(false))

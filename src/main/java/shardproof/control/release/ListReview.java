@@ -10,7 +10,6 @@ import shardproof.control.session.Session;
 import shardproof.ledger.JobState;
 import shardproof.ledger.VerdictCommand;
 import shardproof.reconcile.Verdict;
-import shardproof.rules.custody.AdviceRule;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.Scopes;
@@ -64,8 +63,7 @@ public record ListReview(Session session, JobState before, String caller) {
                     .filter(shard -> StaleLists.listsArchiveRows(other.shard(shard)))
                     // A run that a new leader has taken up does not know what moved. A list without advice is stale in
                     // any case.
-                    .filter(shard -> !concerned(
-                                    other, List.of(shard), other.shard(shard).reason() == null ? here : moved)
+                    .filter(shard -> !concerned(other, List.of(shard), mayLackAdvice(other, shard) ? here : moved)
                             .isEmpty())
                     .toList();
             return stale.isEmpty()
@@ -85,7 +83,7 @@ public record ListReview(Session session, JobState before, String caller) {
 
     private static boolean mayLackAdvice(JobState job, int shard) {
         return StaleLists.listsArchiveRows(job.shard(shard))
-                && AdviceRule.isBare(job.job(), requireNonNull(job.shard(shard).decision()));
+                && !requireNonNull(job.shard(shard).decision()).keepsRows();
     }
 
     private static List<Integer> concerned(JobState job, List<Integer> shards, List<Obligation> obligations) {

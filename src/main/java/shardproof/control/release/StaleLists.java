@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import shardproof.control.session.Futures;
 import shardproof.control.session.Session;
@@ -15,6 +16,7 @@ import shardproof.ledger.Command;
 import shardproof.ledger.JobState;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.Decision;
+import shardproof.rules.InvalidationRule;
 import shardproof.rules.ShardState;
 import shardproof.rules.custody.AdviceRule;
 import shardproof.rules.custody.Obligation;
@@ -25,9 +27,11 @@ import shardproof.task.CustodyTask;
 final class StaleLists {
     private final Candidates candidates;
     private final Session session;
+    private final TableNames tables;
     private final Map<List<String>, CompletableFuture<Boolean>> shared = new HashMap<>();
 
-    StaleLists(Candidates candidates) {
+    StaleLists(Candidates candidates, TableNames tables) {
+        this.tables = tables;
         this.candidates = candidates;
         session = candidates.session;
     }
@@ -51,6 +55,32 @@ final class StaleLists {
                                             .toList());
                 })
                 .thenApply(lists -> lists.stream().flatMap(List::stream).toList());
+    }
+
+    /** The ids of the jobs whose {@code extra} keys may be those of the new obligations, in a rewritten copy of this archive. */
+    CompletableFuture<List<String>> inCopies(List<Obligation> added) {
+        return Futures.each(
+                        session.ledger.others(session.job.name()),
+                        other -> Futures.each(
+                                other.job().shards().stream()
+                                        .filter(shard -> InvalidationRule.listsExtraKeys(other.shard(shard)))
+                                        .toList(),
+                                shard -> ifInCopy(other, shard, added)))
+                .thenApply(jobs -> jobs.stream()
+                        .flatMap(List::stream)
+                        .flatMap(Optional::stream)
+                        .distinct()
+                        .toList());
+    }
+
+    private CompletableFuture<Optional<String>> ifInCopy(JobState other, int shard, List<Obligation> added) {
+        Decision list = requireNonNull(other.shard(shard).decision());
+        return tables.ifKnown(requireNonNull(list.basis()).source())
+                .thenApply(names -> added.stream()
+                        .filter(owed -> !Scopes.areDisjoint(other.job(), shard, owed)
+                                && !AdviceRule.isAnotherTable(names, owed))
+                        .findFirst()
+                        .map(_ -> other.context().id()));
     }
 
     static boolean listsArchiveRows(ShardState state) {

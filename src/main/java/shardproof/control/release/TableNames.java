@@ -61,6 +61,11 @@ public final class TableNames {
         return ofSource(source).thenApply(found -> found.all() ? found.names() : Set.of());
     }
 
+    /** The same, or none if the status files cannot be read. */
+    public CompletableFuture<Set<String>> ifKnown(Decision.Source source) {
+        return TaskFailures.ignore(ofWholeSource(source), Set.of());
+    }
+
     /** An archive can be a copy of an export, so an obligation records the names of both sides. */
     CompletableFuture<Set<String>> ofBothSides(Decision.Basis basis, String archivePath) {
         return ofSource(basis.source())

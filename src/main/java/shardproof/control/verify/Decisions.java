@@ -51,7 +51,8 @@ record Decisions(Session session, JobState job) {
                 verdict == Verdict.REFUSED ? null : found.basis(),
                 verdict == Verdict.MISMATCH ? offences : null,
                 verdict == Verdict.VERIFIED ? Statements.certificate(session, shard, generation, found.basis()) : null,
-                Decision.READER);
+                Decision.READER,
+                ruling.keepsRows());
     }
 
     /** Records the misplaced source rows that these decisions report, and has any report of their copies say to keep them. */

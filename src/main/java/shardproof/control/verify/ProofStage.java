@@ -23,7 +23,6 @@ import shardproof.reconcile.Verdict;
 import shardproof.rules.Decision;
 import shardproof.rules.Release;
 import shardproof.rules.custody.AuditRule;
-import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.Proofs;
 import shardproof.rules.custody.Provable;
 import shardproof.task.Result;
@@ -118,10 +117,7 @@ final class ProofStage {
         whateverTheVerdict.put(found.rows().shard(), found.proofs());
         Refusal absent = absence(compared);
         if (absent != null) {
-            List<Obligation> unproved = found.rows().unproved();
-            Refusal refusal = unproved.isEmpty()
-                    ? new Refusal(absent.code(), absent.reason() + ". The archive holds all rows that it owes")
-                    : AuditRule.unproved(unproved);
+            Refusal refusal = AuditRule.withoutSource(found.rows(), absent);
             throw TaskFailedException.finding(refusal.code(), refusal.reason());
         }
         ShardComparison released = compared.join().with(found.rows());

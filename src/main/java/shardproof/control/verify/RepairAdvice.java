@@ -10,6 +10,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.control.proof.SourceProofs;
 import shardproof.control.release.Owing;
+import shardproof.control.release.TableNames;
 import shardproof.control.session.Futures;
 import shardproof.control.session.Session;
 import shardproof.control.session.TaskFailures;
@@ -52,8 +54,10 @@ final class RepairAdvice {
     private final Session session;
     private final JobState job;
     private final Owing owing;
+    private final TableNames tables;
     private final Map<Obligation, List<Home>> open;
     private final Supplier<ListMultimap<Integer, Obligation>> byShard = Suppliers.memoize(this::byShard);
+    private final Map<String, CompletableFuture<Set<String>>> homesInSources = new HashMap<>();
     private @Nullable CompletableFuture<Map<Obligation, Safety>> atHomes;
 
     RepairAdvice(ScanStage sides) {
@@ -62,6 +66,7 @@ final class RepairAdvice {
         job = sides.listing().state();
         owing = new Owing(session.ledger);
         open = owing.open();
+        tables = new TableNames(session);
     }
 
     /** Adds advice to a MISMATCH that the join has found, or refuses the shard instead. Any other ruling stays. */
@@ -76,17 +81,20 @@ final class RepairAdvice {
         int shard = found.shard();
         ScanStage.Scans source = found.source().scans();
         RemainingSource remaining = found.facts().remaining();
+        CompletableFuture<AdviceRule.Doubts> doubts = (remaining != null
+                        ? completedFuture(Optional.of(remaining.losses()))
+                        : vanished(shard, source))
+                .thenApply(vanished -> new AdviceRule.Doubts(job.restored(), vanished.orElse(null)));
         return sides.failures()
                 .watch(near(shard, source, archive)
-                        .thenCombine(
-                                remaining != null
-                                        ? completedFuture(Optional.of(remaining.losses()))
-                                        : vanished(shard, source),
-                                (near, vanished) -> new AdviceRule(
-                                                session.job,
-                                                near,
-                                                new AdviceRule.Doubts(job.restored(), vanished.orElse(null)))
-                                        .review(offences)));
+                        .thenCompose(near -> AdviceRule.listsSourceRows(offences)
+                                ? besideSource(near, shard)
+                                : completedFuture(near))
+                        .thenCompose(near -> doubts.thenCombine(
+                                near.isEmpty()
+                                        ? completedFuture(Set.<String>of())
+                                        : tables.ifKnown(found.basis().source()),
+                                (known, names) -> new AdviceRule(session.job, near, known, names).review(offences))));
     }
 
     private CompletableFuture<List<Near>> near(int shard, ScanStage.Scans source, ScanStage.Scans archive) {
@@ -105,6 +113,21 @@ final class RepairAdvice {
                                     ? completedFuture(new Near(owed, Safety.IN_SOURCE))
                                     : besideCopies(new Near(owed, requireNonNull(found.get(owed))), source)));
         });
+    }
+
+    /** A job that moves an archive has a home for its source. */
+    private CompletableFuture<List<Near>> besideSource(List<Near> near, int shard) {
+        String source = Locations.topFolder(
+                requireNonNull(session.job.sources().get(shard).path()));
+        return homesInSources
+                .computeIfAbsent(source, _ -> Owing.overlapping(session, source, open.values()))
+                .thenApply(folders -> near.stream()
+                        .map(each -> each.safety() == Safety.APART
+                                        && folders.contains(
+                                                each.obligation().home().folder())
+                                ? new Near(each.obligation(), Safety.AT_SOURCE)
+                                : each)
+                        .toList());
     }
 
     /** A second job on a released archive gets its list if its source has all the released files. */

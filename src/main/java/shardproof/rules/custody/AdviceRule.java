@@ -1,6 +1,7 @@
 package shardproof.rules.custody;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -25,11 +26,20 @@ import shardproof.rules.Terms;
  *
  * @param near the open obligations whose scope may share a row with the shard's
  * @param doubts why rows may have been deleted that no obligation records
+ * @param tables see {@link #isAnotherTable}
  */
-public record AdviceRule(Job job, List<Near> near, Doubts doubts) {
+public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> tables) {
+    public static final String KEEP_IN_A_COPY =
+            "if this archive is a rewritten copy of that job's, an extra row may be one of them, so keep it";
+
     public static final String RESTORE_THE_SOURCE =
             "Move any new or changed file out of the source, or export the whole shard again into a new folder."
                     + " Delete no more of its files, not even from an earlier list, unless an audit has just passed";
+
+    /** For a source that no status file names. */
+    public AdviceRule(Job job, List<Near> near, Doubts doubts) {
+        this(job, near, doubts, Set.of());
+    }
 
     /** What shows that an obligation's rows would outlast the repair. */
     public enum Safety {
@@ -39,6 +49,8 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts) {
         APART,
         /** Another job has it, and this source has a copy of each of its files, which this job may read otherwise. */
         COPIED,
+        /** Nothing does: its home overlaps this source, from which the repair removes rows too. */
+        AT_SOURCE,
         /** Nothing does, and its home shares a folder or a file's bytes with this archive. */
         SHARED,
         /** Nothing does: its rows are not found at its home. */
@@ -70,20 +82,25 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts) {
         return !offences.exact() || listsArchiveRows(offences);
     }
 
+    /** Whether a repair by this list may remove rows of the source. */
+    public static boolean listsSourceRows(Decision.Offences offences) {
+        return offences.has(Offender.Kind.DUPLICATE) || offences.has(Offender.Kind.MISPLACED);
+    }
+
     /** A key that is {@code duplicate} or {@code misplaced} may be extra or altered too, and is listed only once. */
     public static boolean listsArchiveRows(Decision.Offences offences) {
         return Stream.of(Offender.Kind.values()).anyMatch(kind -> kind != Offender.Kind.MISSING && offences.has(kind));
     }
 
-    /** Whether a list has just the advice that it would get if nothing were owed or in doubt. */
-    public static boolean isBare(Job job, Decision list) {
-        Decision.Offences offences = list.offences();
-        return list.reason() == null
-                || (offences != null
-                        && list.reason()
-                                .equals(new AdviceRule(job, List.of(), Doubts.NONE)
-                                        .review(offences)
-                                        .reason()));
+    /**
+     * Whether a source is known to be of another table than the owed rows. Columns cannot show that, since a rewrite may
+     * rename, add or drop any of them. Only the database's names for both can.
+     *
+     * @param tables the database tables of which the source is one; empty unless that is known of all its files
+     */
+    public static boolean isAnotherTable(Set<String> tables, Obligation owed) {
+        Set<String> own = owed.tables();
+        return !tables.isEmpty() && own != null && !own.isEmpty() && Collections.disjoint(tables, own);
     }
 
     /** The ruling on a shard that the join has found MISMATCH. */
@@ -98,17 +115,27 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts) {
             return new Judge.Ruling(Verdict.REFUSED, Code.RELEASED_ROWS_AT_RISK, refusal(released));
         }
         List<String> advice = new ArrayList<>();
-        String why = endangersRows(offences) ? whyKeep(extra) : null;
+        String why = endangersRows(offences) ? whyKeep() : null;
         if (why != null) {
             advice.add(why
                     + ": an extra row, an altered row or a duplicate in the archive may be the only copy, so keep it");
+        }
+        Near elsewhere = first(each -> each.safety() == Safety.APART && !isAnotherTable(tables, each.obligation()));
+        if (extra && why == null && elsewhere != null) {
+            advice.add(owesRows(elsewhere.obligation().job()) + ": " + KEEP_IN_A_COPY);
         }
         if (extra && doubts.vanished() != null) {
             advice.add(doubts.vanished()
                     + ": an extra row may be the only copy of one that was once VERIFIED, so keep it");
         }
         advice.addAll(underRange(offences));
-        return new Judge.Ruling(Verdict.MISMATCH, null, advice.isEmpty() ? null : String.join(". Also, ", advice));
+        return new Judge.Ruling(
+                Verdict.MISMATCH, null, advice.isEmpty() ? null : String.join(". Also, ", advice), why != null);
+    }
+
+    /** The reason for {@link #KEEP_IN_A_COPY}. */
+    public static String owesRows(String job) {
+        return "the job " + job + " has let the source of some rows go";
     }
 
     /** Whether the job has these terms' columns and key, by its own names or by those in its archive's files. */
@@ -121,12 +148,16 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts) {
 
     /** Whether rows that another job has VERIFIED, which may have been deleted on that alone, could be in this job's archive. */
     public static boolean isRelated(Job job, Job other) {
-        return areAlike(
-                        Column.names(job.columns()),
-                        job.archiveSettings(),
-                        Column.names(other.columns()),
-                        other.archiveSettings())
+        return hasColumnsOf(job, other)
+                || hasColumnsOf(other, job)
                 || Locations.overlap(Locations.topFolder(job.archivePath()), Locations.topFolder(other.archivePath()));
+    }
+
+    private static boolean hasColumnsOf(Job job, Job other) {
+        List<String> own = Column.names(job.columns());
+        List<String> others = Column.names(other.columns());
+        return own.containsAll(others)
+                || inFiles(own, job.archiveSettings()).containsAll(inFiles(others, other.archiveSettings()));
     }
 
     private static boolean areAlike(
@@ -141,21 +172,12 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts) {
                 .collect(Collectors.toSet());
     }
 
-    private @Nullable String whyKeep(boolean extra) {
+    private @Nullable String whyKeep() {
         Near unsafe = first(Near::isUnsafe);
         if (unsafe != null) {
             return "the rows of " + ObligationText.describe(unsafe.obligation()) + " are not proved anywhere else";
         }
-        if (doubts.restored()) {
-            return "the ledger has been restored or recovered, and may lack a release";
-        }
-        // A rewritten copy of a released archive looks like another table.
-        Near alike = first(each -> each.safety() == Safety.APART
-                && each.isRelease()
-                && isAlike(job, each.obligation().terms()));
-        return extra && alike != null
-                ? "the job " + alike.obligation().job() + " has released what may be the same table"
-                : null;
+        return doubts.restored() ? "the ledger has been restored or recovered, and may lack a release" : null;
     }
 
     private List<String> underRange(Decision.Offences offences) {

@@ -126,8 +126,21 @@ public final class AuditRule {
                 finding.unproved().contains(obligation.id()) ? Obligation.State.UNPROVED : Obligation.State.PROVED);
     }
 
+    /** The refusal for a shard whose source is {@code absent}, and has no release that stands in for it. */
+    public static Refusal withoutSource(OwedRows rows, Refusal absent) {
+        Obligation lost = rows.lostRelease();
+        if (lost != null) {
+            return new Refusal(
+                    Code.RELEASED_ROWS_DIFFER,
+                    difference(rows) + ". If the rows are given up for good, run retire --id " + lost.id());
+        }
+        return rows.unproved().isEmpty()
+                ? new Refusal(absent.code(), absent.reason() + ". The archive holds all rows that it owes")
+                : unproved(rows.unproved());
+    }
+
     /** The refusal for the certificates and checks of one shard whose rows were not found. */
-    public static Refusal unproved(List<Obligation> obligations) {
+    private static Refusal unproved(List<Obligation> obligations) {
         return new Refusal(
                 Code.UNACCOUNTED,
                 "the archive could not be shown to hold rows that were certified for deletion, so keep every row, and put back any file that was removed or has changed."

@@ -1,9 +1,9 @@
 package shardproof.rules.custody;
 
 import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import shardproof.job.Job;
+import shardproof.job.Locations;
 import shardproof.job.RangeBounds;
 import shardproof.job.SideSettings;
 import shardproof.row.ColumnType;
@@ -24,12 +24,29 @@ public final class Scopes {
                         && readAlike(job, job.shardColumn(), owed));
     }
 
-    /** One name in two jobs can stand for two columns of the archive, or for one in two units. */
+    /**
+     * One name in two jobs can stand for two columns of the archive, for two levels of its folders, or for one column in two
+     * units. A further name or a first unit changes no value that the home could read, since a file with two names is refused.
+     */
     private static boolean readAlike(Job job, String column, Obligation owed) {
         SideSettings own = job.archiveSettings();
-        return Stream.of(owed.terms().archiveSettings(), owed.home().settings())
-                .anyMatch(other -> Set.copyOf(own.namesInFiles(column)).equals(Set.copyOf(other.namesInFiles(column)))
-                        && Objects.equals(own.units().get(column), other.units().get(column)));
+        SideSettings home = owed.home().settings();
+        String level = levelOf(column, job.archivePath());
+        String homeLevel = levelOf(column, owed.home().path());
+        return own.namesInFiles(column).containsAll(home.namesInFiles(column))
+                && (!home.units().containsKey(column)
+                        || Objects.equals(own.units().get(column), home.units().get(column)))
+                && (level == null || homeLevel == null || level.equals(homeLevel));
+    }
+
+    /** The folder level that gives a column's value, by its name, or else by its place in the pattern. Null if none does. */
+    private static @Nullable String levelOf(String column, String pattern) {
+        int at = pattern.indexOf("{" + column + "}");
+        if (at < 0) {
+            return null;
+        }
+        String name = pattern.substring(pattern.lastIndexOf('/', at) + 1, at);
+        return name.isEmpty() ? pattern.substring(Locations.topFolder(pattern).length(), at) : name;
     }
 
     private static boolean haveDisjointRanges(Job job, Terms terms) {

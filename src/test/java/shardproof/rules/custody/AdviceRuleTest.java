@@ -6,6 +6,7 @@ import com.google.common.base.Strings;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,9 +40,9 @@ class AdviceRuleTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             EXTRA   | RELEASE     | true  | IN_SOURCE | PLAIN
-            EXTRA   | RELEASE     | false | APART     | PLAIN
+            EXTRA   | RELEASE     | false | APART     | KEEP
             EXTRA   | RELEASE     | true  | APART     | KEEP
-            EXTRA   | CHECK       | true  | APART     | PLAIN
+            EXTRA   | CHECK       | true  | APART     | KEEP
             EXTRA   | RELEASE     | false | UNPROVED  | KEEP
             EXTRA   | RELEASE     | true  | UNPROVED  | REFUSED
             EXTRA   | RELEASE     | false | SHARED    | REFUSED
@@ -82,6 +83,29 @@ class AdviceRuleTest {
                 Owings.job("next", Strings.nullToEmpty(range)), List.of(), new Doubts(restored, vanished));
 
         assertThat(advice(rule.review(offences(listed, true)))).isEqualTo(advice);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"prices, notes, PLAIN", "notes, notes, KEEP", "prices, , KEEP", ", notes, KEEP"})
+    void onlyTheDatabasesNamesShowThatExtraKeysAreOfAnotherTable(
+            @Nullable String own, @Nullable String owed, Advice advice) {
+        Obligation release = Owings.owed(UNLIKE, Obligation.Kind.RELEASE, 0);
+        var near = new Near(
+                release.with(release.home(), owed == null ? Set.of() : Set.of(owed), release.state()), Safety.APART);
+        var rule = new AdviceRule(JOB, List.of(near), Doubts.NONE, own == null ? Set.of() : Set.of(own));
+
+        assertThat(advice(rule.review(offences(Offender.Kind.EXTRA, true)))).isEqualTo(advice);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"IN_SOURCE, false", "APART, false", "UNPROVED, true"})
+    void aListKeepsAllRowsOnlyBesideAnUnsafeObligation(Safety safety, boolean keeps) {
+        var near = new Near(Owings.owed(UNLIKE, Obligation.Kind.CHECK, 0), safety);
+
+        assertThat(new AdviceRule(JOB, List.of(near), Doubts.NONE)
+                        .review(offences(Offender.Kind.EXTRA, true))
+                        .keepsRows())
+                .isEqualTo(keeps);
     }
 
     @Test
@@ -159,6 +183,27 @@ class AdviceRuleTest {
                         0,
                         Owings.owed(earlier, Obligation.Kind.RELEASE, 0)))
                 .isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            path: /k/                             | path: /k/, names: {year: [year, y]}   | true
+            path: /k/, names: {year: y}           | path: /k/                             | false
+            path: /k/, names: {year: [year, y]}   | path: /k/                             | false
+            path: "/k/opened={year}/closed={*}/"  | path: "/k/opened={*}/closed={year}/"  | false
+            path: "/k/{year}/{*}/"                | path: "/k/{*}/{year}/"                | false
+            path: "/k/a/opened={year}/"           | path: "/k/{*}/opened={year}/"         | true
+            path: "/k/opened={year}/"             | path: /k/                             | true
+            """)
+    void rangesAreDisjointOnlyIfTheJobReadsTheirColumnAsTheHomeDoes(String home, String archive, boolean disjoint) {
+        Obligation owed =
+                Owings.owed(Owings.job("notes", "range: {column: year, before: 2020}"), Obligation.Kind.RELEASE, 0);
+        Home found = Home.of(Owings.job("notes", Owings.COLUMNS, "path: '/e/{shard}/'", home, ""), null, null);
+        Job job =
+                Owings.job("next", Owings.COLUMNS, "path: '/e/{shard}/'", archive, "range: {column: year, from: 2020}");
+
+        assertThat(Scopes.areDisjoint(job, 0, owed.with(found, owed.tables(), owed.state())))
+                .isEqualTo(disjoint);
     }
 
     @Test
