@@ -26,6 +26,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 
 - [Pinned places](pinned-places.md)
 - [Evidence from stores, in place of guesses](evidence-from-stores.md)
+- [What a store or a node can still hide](what-a-store-can-hide.md) mends parts of that, and of [positive-news.md](positive-news.md).
 - [Control nodes need positive news](positive-news.md)
 - [Comparing the nodes' views of the input](comparing-views.md) is **replaced** by [pinned-places.md](pinned-places.md).
 - [Listings that are wrong each time](listings-that-are-wrong-each-time.md) is **replaced in part** by [evidence-from-stores.md](evidence-from-stores.md).

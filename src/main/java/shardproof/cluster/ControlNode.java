@@ -115,6 +115,7 @@ public final class ControlNode implements Closeable {
         String markFolder = new EvidenceStore(store, config.work()).markFolder();
         NodeBackend backend = parts.register(new NodeBackend(name, config, store, authenticator.revoked()));
         WorkStoreCheck.requireWritable(store, markFolder + name + ".started");
+        backend.notices.awaitFirstReading();
         parts.register(ApiServer.start(resolve(bound.api()), credential, authenticator, backend, config.folder()));
         ReplicatedLog replica = ReplicatedLog.start(
                 new ReplicaConfig(

@@ -25,6 +25,7 @@ import shardproof.api.Service;
 import shardproof.cluster.access.PeerRevocations;
 import shardproof.cluster.access.RecordedRevocations;
 import shardproof.cluster.access.RevocationList;
+import shardproof.cluster.access.RevocationNotices;
 import shardproof.cluster.access.Token;
 import shardproof.cluster.http.Backend;
 import shardproof.cluster.http.ControlTransport;
@@ -40,6 +41,7 @@ import shardproof.log.raft.replica.LeadershipListener;
 import shardproof.log.raft.replica.ReplicaHealth;
 import shardproof.log.raft.replica.ReplicatedLog;
 import shardproof.store.Store;
+import shardproof.workstore.EvidenceStore;
 
 /**
  * What a control node answers with: its own service while it leads, and otherwise a client of the leader. A leader that
@@ -58,6 +60,7 @@ final class NodeBackend implements LeadershipListener, Backend, Closeable {
     private final Followers followers;
     volatile @Nullable ReplicatedLog replica;
     private final RevocationList revoked;
+    final RevocationNotices notices;
     final PeerRevocations peerRevocations;
     private final Thread revocations =
             Thread.ofPlatform().name("revocations").daemon().unstarted(this::watchRevocations);
@@ -74,8 +77,13 @@ final class NodeBackend implements LeadershipListener, Backend, Closeable {
                 .map(Member::name)
                 .filter(peer -> !peer.equals(name))
                 .collect(Collectors.toSet());
-        peerRevocations =
-                new PeerRevocations(config.credential(), peers, revoked, new RecordedRevocations(config.folder()));
+        notices = new RevocationNotices(
+                store,
+                new EvidenceStore(store, config.work()).markFolder() + "revoked-"
+                        + config.credential().clusterId() + "/",
+                revoked);
+        peerRevocations = new PeerRevocations(
+                config.credential(), peers, revoked, new RecordedRevocations(config.folder()), notices::haveBeenRead);
         this.name = name;
         this.config = config;
         this.store = store;
@@ -106,6 +114,7 @@ final class NodeBackend implements LeadershipListener, Backend, Closeable {
     @Override
     public void close() {
         revocations.interrupt();
+        notices.close();
     }
 
     @Override
@@ -189,7 +198,11 @@ final class NodeBackend implements LeadershipListener, Backend, Closeable {
                 Thread.sleep(REVOCATION_POLL);
                 ReplicatedLog running = replica;
                 boolean caughtUp = running != null && running.hasAppliedItsPast();
-                peerRevocations.follow(ledger.revoked(), caughtUp);
+                Set<String> names = ledger.revoked();
+                peerRevocations.follow(names, caughtUp);
+                if (caughtUp) {
+                    notices.post(names);
+                }
                 serveOrRecordRevocations();
             }
         } catch (InterruptedException closed) {

@@ -40,10 +40,9 @@ public final class StoreRule {
      * @param places empty if none is known
      */
     public record Side(String folder, List<Place> places) {
-        /** Of an earlier record. A folder whose pin is not kept is taken for a disk, and such a bucket is unknown. */
+        /** Of an earlier record. Nothing is known of a folder whose place was not kept, since it may have been a mount. */
         public static Side recorded(String folder, List<String> at, @Nullable String pin) {
-            String usual = Stores.isRemote(folder) ? Place.UNKNOWN.name() : "/ (disk)";
-            List<String> names = at.isEmpty() ? List.of(Objects.requireNonNullElse(pin, usual)) : at;
+            List<String> names = at.isEmpty() ? List.of(Objects.requireNonNullElse(pin, Place.UNKNOWN.name())) : at;
             return new Side(folder, names.stream().map(Place::new).toList());
         }
 

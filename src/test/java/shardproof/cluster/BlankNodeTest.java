@@ -37,6 +37,8 @@ class BlankNodeTest {
     @TempDir
     Path root;
 
+    private byte[] oldRecord = {};
+
     @Test
     void aloneItTrustsNoPeerUntilTheAuthorityHasVouched() throws IOException, InterruptedException {
         revokeAndRestoreAnOldList();
@@ -123,6 +125,43 @@ class BlankNodeTest {
         }
     }
 
+    @Test
+    void aNodeWhoseFolderAndListAreBothOldLearnsFromTheWorkStore() throws IOException, InterruptedException {
+        revokeAndRestoreAnOldList();
+        Files.write(root.resolve("a/node.revoked"), oldRecord);
+        List<Member> again = onFreePorts();
+
+        try (var _ = start(again.getFirst(), again, root.resolve("a"))) {
+            assertThat(ask(again.getFirst(), Routes.NODE, credentials().of(again.getLast())))
+                    .isEqualTo(HTTP_UNAUTHORIZED);
+            assertThat(ask(again.getFirst(), Routes.NODE, credentials().of(again.get(1))))
+                    .isEqualTo(HTTP_OK);
+        }
+    }
+
+    @Test
+    void aNoticeThatTheLedgerDoesNotBearOutRevokesNobody() throws IOException, InterruptedException {
+        List<Member> members = onFreePorts().subList(0, 1);
+        credentials().complete(members);
+        Path stray = notice(credentials().of(Role.READER).token().name());
+        Files.createDirectories(stray.getParent());
+        Files.createFile(stray);
+
+        try (var _ = start(members.getFirst(), members, root.resolve("a"))) {
+            while (ask(members.getFirst(), Routes.NODE, credentials().of(Role.READER)) != HTTP_OK) {
+                Thread.sleep(50);
+            }
+        }
+
+        assertThat(new RecordedRevocations(root.resolve("a")).names()).isEmpty();
+    }
+
+    private Path notice(String name) {
+        return root.resolve("work/evidence/witness/revoked-"
+                        + credentials().of(Role.READER).clusterId())
+                .resolve(name);
+    }
+
     private void revokeAndRestoreAnOldList() throws IOException, InterruptedException {
         List<Member> members = onFreePorts();
         credentials().complete(members);
@@ -138,8 +177,13 @@ class BlankNodeTest {
                     Thread.sleep(100);
                 }
             }
+            while (!new RecordedRevocations(root.resolve("a")).exists()) {
+                Thread.sleep(50);
+            }
+            oldRecord = Files.readAllBytes(root.resolve("a/node.revoked"));
             Authority.open(credentials().folder()).revoke("c");
-            while (new RecordedRevocations(root.resolve("a")).names().isEmpty()
+            while (Files.notExists(notice("c"))
+                    || new RecordedRevocations(root.resolve("a")).names().isEmpty()
                     || new RecordedRevocations(root.resolve("b")).names().isEmpty()) {
                 Thread.sleep(50);
             }

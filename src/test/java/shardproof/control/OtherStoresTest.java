@@ -178,9 +178,10 @@ class OtherStoresTest extends OnSite {
         assertThat(site.release(0, certificate).code()).isEqualTo(Code.CERTIFICATE_VOID);
     }
 
-    @Test
-    void aSourceFileThatSeaweedFsGoesOnListingVoidsItsShardOnceItIsDeleted() throws IOException {
-        upload(seaweedFs, FaultyProxy.Rule.PASS);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSourceFileThatSeaweedFsGoesOnListingVoidsItsShardOnceItIsDeleted(boolean nameless) throws IOException {
+        upload(seaweedFs, nameless ? NAMELESS : FaultyProxy.Rule.PASS);
         site.verifyAs(job("assume: complete-listing", "assume: [visible-expiry, separate-copy]"));
         String certificate = site.certificate(0);
         admin.enableVersioning(bucket);

@@ -56,6 +56,8 @@ class ServedFolderTest extends OnSite {
     private Place archiveAt = GATEWAY;
     private String job = Site.JOB;
     private ThrowingCallable afterwards = () -> {};
+    private ThrowingCallable beforehand = () -> {};
+    private String served = "source";
     private String assumed = "visible-expiry";
 
     @Test
@@ -135,7 +137,7 @@ class ServedFolderTest extends OnSite {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aReleasedArchiveThatMovesToAGatewayToItsSourcePassesNoGateAndNoAudit(boolean copy) throws IOException {
+    void aReleasedArchiveThatMovesToAGatewayToItsSourcePassesNoVerifyNoGateAndNoAudit(boolean copy) throws IOException {
         site.store.place = DISK;
         site.verifyAndRelease();
         site.close();
@@ -145,27 +147,80 @@ class ServedFolderTest extends OnSite {
 
         assertThat(release(BUCKET, timed(time -> time))).containsOnly(copy ? null : Code.SIDES_OVERLAP);
         assertThat(findings).hasSize(Site.SHARDS).map(ShardStatus::verdict).containsOnly(copy ? VERIFIED : REFUSED);
+        assertThat(site.shardState(0).verdict()).isEqualTo(copy ? VERIFIED : REFUSED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void norAnAuditThatComesBeforeAnyVerifyThere(boolean released, boolean copy) throws IOException {
+        site.store.place = DISK;
+        site.verify();
+        assertThat((released ? site.release(0, null) : site.check(0, site.certificate(0))).code())
+                .isNull();
+        site.close();
+        assumed = copy ? "visible-expiry, separate-copy" : assumed;
+        List<ShardStatus> findings = new ArrayList<>();
+        beforehand = () -> findings.addAll(new Auditor(site).audit(List.of(0)).shards());
+
+        release(BUCKET, timed(time -> time));
+
+        assertThat(findings).map(ShardStatus::code).containsExactly(copy ? null : Code.SIDES_OVERLAP);
+    }
+
+    @Test
+    void anArchiveThatHasOutlastedItsSourceNeedsNoAssumption() throws IOException {
+        site.store.place = DISK;
+        site.verifyAndRelease();
+        site.close();
+        copySource();
+        served = "server";
+        for (Path file : site.filesBelow("source")) {
+            Files.delete(file);
+        }
+
+        List<ShardStatus> findings = new ArrayList<>();
+        afterwards = () -> findings.addAll(new Auditor(site).audit(null).shards());
+
+        releaseAsServed(BUCKET, timed(time -> time));
+
+        assertThat(site.shardState(0).verdict()).isEqualTo(VERIFIED);
+        assertThat(findings).hasSize(Site.SHARDS).map(ShardStatus::verdict).containsOnly(VERIFIED);
+    }
+
+    /** The job's pin for the first source goes with the edit of its path. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReleasedFolderIsStillKnownAsAMountOrADiskWhenItsPinIsGone(boolean mount) throws IOException {
+        releaseAndTakeTheArchiveAsSource("notes", mount ? NFS : DISK);
+        archiveAt = Place.AMAZON;
+
+        assertThat(release(BUCKET, timed(time -> time)))
+                .allSatisfy(code -> assertThat(code == Code.SIDES_OVERLAP).isEqualTo(mount));
     }
 
     /** The second job would delete the first one's archive, and keep only the files that the first has released. */
     @ParameterizedTest
     @CsvSource({"second, false", "second, true", "notes, false"})
     void aGatewayToFilesThatAnyJobHasReleasedIsNoArchive(String name, boolean copy) throws IOException {
+        releaseAndTakeTheArchiveAsSource(name, DISK);
+        assumed = copy ? "visible-expiry, separate-copy" : assumed;
+
+        assertThat(release(BUCKET, timed(time -> time)))
+                .allSatisfy(code -> assertThat(code == Code.SIDES_OVERLAP).isNotEqualTo(copy));
+    }
+
+    private void releaseAndTakeTheArchiveAsSource(String name, Place place) throws IOException {
         for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
             site.delete(Site.archive(workspace));
             site.write(
                     Site.source(workspace).replace("source", "archive"),
                     Row.all(workspace).reversed());
         }
-        site.store.place = DISK;
+        site.store.place = place;
         site.write("job.yaml", Site.JOB.replace("archive/workspace={workspace}/", "archive/"));
         assertThat(verdicts(site.verifyAndRelease())).containsOnly(VERIFIED);
         site.close();
         job = Site.JOB.replace("name: notes", "name: " + name).replace("path: source/", "path: archive/");
-        assumed = copy ? "visible-expiry, separate-copy" : assumed;
-
-        assertThat(release(BUCKET, timed(time -> time)))
-                .allSatisfy(code -> assertThat(code == Code.SIDES_OVERLAP).isNotEqualTo(copy));
     }
 
     private void setTimes(Instant time) throws IOException {
@@ -198,10 +253,10 @@ class ServedFolderTest extends OnSite {
     /** By shard, the code with which its verdict or its release is refused. */
     private List<@Nullable Code> releaseAsServed(String top, Versions versions) throws IOException {
         site.write("job.yaml", job.replace("archive/workspace={workspace}/", top + "\n  assume: [" + assumed + "]"));
-        var store =
-                new Served(site.store, top, site.path("source"), site.path("server"), versions, sourceAt, archiveAt);
+        var store = new Served(site.store, top, site.path(served), site.path("server"), versions, sourceAt, archiveAt);
         try (LocalService service = LocalService.open(site.path("state"), store, 2)) {
             site.use(service);
+            assertThatCode(beforehand).doesNotThrowAnyException();
             JobStatus status = site.verify();
             assertThatCode(afterwards).doesNotThrowAnyException();
             return IntStream.range(0, Site.SHARDS)

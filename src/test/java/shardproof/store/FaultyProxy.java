@@ -42,7 +42,7 @@ public final class FaultyProxy implements AutoCloseable {
         }
 
         public boolean isDownload() {
-            return method.equals("GET") && !isListing();
+            return method.equals("GET") && !isListing() && !target.contains("?versioning");
         }
     }
 

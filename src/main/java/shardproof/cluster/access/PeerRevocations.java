@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import shardproof.log.raft.Revocations;
 
 /**
@@ -12,24 +13,34 @@ import shardproof.log.raft.Revocations;
  *
  * <p>A node without its folder cannot take silence for good news, since the one peer that answers may be the revoked one.
  * It trusts no peer until it is <i>informed</i>: most of the others have sent their names, or a {@link Voucher} has come.
- * A majority recorded each revocation, so most of the others include one that knows.
+ * A majority recorded each revocation, so most of the others include one that knows. A folder may come from before a
+ * revocation, so a node that has one waits too, but for it the {@link RevocationNotices} are enough.
  */
 public final class PeerRevocations implements Revocations {
     private final Credential control;
     private final Set<String> others;
     private final RevocationList list;
     private final RecordedRevocations own;
+    private final BooleanSupplier hasReadNotices;
+    private final boolean keptItsFolder;
     private final String challenge;
     private final Set<String> heard = new HashSet<>();
     private boolean informed;
 
-    public PeerRevocations(Credential control, Set<String> others, RevocationList list, RecordedRevocations own) {
+    public PeerRevocations(
+            Credential control,
+            Set<String> others,
+            RevocationList list,
+            RecordedRevocations own,
+            BooleanSupplier hasReadNotices) {
+        this.hasReadNotices = hasReadNotices;
         this.control = control;
         this.others = Set.copyOf(others);
         this.list = list;
         this.own = own;
         challenge = Voucher.newChallenge(control.token().name());
-        informed = own.exists() || others.isEmpty();
+        keptItsFolder = own.exists();
+        informed = others.isEmpty();
         list.add(own.names());
     }
 
@@ -56,11 +67,15 @@ public final class PeerRevocations implements Revocations {
                     .filter(found ->
                             found.answers(challenge, control.authority().getPublicKey()));
             voucher.ifPresent(genuine -> list.add(genuine.revoked()));
-            informed = voucher.isPresent() || 2 * unheard().size() < others.size();
+            informed = voucher.isPresent()
+                    || (keptItsFolder && hasReadNotices.getAsBoolean())
+                    || 2 * unheard().size() < others.size();
         }
         return informed
                 ? Optional.empty()
-                : Optional.of("This node has no record of who is revoked, and waits to hear it from "
+                : Optional.of((keptItsFolder
+                                ? "This node cannot list the work store to see who has been revoked, and waits for it or for "
+                                : "This node has no record of who is revoked, and waits to hear it from ")
                         + String.join(", ", Sets.newTreeSet(unheard()))
                         + ". If it must do without, run 'credentials vouch --challenge " + challenge + "'.");
     }

@@ -3,6 +3,7 @@ package shardproof.control.audit;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -17,6 +18,7 @@ import shardproof.control.listing.LiveArchive;
 import shardproof.control.proof.ArchiveProofs;
 import shardproof.control.proof.ExpiryDates;
 import shardproof.control.release.ArchiveExpiry;
+import shardproof.control.release.ServedSources;
 import shardproof.control.session.Futures;
 import shardproof.control.session.TaskFailedException;
 import shardproof.control.verify.ScanStage;
@@ -34,6 +36,7 @@ final class Examination {
     private final ArchiveProofs proofs;
     private final Map<Integer, ArchiveProofs.Found> found;
     private final Map<Integer, ReleaseRule.Expiring> expiring = new HashMap<>();
+    private final Map<Integer, Refusal> aliases = new HashMap<>();
     private @Nullable String untold;
 
     private Examination(ScanStage sides, ArchiveProofs proofs, Map<Integer, ArchiveProofs.Found> found) {
@@ -55,7 +58,9 @@ final class Examination {
         }
         return proofs.search(shards).thenCompose(found -> {
             var examined = new Examination(sides, proofs, found);
-            return examined.askExpiry(store, mayRepeat).thenApply(asked -> examined);
+            return examined.askExpiry(store, mayRepeat)
+                    .thenCompose(asked -> examined.findAliases())
+                    .thenApply(done -> examined);
         });
     }
 
@@ -75,6 +80,9 @@ final class Examination {
     /** Why the shard's files are unfit to keep, although their rows could be compared. */
     @Nullable
     Refusal objection(int shard) {
+        if (aliases.containsKey(shard)) {
+            return aliases.get(shard);
+        }
         List<Refusal> all = Stream.concat(
                         Stream.ofNullable(sides.listing().refusals().get(FileRole.ARCHIVE)),
                         proofs.archive().readBack(shard).stream())
@@ -104,6 +112,16 @@ final class Examination {
                             dates.first().forEach(this::keepFirst);
                             dates.untold().forEach(trouble -> noteSilence(trouble, mayRepeat));
                         }));
+    }
+
+    private CompletableFuture<Void> findAliases() {
+        return new ServedSources(sides.session(), sides.listing().state())
+                .find(Maps.transformValues(
+                        found,
+                        own -> own.nodes().stream()
+                                .map(ScanStage.ArchiveNode::sha256)
+                                .toList()))
+                .thenAccept(aliases::putAll);
     }
 
     private void keepFirst(int shard, ReleaseRule.Expiring file) {

@@ -3,7 +3,6 @@ package shardproof.control.release;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,10 +14,10 @@ import shardproof.control.session.Futures;
 import shardproof.control.session.Session;
 import shardproof.control.session.TaskFailures;
 import shardproof.job.Job;
-import shardproof.job.Locations;
 import shardproof.ledger.JobState;
 import shardproof.manifest.Page;
 import shardproof.rules.StoreRule;
+import shardproof.rules.custody.AliasRule;
 import shardproof.rules.custody.Obligation;
 import shardproof.task.ProbeTask;
 
@@ -26,41 +25,28 @@ import shardproof.task.ProbeTask;
 final class ClearedTwins {
     private final Candidates candidates;
     private final Session session;
-    private final StoreRule rule;
-    private final Map<List<?>, Boolean> matters = new HashMap<>();
+    private final AliasRule rule;
 
     ClearedTwins(Candidates candidates) {
         this.candidates = candidates;
         session = candidates.session;
-        rule = new StoreRule(session.job, session.places::of);
+        rule = new AliasRule(session.job, new StoreRule(session.job, session.places::of));
     }
 
     CompletableFuture<?> inspect(Collection<Obligation> obligations) {
         Map<String, Set<Page>> pagesByJob = new TreeMap<>();
         for (Obligation owed : obligations) {
-            Obligation.Cover cover = owed.covers() ? owed.cover() : null;
+            JobState job = session.ledger.find(owed.job());
+            Obligation.Cover cover = owed.cover();
             if (cover != null
-                    && cover.pages() != null
-                    && !cover.pages().isEmpty()
-                    && twinsMatter(owed, cover.export())) {
+                    && !isPresentSource(owed, cover.export())
+                    && rule.twinsMatter(owed, job == null ? Map.of() : job.pins())) {
                 pagesByJob
                         .computeIfAbsent(owed.job(), _ -> new LinkedHashSet<>())
-                        .addAll(cover.pages());
+                        .addAll(requireNonNull(cover.pages()));
             }
         }
         return Futures.each(pagesByJob.entrySet(), each -> search(each.getKey(), List.copyOf(each.getValue())));
-    }
-
-    private boolean twinsMatter(Obligation owed, Job.Source export) {
-        return export.path() != null
-                && !isPresentSource(owed, export)
-                && matters.computeIfAbsent(List.of(owed.job(), export.path(), export.settings()), _ -> {
-                    String folder = Locations.topFolder(requireNonNull(export.path()));
-                    JobState job = session.ledger.find(owed.job());
-                    String pin = job == null ? null : job.pins().get(folder);
-                    return rule.twinsMatter(
-                            StoreRule.Side.recorded(folder, export.settings().at(), pin));
-                });
     }
 
     /** The shard's own verdict and gate answer for those files. */
@@ -81,7 +67,8 @@ final class ClearedTwins {
                 session.run(task)
                         .thenAccept(found -> found.paths()
                                 .values()
-                                .forEach(twin -> candidates.objectToAll(rule.twinOf(original, twin)))),
+                                .forEach(twin ->
+                                        candidates.objectToAll(rule.stores().twinOf(original, twin)))),
                 Futures::done);
     }
 }

@@ -1,5 +1,6 @@
 package shardproof.control.release;
 
+import com.google.common.collect.Maps;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -7,6 +8,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Refusal;
 import shardproof.control.session.Futures;
@@ -28,11 +30,25 @@ public record StoreEvidence(StoreRule rule, Map<Integer, String> twins) {
     /** Reads only manifests, and those only if the places leave twins in doubt. */
     public static CompletableFuture<StoreEvidence> gather(Session session, Map<Integer, Decision.Basis> bases) {
         StoreRule rule = new StoreRule(session.job, session.places::of);
+        Map<Integer, List<Page>> pages = Maps.transformValues(
+                Maps.filterKeys(bases, rule::twinsMatter),
+                basis -> basis.source().pages());
+        return findTwins(
+                        session,
+                        pages,
+                        shard ->
+                                List.of(Objects.requireNonNull(bases.get(shard)).archiveNode()))
+                .thenApply(twins -> new StoreEvidence(rule, twins));
+    }
+
+    /** By shard, a file of its archive's nodes that has the bytes of one in its pages. */
+    static CompletableFuture<Map<Integer, String>> findTwins(
+            Session session, Map<Integer, List<Page>> pagesByShard, Function<Integer, List<String>> nodesOf) {
         SortedMap<Long, SortedMap<Integer, List<Page>>> groups = new TreeMap<>();
         long files = 0;
-        for (var entry : new TreeMap<>(bases).entrySet()) {
-            List<Page> pages = entry.getValue().source().pages();
-            if (rule.twinsMatter(entry.getKey()) && !pages.isEmpty()) {
+        for (var entry : new TreeMap<>(pagesByShard).entrySet()) {
+            List<Page> pages = entry.getValue();
+            if (!pages.isEmpty()) {
                 groups.computeIfAbsent(files / GROUP_FILES, _ -> new TreeMap<>())
                         .put(entry.getKey(), pages);
                 files += pages.stream().mapToLong(page -> page.span().files()).sum();
@@ -41,14 +57,14 @@ public record StoreEvidence(StoreRule rule, Map<Integer, String> twins) {
         Map<Integer, String> twins = new HashMap<>();
         return Futures.each(groups.values(), group -> {
                     List<String> nodes = group.keySet().stream()
-                            .map(shard ->
-                                    Objects.requireNonNull(bases.get(shard)).archiveNode())
+                            .map(nodesOf)
+                            .flatMap(List::stream)
                             .distinct()
                             .toList();
                     return session.run(new ProbeTask.FindTwins(group, nodes))
                             .thenAccept(found -> twins.putAll(found.paths()));
                 })
-                .thenApply(done -> new StoreEvidence(rule, twins));
+                .thenApply(done -> twins);
     }
 
     /** Why the shard may not be VERIFIED; null if it may. */
@@ -56,15 +72,10 @@ public record StoreEvidence(StoreRule rule, Map<Integer, String> twins) {
         return rule.ofVerdict(shard, twins.get(shard), !twins.isEmpty());
     }
 
-    /** Why the archive may be the shard's source itself; null if it is known not to be. */
-    public @Nullable Refusal ofTwin(int shard) {
-        return rule.ofTwin(shard, twins.get(shard));
-    }
-
     /** Why the shard's source may not be deleted; null if it may. One that is released already needs no count. */
     @Nullable
     Refusal ofDeletion(int shard, boolean released) {
-        Refusal sides = released ? ofTwin(shard) : ofVerdict(shard);
+        Refusal sides = released ? rule.ofTwin(shard, twins.get(shard)) : ofVerdict(shard);
         return sides != null ? sides : rule.ofExpiry(!twins.isEmpty());
     }
 }

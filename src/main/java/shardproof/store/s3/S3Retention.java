@@ -31,9 +31,11 @@ final class S3Retention implements Retention {
     private @Nullable Lifecycle readLifecycle(S3Path bucket) throws IOException {
         S3Request request = new S3Request("GET", bucket, Map.of("lifecycle", ""), Map.of(), null);
         try {
-            return client.retries(bucket)
-                    .run(() -> Lifecycle.parse(
-                            XmlElement.parse(client.send(request, null).body())));
+            return client.retries(bucket).run(() -> {
+                XmlElement answer = XmlElement.parse(client.send(request, null).body());
+                Lifecycle shown = Lifecycle.parse(answer);
+                return client.vendor(bucket) == Vendor.SEAWEEDFS ? SeaweedFsLifetimes.of(bucket, answer, shown) : shown;
+            });
         } catch (NoSuchFileException e) {
             return Lifecycle.NONE;
         } catch (S3Error.Rejected e) {

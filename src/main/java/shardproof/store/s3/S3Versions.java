@@ -22,15 +22,18 @@ final class S3Versions {
         this.client = client;
     }
 
-    /** False if the bucket says that it never kept versions. */
+    /** False if the bucket says that it never kept versions. A store that does not know the request may answer with a listing. */
     boolean mayBeKept(S3Path folder) throws IOException {
         var request = new S3Request("GET", new S3Path(folder.bucket(), ""), Map.of("versioning", ""), Map.of(), null);
         try {
-            return XmlElement.ask(client, request, "VersioningConfiguration")
+            return client.retries(request.path())
+                    .run(() -> XmlElement.parse(client.send(request, null).body()))
                     .text("Status")
                     .filter(status -> !status.isEmpty())
                     .isPresent();
-        } catch (NoSuchFileException | S3Error.Rejected e) {
+        } catch (S3Error.Rejected e) {
+            return !e.isNotImplemented();
+        } catch (NoSuchFileException e) {
             return true;
         }
     }

@@ -16,6 +16,7 @@ class PeerRevocationsTest {
     private Path root;
     private Authority authority;
     private Credential credential;
+    private boolean noticesRead = true;
 
     @BeforeEach
     void issue(@TempDir Path temporary) throws IOException {
@@ -68,8 +69,26 @@ class PeerRevocationsTest {
         assertThat(start().refuses("ana")).isTrue();
     }
 
+    @Test
+    void aFolderMayBeOldSoItsNodeNeedsTheNoticesOrMostPeers() throws IOException {
+        start().follow(Set.of(), true);
+        noticesRead = false;
+        PeerRevocations byPeers = start();
+        PeerRevocations byNotices = start();
+        assertThat(byNotices.distrust()).isPresent();
+
+        List.of("b", "c", "d").forEach(peer -> byPeers.hear(peer, Set.of()));
+        assertThat(byPeers.distrust()).isEmpty();
+        noticesRead = true;
+        assertThat(byNotices.distrust()).isEmpty();
+    }
+
     private PeerRevocations start() throws IOException {
         return new PeerRevocations(
-                credential, Set.of("b", "c", "d", "e"), new RevocationList(credential), new RecordedRevocations(root));
+                credential,
+                Set.of("b", "c", "d", "e"),
+                new RevocationList(credential),
+                new RecordedRevocations(root),
+                () -> noticesRead);
     }
 }

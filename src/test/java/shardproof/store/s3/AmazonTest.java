@@ -390,7 +390,7 @@ class AmazonTest {
         });
 
         assertThat(first(store)).isEqualTo(file);
-        assertThat(requests).hasSize(301 + failed.size());
+        assertThat(requests).filteredOn(Request::isListing).hasSize(301 + failed.size());
     }
 
     @ParameterizedTest

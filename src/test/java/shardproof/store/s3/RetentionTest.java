@@ -152,6 +152,30 @@ class RetentionTest {
         assertThatThrownBy(this::expiry).isInstanceOf(IOException.class);
     }
 
+    @ParameterizedTest
+    @CsvSource({"255, 255", "2555, 2555", "2557, 2550", "9000, 8760"})
+    void seaweedFsRoundsALifetimeDown(int days, int kept) throws IOException {
+        vendor = "SeaweedFS 30GB 4.18";
+        enable("<Expiration><Days>" + days + "</Days></Expiration>");
+
+        assertThat(expiry()).isEqualTo(TENTH_DAY.plus(Duration.ofDays(kept - 10L)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                "<Rule><Status>Disabled</Status>" + TEN_DAYS + "</Rule>",
+                "<Rule><Status>Enabled</Status><Expiration><Days>36500</Days></Expiration></Rule>"
+            })
+    void aRuleThatWasRemovedOrDisabledOrOverflowsLeavesTheLifetimeUnknownOnSeaweedFs(String rule) throws IOException {
+        lifecycle = Answer.text(200, "<LifecycleConfiguration>" + rule + "</LifecycleConfiguration>");
+        assertThat(expiry()).isIn(null, TENTH_DAY.plus(Duration.ofDays(36_490)));
+
+        vendor = "SeaweedFS 30GB 4.18";
+        assertThatThrownBy(this::expiry).isInstanceOf(UnknownExpiryException.class);
+    }
+
     @Test
     void amazonNeedsNoFurtherRight() throws IOException {
         amazon = true;

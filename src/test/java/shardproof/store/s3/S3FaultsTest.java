@@ -226,9 +226,10 @@ class S3FaultsTest {
 
         proxy.apply((_, _) -> Answer.error(403, "InvalidObjectState"));
         assertThatThrownBy(() -> read(store, file)).hasMessageContainingAll(FILE, "restore");
-        proxy.apply(onRequest(2, (_, _) -> Answer.error(403, "AccessDenied")));
+        proxy.apply(onRequest(3, (_, _) -> Answer.error(403, "AccessDenied")));
         assertThatThrownBy(() -> list(PathRange.ALL)).hasMessage(FOLDER + ": S3 answered 403 AccessDenied");
-        assertThat(proxy.requests()).isEqualTo(3);
+        assertThat(proxy.listings()).isEqualTo(2);
+        assertThat(proxy.requests()).isEqualTo(4);
     }
 
     @Test
@@ -251,7 +252,7 @@ class S3FaultsTest {
             return pages.getLast();
         });
         assertThat(list(PathRange.ALL)).isEqualTo(PATHS);
-        assertThat(pages).hasSize(4);
+        assertThat(pages).hasSize(5);
 
         for (int turn = 1; turn <= pages.size(); turn++) {
             for (Answer page : pages) {

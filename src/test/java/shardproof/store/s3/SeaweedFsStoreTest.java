@@ -2,6 +2,7 @@ package shardproof.store.s3;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -25,6 +26,7 @@ import shardproof.store.PathRange;
 import shardproof.store.Place;
 import shardproof.store.S3Server;
 import shardproof.store.StoredFile;
+import shardproof.store.UnknownExpiryException;
 
 @Tag("slow")
 @Tag("tools")
@@ -100,6 +102,17 @@ class SeaweedFsStoreTest extends S3Contract {
         StoredFile file = fileUnder(expires("logs/"));
 
         assertThat(store.retention(folder).expires(file)).isNull();
+    }
+
+    @Test
+    void aFileThatKeepsTheLifetimeOfARemovedRuleIsNotTakenToLast() throws IOException, InterruptedException {
+        StoredFile file = fileUnder(expires(""));
+        try (BucketAdmin admin = new BucketAdmin(server)) {
+            admin.call(new S3Request("DELETE", S3Path.parse(folder), Map.of("lifecycle", ""), Map.of(), null));
+        }
+
+        assertThat(filer("GET", "x?metadata=true")).contains("\"TtlSec\":604800");
+        assertThatThrownBy(() -> store.retention(folder).expires(file)).isInstanceOf(UnknownExpiryException.class);
     }
 
     /** Why only the operator can say that an archive here will last. */

@@ -27,6 +27,9 @@ public record Bucket(NavigableMap<String, ServedObject> objects) implements Loop
         if (request.isListing()) {
             return list(request);
         }
+        if (request.query().containsKey("versioning")) {
+            return Answer.text(200, "<VersioningConfiguration/>");
+        }
         return switch (request.method()) {
             case "PUT" -> {
                 ServedObject object = ServedObject.of(request.body());
