@@ -27,13 +27,13 @@ snapshot, so "the files were these" is checked per file: none in the manifest wa
 other has been there all the while since.
 
 ```
-mvn test -Dtest=SimulationTest                                # 125 seeds a core, at least 1,000
+mvn test -Dtest=SimulationTest                                # the same 4,000 seeds on every machine
 mvn test -Dtest=SimulationTest -Dsimulation.seeds=50000 -Dsimulation.first=100000
 mvn test -Dtest=SimulationTest#replay -Dsimulation.seed=263   # prints every step
 ```
 
 The default 4,000 seeds took 40 s on 32 cores that were shared with other work (load about 130); 1,000 seeds on two of
-those cores took 91 s. Two JVMs gave the same traces for 300 seeds. A seed replays only on the same commit.
+those cores took 91 s. All 4,000 with the 2,000 large ones took 333 s on two busy cores. Two JVMs gave the same traces for 300 seeds. A seed replays only on the same commit.
 
 ## Bugs that it found
 

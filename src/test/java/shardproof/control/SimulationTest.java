@@ -24,11 +24,8 @@ import shardproof.control.Simulation.Bug;
 @Tag("slow")
 class SimulationTest {
     private static final int LEAST_SEEDS = 1000;
-    private static final int SEEDS_PER_CORE = 125;
     private static final long FIRST = Long.getLong("simulation.first", 0);
-    private static final int SEEDS = Integer.getInteger(
-            "simulation.seeds",
-            Math.max(LEAST_SEEDS, SEEDS_PER_CORE * Runtime.getRuntime().availableProcessors()));
+    private static final int SEEDS = Integer.getInteger("simulation.seeds", 4000);
 
     @Test
     void thePromisesHoldUnderEverySeed() {
