@@ -39,7 +39,8 @@ public record JobFile(Job job, byte @Nullable [] map) {
 
         ShardSection shards = ShardSection.read(root.get("shards"), columns, key);
         List<Job.Source> sources = SourceSection.read(root.get("source"), shards, columns, key);
-        Setting archive = root.get("archive").withKeys(SideSection.keysWith("path", "live", "keptUntil"));
+        Setting archive = root.get("archive")
+                .withKeys(SideSection.keysWith("path", "live", "keptUntil", "format", "catalog", "signAs"));
         String archivePath = pattern(archive.get("path"));
         archive.get("path").check(() -> JobRules.checkArchive(archivePath, columns, sources));
         int offenderCap = root.find("offenderCap")
@@ -56,7 +57,10 @@ public record JobFile(Job job, byte @Nullable [] map) {
                         given.check(() -> ColumnRules.checkDefaults(optional, columns, key, range, archivePath)));
         boolean live = archive.find("live").map(Setting::flag).orElse(false);
         LocalDate keptUntil = archive.find("keptUntil").map(JobFile::keptUntil).orElse(null);
-        SideSettings archiveSettings = SideSection.read(archive::find, columns, key, true);
+        SideSettings archiveSettings =
+                SideSection.read(archive::find, columns, key, true).withTable(SideSection.table(archive));
+        archive.find("format")
+                .ifPresent(given -> given.check(() -> TableSettings.checkArchive(archivePath, archiveSettings.skip())));
         archive.find("nulls")
                 .ifPresent(given ->
                         given.check(() -> ColumnRules.checkArchiveNulls(archiveSettings, columns, archivePath)));

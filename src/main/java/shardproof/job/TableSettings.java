@@ -6,6 +6,7 @@ import com.google.common.base.Enums;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.BadInputException;
 import shardproof.store.Place;
@@ -49,6 +50,13 @@ public record TableSettings(
 
     public static TableSettings of(Format format) {
         return new TableSettings(format, null, null);
+    }
+
+    /** A job's catalog, if its URL leads elsewhere on each machine. It is then pinned like a folder. */
+    public static Optional<String> catalogOnLoopback(Job job) {
+        return Optional.ofNullable(job.archiveSettings().table())
+                .map(TableSettings::catalog)
+                .filter(url -> Place.isLoopback(URI.create(url).getHost()));
     }
 
     /** Throws a {@code BadInputException} for the settings that only folders have. */

@@ -13,20 +13,22 @@ import shardproof.store.Stores;
 /**
  * All that a node needs to say where it finds a job's input.
  *
- * @param paths the top folder of each side's path, sorted
+ * @param paths the top folder of each side's path, sorted, and then the URL of a catalog on loopback
  * @param profiles see {@link Job#profiles}
  */
 public record TopFolders(List<String> paths, Map<String, String> profiles) {
     public static final TopFolders NONE = new TopFolders(List.of(), Map.of());
 
     public static TopFolders of(Job job) {
+        Stream<String> folders = Stream.concat(
+                        job.sources().stream().map(Job.Source::path), Stream.of(job.archivePath()))
+                .filter(Objects::nonNull)
+                .distinct()
+                .map(Locations::topFolder)
+                .distinct()
+                .sorted();
         return new TopFolders(
-                Stream.concat(job.sources().stream().map(Job.Source::path), Stream.of(job.archivePath()))
-                        .filter(Objects::nonNull)
-                        .distinct()
-                        .map(Locations::topFolder)
-                        .distinct()
-                        .sorted()
+                Stream.concat(folders, TableSettings.catalogOnLoopback(job).stream())
                         .toList(),
                 job.profiles());
     }

@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
@@ -14,6 +15,7 @@ import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.job.Locations;
 import shardproof.job.SideSettings;
+import shardproof.job.TableSettings;
 
 /** Which pinned places outlast an edit of the job. The ledger replays this, so it may change only with its format. */
 public final class PinRule {
@@ -28,7 +30,10 @@ public final class PinRule {
                 .filter(earlier::contains)
                 .map(side -> Locations.topFolder(side.path))
                 .collect(Collectors.toSet());
-        return ImmutableSortedMap.copyOf(Maps.filterKeys(pins, unchanged::contains));
+        Optional<String> catalog = TableSettings.catalogOnLoopback(after)
+                .filter(_ -> unchanged.contains(Locations.topFolder(after.archivePath())));
+        return ImmutableSortedMap.copyOf(
+                Maps.filterKeys(pins, path -> unchanged.contains(path) || catalog.equals(Optional.of(path))));
     }
 
     /**

@@ -4,13 +4,13 @@ import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -22,13 +22,14 @@ import shardproof.common.Refusal;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.job.Locations;
-import shardproof.job.SideSettings;
+import shardproof.job.TableSettings;
 import shardproof.store.Place;
 import shardproof.store.Stores;
 
 /**
  * Where a job's folders lie, and so which nodes may work for it and which clients may delete. Each top folder is at the
- * places that the job file gives as {@code at}, or else at its pin. A folder with neither is <i>open</i>.
+ * places that the job file gives as {@code at}, or else at its pin. A folder with neither is <i>open</i>. A
+ * catalog on loopback counts as a second folder of the archive.
  */
 public final class PlaceRule {
     private final List<Folder> folders = new ArrayList<>();
@@ -55,21 +56,32 @@ public final class PlaceRule {
     public PlaceRule(Job job, Map<String, String> pins) {
         ListMultimap<Map.Entry<String, List<String>>, Integer> alike = LinkedListMultimap.create();
         Map<String, String> tops = new HashMap<>();
+        Optional<String> catalog = TableSettings.catalogOnLoopback(job);
+        Predicate<String> namesCatalog = name -> catalog.filter(
+                        url -> Place.ofEndpoint(URI.create(url)).onAnyMachine().admits(new Place(name)))
+                .isPresent();
         Stream.concat(job.shards().stream(), Stream.of(FileRole.ARCHIVE)).forEach(owner -> {
             String path = owner == FileRole.ARCHIVE
                     ? job.archivePath()
                     : job.sources().get(owner).path();
             if (path != null) {
-                SideSettings settings = job.settingsOf(owner);
-                alike.put(Map.entry(tops.computeIfAbsent(path, Locations::topFolder), settings.at()), owner);
+                List<String> at = job.settingsOf(owner).at().stream()
+                        .filter(namesCatalog.negate())
+                        .toList();
+                alike.put(Map.entry(tops.computeIfAbsent(path, Locations::topFolder), at), owner);
             }
         });
+        catalog.ifPresent(url -> alike.put(
+                Map.entry(
+                        url,
+                        job.archiveSettings().at().stream().filter(namesCatalog).toList()),
+                FileRole.ARCHIVE));
         Multimaps.asMap(alike).forEach((side, owners) -> {
             Stream<String> names =
                     side.getValue().isEmpty() ? Stream.ofNullable(pins.get(side.getKey())) : side.getValue().stream();
             Folder folder = new Folder(side.getKey(), names.map(Place::new).toList(), List.copyOf(owners));
             folders.add(folder);
-            owners.forEach(owner -> byOwner.put(owner, folder));
+            owners.forEach(owner -> byOwner.putIfAbsent(owner, folder));
         });
     }
 
@@ -102,8 +114,9 @@ public final class PlaceRule {
 
     /** Whether an audit by this client reads the job's own archive, and not a namesake in another store. */
     public boolean isAtArchive(Map<String, Place> client) {
-        Folder archive = Objects.requireNonNull(byOwner.get(FileRole.ARCHIVE));
-        return archive.admits(client.get(archive.path()));
+        return folders.stream()
+                .filter(Folder::isArchive)
+                .allMatch(archive -> archive.admits(client.get(archive.path())));
     }
 
     /**
@@ -155,8 +168,9 @@ public final class PlaceRule {
 
     /** The top folders of these shards' sources, and the archive's. */
     public SortedSet<String> pathsOf(Collection<Integer> shards) {
-        return Stream.concat(shards.stream(), Stream.of(FileRole.ARCHIVE))
-                .flatMap(owner -> folderOf(owner).stream())
+        return Stream.concat(
+                        shards.stream().flatMap(shard -> folderOf(shard).stream()),
+                        folders.stream().filter(Folder::isArchive))
                 .map(Folder::path)
                 .collect(Collectors.toCollection(TreeSet::new));
     }

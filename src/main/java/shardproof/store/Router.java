@@ -84,12 +84,14 @@ final class Router implements Store {
 
     @Override
     public Place place(String folder) throws IOException {
-        return storeOfFolder(folder).place(folder);
+        return isService(folder)
+                ? Place.ofEndpoint(URI.create(folder))
+                : storeOfFolder(folder).place(folder);
     }
 
     @Override
     public boolean isSetUpFor(String folder) throws IOException {
-        return storeOfFolder(folder).isSetUpFor(folder);
+        return isService(folder) || storeOfFolder(folder).isSetUpFor(folder);
     }
 
     @Override
@@ -194,6 +196,11 @@ final class Router implements Store {
         if (!isView) {
             remoteByProfile.values().forEach(Store::close);
         }
+    }
+
+    /** A catalog has a place as a folder has, but no files. */
+    private static boolean isService(String path) {
+        return path.startsWith("http://") || path.startsWith("https://");
     }
 
     private Store storeOfFolder(String folder) throws IOException {

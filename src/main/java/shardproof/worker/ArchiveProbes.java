@@ -8,8 +8,10 @@ import java.util.Objects;
 import java.util.Optional;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
+import shardproof.input.InputException;
 import shardproof.job.Locations;
 import shardproof.job.Surroundings;
+import shardproof.store.FileChangedException;
 import shardproof.store.FolderIdentity;
 import shardproof.store.ListedButAbsentException;
 import shardproof.store.Store;
@@ -118,6 +120,10 @@ record ArchiveProbes(TaskContext context) {
             return question.answer();
         } catch (WorkerFaultException | ListedButAbsentException e) {
             throw e;
+        } catch (InputException e) {
+            throw refuse(e.refusal().code(), e);
+        } catch (FileChangedException e) {
+            throw refuse(Code.FILE_CHANGED, e);
         } catch (UnknownExpiryException e) {
             throw refuse(Code.ARCHIVE_EXPIRES, e);
         } catch (IOException e) {

@@ -6,6 +6,7 @@ import static shardproof.worker.ArchiveProbes.refuse;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,7 +23,6 @@ import shardproof.manifest.Node;
 import shardproof.manifest.Page;
 import shardproof.store.FileChangedException;
 import shardproof.store.ListedButAbsentException;
-import shardproof.store.Place;
 import shardproof.store.Retention;
 import shardproof.store.Store;
 import shardproof.store.StoreAccessException;
@@ -63,7 +63,7 @@ final class ExpirySearch {
                         Locations.topFolder(other.layout().archivePath()),
                         context);
         try {
-            search.search(task, other == null ? List.of() : other.places());
+            search.search(task, other == null ? new ProbeTask.AnyArchive(context.job, List.of()) : other);
         } catch (ListedButAbsentException e) {
             return new ProbeResult.Expiries(Map.of(), e.path(), null);
         } catch (RefusalException e) {
@@ -81,8 +81,8 @@ final class ExpirySearch {
         return new ProbeResult.Expiries(search.first, null, search.untold);
     }
 
-    private void search(ProbeTask.Expiry task, List<Place> places) throws IOException {
-        if (!ask(() -> ProofRunner.isAt(store, archive, places))) {
+    private void search(ProbeTask.Expiry task, ProbeTask.AnyArchive asked) throws IOException {
+        if (!ask(() -> ProofRunner.isAt(store, archive, asked.places()))) {
             throw refuse(Code.PLACE_DIFFERS, archive + ": a worker finds it in another store");
         }
         Retention retention = ask(() -> store.retention(archive));
@@ -99,8 +99,28 @@ final class ExpirySearch {
                     .filter(entry -> entry.rows() > 0)
                     .filter(entry -> entry.shard() == FileEntry.ANY_SHARD || shards.contains(entry.shard()))
                     .toList();
-            ReadAhead.forPath(archive).forEach(files, _ -> 0, entry -> tell(retention, entry.file()), this::keep);
+            ReadAhead.forPath(archive)
+                    .forEach(
+                            files, _ -> 0, entry -> tell(retention, entry.file().physical()), this::keep);
         });
+        if (task.part() == 0) {
+            ask(() -> new ArchiveListing(context, asked.layout())
+                            .askOfSupportingFiles(files -> tellAll(retention, files)))
+                    .forEach((file, told) -> keep(FileEntry.unread(file), told));
+        }
+    }
+
+    /** Every shard's rows need a table's metadata and delete files. One that is gone may only have been superseded. */
+    private Map<StoredFile, Told> tellAll(Retention retention, Set<StoredFile> files) throws IOException {
+        Map<StoredFile, Told> all = new LinkedHashMap<>();
+        ReadAhead.forPath(archive).forEach(List.copyOf(files), _ -> 0, file -> tell(retention, file), (file, told) -> {
+            context.counters.listed(1);
+            if (told.untold() != null && told.untold().refusals().getFirst().code() == Code.FILE_CHANGED) {
+                throw new FileChangedException(file.path());
+            }
+            all.put(file, told);
+        });
+        return all;
     }
 
     private void keep(FileEntry entry, Told told) {
@@ -126,20 +146,13 @@ final class ExpirySearch {
     /** Only a store that is out of reach ends the search. */
     private static Told tell(Retention retention, StoredFile file) throws IOException {
         try {
-            return new Told(ask(() -> expiry(retention, file)).orElse(null), null);
+            return new Told(
+                    ask(() -> Optional.ofNullable(retention.expires(file))).orElse(null), null);
         } catch (RefusalException e) {
             if (e.getCause() instanceof StoreAccessException) {
                 throw e;
             }
             return new Told(null, (Result.Refused) e.trouble());
-        }
-    }
-
-    private static Optional<Instant> expiry(Retention retention, StoredFile file) throws IOException {
-        try {
-            return Optional.ofNullable(retention.expires(file));
-        } catch (FileChangedException e) {
-            throw refuse(Code.FILE_CHANGED, String.valueOf(e.getMessage()));
         }
     }
 }

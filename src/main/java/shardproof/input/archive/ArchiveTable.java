@@ -82,7 +82,9 @@ public final class ArchiveTable implements Input<JsonNode> {
     public static boolean mayBeRace(IOException failure) {
         return failure instanceof FileChangedException
                 || failure instanceof ListedButAbsentException
-                || (failure instanceof InputException input && input.refusal().code() == Code.TABLE_DAMAGED);
+                || (failure instanceof InputException input
+                        && Set.of(Code.TABLE_DAMAGED, Code.ARCHIVE_ABSENT)
+                                .contains(input.refusal().code()));
     }
 
     @Override
