@@ -14,7 +14,12 @@ import shardproof.rules.custody.Proofs;
  * The commands that change what archives owe. Each holds what the leader has decided, and replay tests only that the
  * decision is not stale. So a rule can be mended without a new format.
  */
-public sealed interface CustodyCommand extends Command {
+public sealed interface CustodyCommand extends Command
+        permits CustodyCommand.Owe,
+                CustodyCommand.Prove,
+                CustodyCommand.End,
+                CustodyCommand.RecordAudit,
+                ErasureCommand {
     /**
      * Records that sources have passed the gate, and replies with the shards for which it now has that record. It records
      * nothing if the ledger's fence is no longer {@code fence}.

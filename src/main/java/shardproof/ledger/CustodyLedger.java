@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,11 +18,16 @@ import shardproof.rules.Decision;
 import shardproof.rules.custody.Act;
 import shardproof.rules.custody.AdviceRule;
 import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.Erasure;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.Proofs;
+import shardproof.rules.custody.Remainder;
 
 /** The part of the {@link Ledger} that spans jobs: it fences decisions about custody, and keeps what forgotten jobs owe. */
 final class CustodyLedger {
+    /** No job has this name, so none's removal sweeps a selector that is about to be used. */
+    private static final String SELECTOR = "a selector";
+
     private final Jobs jobs;
     private Custody left;
     private Fence fence;
@@ -50,6 +56,7 @@ final class CustodyLedger {
         try {
             return command.get();
         } finally {
+            releaseSelectors(Stream.concat(before.values().stream(), Stream.of(leftBefore)));
             if (left.goesBeyond(leftBefore)
                     || jobs.lasting()
                             .anyMatch(job -> job.owed().goesBeyond(before.getOrDefault(job.id(), Custody.NONE)))) {
@@ -76,7 +83,7 @@ final class CustodyLedger {
 
     /** Whether a release of any job has let files of this archive's folder go. Then it is no home to move to. */
     private boolean isReleasedSource(String folder) {
-        return Stream.concat(jobs.lasting().map(JobLedger::owed), Stream.of(left))
+        return custodies()
                 .flatMap(custody -> custody.obligations().stream())
                 .filter(obligation -> obligation.kind() == Obligation.Kind.RELEASE)
                 .flatMap(obligation -> Stream.ofNullable(obligation.cover()))
@@ -105,6 +112,10 @@ final class CustodyLedger {
                 open.contains(Obligation.Kind.CHECK)
                         ? "a shard of the job " + job + " has passed a check, so its source may be gone"
                         : null);
+        // No run of the job will close them any more.
+        for (Erasure erasure : open.isEmpty() ? lasting.erasures() : List.<Erasure>of()) {
+            lasting = lasting.closing(erasure.id());
+        }
         left = lasting.obligations().isEmpty() ? left : left.union(lasting);
     }
 
@@ -116,6 +127,9 @@ final class CustodyLedger {
         switch (any) {
             case CustodyCommand.Owe command -> {
                 return command.stamp().isOnlyBy(revoked) ? Outcome.UNMET : owe(jobs.get(command.job()), command);
+            }
+            case ErasureCommand command -> {
+                return erase(command);
             }
             case CustodyCommand.End command -> {
                 return end(command);
@@ -142,6 +156,7 @@ final class CustodyLedger {
         if (!recorded.isEmpty()) {
             jobs.lasting().forEach(each -> each.custody.prove(command.moved()));
             left = left.after(command.moved());
+            spreadErasures();
             voidListed(command.voids(), "the job " + command.job() + " has let a source go", command.stamp());
             jobs.all().stream()
                     .filter(other -> command.cautions().contains(other.id()))
@@ -164,7 +179,8 @@ final class CustodyLedger {
 
     private Outcome end(CustodyCommand.End command) {
         Act act = command.act();
-        if (act.obligations().isEmpty() || !act.obligations().stream().allMatch(id -> canEnd(act, find(id)))) {
+        if (act.obligations().isEmpty()
+                || !act.obligations().stream().allMatch(id -> canEnd(act, find(id)) || canWithdraw(act, id))) {
             return Outcome.UNMET;
         }
         jobs.lasting().filter(job -> concerns(act, job.owed())).forEach(job -> job.end(act));
@@ -179,17 +195,79 @@ final class CustodyLedger {
                 && switch (act.type()) {
                     case WITHDRAW -> obligation.kind() != Obligation.Kind.RELEASE;
                     case RETIRE -> true;
-                    case WAIVE -> false;
+                    case WAIVE, ERASE -> false;
                 };
     }
 
     private static boolean concerns(Act act, Custody custody) {
-        return act.obligations().stream().anyMatch(id -> custody.find(id) != null);
+        return act.obligations().stream().anyMatch(id -> custody.find(id) != null || custody.erasure(id) != null);
+    }
+
+    private boolean canWithdraw(Act act, String erasure) {
+        return act.type() == Act.Type.WITHDRAW && custodies().anyMatch(custody -> custody.erasure(erasure) != null);
+    }
+
+    private Outcome erase(ErasureCommand any) {
+        switch (any) {
+            case ErasureCommand.StageSelector command -> jobs.unswept.put(command.folder(), SELECTOR);
+            case ErasureCommand.Subtract command -> {
+                return command.obligations() == fence.obligations() ? subtract(command) : Outcome.UNMET;
+            }
+            case ErasureCommand.CloseErasures command ->
+                command.ids().forEach(id -> changeAll(custody -> custody.closing(id)));
+            case ErasureCommand.KeepTallies command -> changeAll(custody -> custody.counting(command.tallies()));
+            case ErasureCommand.ShelveActs command ->
+                Stream.ofNullable(jobs.find(command.job()))
+                        .forEach(job -> job.custody.owed =
+                                job.owed().shelvingActs(command.ids(), command.earlier(), command.volume()));
+        }
+        return Outcome.APPLIED;
+    }
+
+    private Outcome subtract(ErasureCommand.Subtract command) {
+        jobs.lasting().forEach(job -> job.custody.subtract(command));
+        left = left.after(Proofs.ofHeirs(command.remainders()));
+        spreadErasures();
+        return Outcome.APPLIED;
+    }
+
+    /** Whoever has a remainder keeps the erasures on which it rests, so that it ends with them, and a bundle has both. */
+    private void spreadErasures() {
+        for (Custody keeper : custodies().toList()) {
+            for (Erasure erasure : keeper.erasures()) {
+                Act act = keeper.acts().stream()
+                        .filter(each -> each.id().equals(erasure.id()))
+                        .findFirst()
+                        .orElseThrow();
+                changeAll(custody -> custody.erasure(erasure.id()) == null
+                                && custody.heirs().stream()
+                                        .anyMatch(heir ->
+                                                Remainder.of(heir).erasures().contains(erasure.id()))
+                        ? custody.opening(erasure.with(Map.of()), act)
+                        : custody);
+            }
+        }
+    }
+
+    /** Has the selectors deleted of the erasures that were open in these custodies, and are no more. */
+    private void releaseSelectors(Stream<Custody> before) {
+        before.flatMap(custody -> custody.erasures().stream())
+                .filter(erasure -> custodies().allMatch(custody -> custody.erasure(erasure.id()) == null))
+                .forEach(erasure -> jobs.unswept.put(erasure.selector().folder(), erasure.job()));
+    }
+
+    private void changeAll(UnaryOperator<Custody> change) {
+        jobs.lasting().forEach(job -> job.custody.owed = change.apply(job.owed()));
+        left = change.apply(left);
+    }
+
+    private Stream<Custody> custodies() {
+        return Stream.concat(jobs.lasting().map(JobLedger::owed), Stream.of(left));
     }
 
     /** A job that was forgotten and then restored may have an obligation twice, and an open one counts first. */
     private @Nullable Obligation find(String id) {
-        return Stream.concat(jobs.lasting().map(JobLedger::owed), Stream.of(left))
+        return custodies()
                 .map(custody -> custody.find(id))
                 .filter(Objects::nonNull)
                 .filter(Obligation::isOpen)

@@ -101,21 +101,39 @@ final class History {
         trim(Event.WHOLE_JOB);
     }
 
+    /** Adds an erasure, of which only the last few stay, or the withdrawal of one. */
+    void addErasure(Act act) {
+        add(new Event(
+                act.at(),
+                Event.WHOLE_JOB,
+                0,
+                whatOf(act),
+                act.by(),
+                null,
+                Ascii.truncate(act.reason(), MAX_CAUSE_LENGTH, "...")));
+        trim(Event.WHOLE_JOB);
+    }
+
     void addAct(Act act, Obligation obligation, long generation) {
         Obligation.Cover cover = obligation.cover();
-        String what = switch (act.type()) {
-            case WITHDRAW -> "WITHDRAWN";
-            case RETIRE -> "RETIRED";
-            case WAIVE -> "WAIVED";
-        };
+
         add(new Event(
                 act.at(),
                 obligation.shard(),
                 generation,
-                what,
+                whatOf(act),
                 act.by(),
                 cover == null ? null : Manifest.PREFIX + cover.manifest(),
                 Ascii.truncate(act.reason(), MAX_CAUSE_LENGTH, "...")));
+    }
+
+    private static String whatOf(Act act) {
+        return switch (act.type()) {
+            case WITHDRAW -> "WITHDRAWN";
+            case RETIRE -> "RETIRED";
+            case WAIVE -> "WAIVED";
+            case ERASE -> "ERASED";
+        };
     }
 
     private void add(Event event) {

@@ -2,6 +2,8 @@ package shardproof.ledger;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +23,7 @@ import shardproof.rules.Terms;
 import shardproof.rules.custody.Act;
 import shardproof.rules.custody.AuditReport;
 import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.Erasure;
 import shardproof.rules.custody.Heir;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Obligation;
@@ -61,6 +64,7 @@ final class JobCustody {
         owed = owed.plus(granted.stream()
                 .filter(each -> owed.recorded(each.shard(), each.kind(), requireNonNull(each.certificate())) == null)
                 .toList());
+        granted.forEach(this::inheritRemainders);
         if (waiver != null && !granted.isEmpty()) {
             record(waiver, granted);
         }
@@ -98,7 +102,72 @@ final class JobCustody {
         prove(Proofs.all(Stream.concat(Stream.of(Proofs.ofHomes(homes)), given).toList()));
     }
 
+    /** Adds this job's part of an erasure. A MISMATCH may be none once fewer rows are owed. */
+    void subtract(ErasureCommand.Subtract command) {
+        Custody before = owed;
+        prove(Proofs.ofHeirs(command.remainders()));
+        Set<Integer> reduced = command.remainders().stream()
+                .filter(heir -> owed.provable(heir.id()) != null)
+                .map(Heir::shard)
+                .collect(Collectors.toSet());
+        Act act = command.act();
+        if (act != null
+                && (!reduced.isEmpty()
+                        || command.jobs().contains(definition.context.job().name()))) {
+            Erasure opened = command.opened();
+            owed = opened == null ? owed.after(act).pruned() : owed.opening(opened.with(verified()), act);
+            shards.history.addErasure(act);
+            // An open erasure may also take rows that are in the way of a top-up.
+            shards.voidIf(
+                    decision -> decision.verdict() == Verdict.MISMATCH
+                            && (reduced.contains(decision.shard())
+                                    || (opened != null
+                                            && !before.open(decision.shard()).isEmpty())),
+                    "rows were erased",
+                    command.stamp());
+        }
+    }
+
+    private Map<Integer, Long> verified() {
+        return Maps.toMap(shards.verifiedAmong(definition.context.job().shards()), shards::generationOf);
+    }
+
+    /** Any verdict since an erasure began may rest on it. */
+    private void voidVerdictsSince(Erasure erasure, Act withdrawal) {
+        for (int shard : owed.shards().headSet(shards.size())) {
+            if (erasure.verifiedBefore().getOrDefault(shard, -1L) != shards.generationOf(shard)) {
+                shards.raise(shard, "an erasure was withdrawn", new Command.Stamp(withdrawal.by(), withdrawal.at()));
+            }
+        }
+    }
+
+    /** A source that passes the gate again after some of its rows were erased owes no more than it did before. */
+    private void inheritRemainders(Obligation added) {
+        Decision.Basis basis = added.basis();
+        for (Obligation earlier : owed.open(added.shard())) {
+            Decision.Basis then = earlier.basis();
+            if (earlier.kind() == Obligation.Kind.RELEASE
+                    && basis != null
+                    && then != null
+                    && basis.source().files().equals(then.source().files())
+                    && earlier.hasRowsOf(added)
+                    && owed.find(added.id()) != null
+                    && owed.lineage(earlier).stream().anyMatch(each -> each.remainder() != null)) {
+                prove(Proofs.ofHomes(
+                        Map.of(added.id(), added.home().withNode(earlier.home().node()))));
+                prove(Proofs.ofHeirs(Lists.transform(owed.heirsOf(earlier), heir -> heir.alsoOf(Set.of(added.id())))));
+                return;
+            }
+        }
+    }
+
     void end(Act act) {
+        for (Erasure erasure : owed.erasures()) {
+            if (act.obligations().contains(erasure.id())) {
+                shards.history.addErasure(act);
+                voidVerdictsSince(erasure, act);
+            }
+        }
         record(
                 act,
                 act.obligations().stream()

@@ -19,6 +19,7 @@ import shardproof.common.BadInputException;
 import shardproof.common.Json;
 import shardproof.log.Machine;
 import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.OpenErasures;
 import shardproof.task.Chunk;
 import tools.jackson.core.JacksonException;
 
@@ -161,6 +162,11 @@ public final class Ledger implements Machine {
                 .filter(job -> !job.isTemporary())
                 .map(JobLedger::owed);
         return Stream.concat(kept, Stream.of(held.custody().left())).toList();
+    }
+
+    /** Those that apply at a job's archive. A copy that serves an audit knows only the ones that it came with. */
+    public synchronized OpenErasures openErasures(JobState job) {
+        return OpenErasures.at(job.home(null), job.custody(), job.temporary() ? List.of() : custodies());
     }
 
     /** Read it before the facts on which a decision rests. */

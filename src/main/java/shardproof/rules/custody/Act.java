@@ -7,7 +7,7 @@ import java.util.Objects;
 /**
  * An operator's decision that the archive owes less.
  *
- * @param obligations the ids of those that it concerns
+ * @param obligations the ids of those that it concerns. A withdrawal may name open erasures instead.
  * @param verdicts for a waiver, the SHA-256 of each certificate's statement for which it holds
  * @param statement what the service signs
  */
@@ -36,6 +36,8 @@ public record Act(
         /** The rows need not survive, though their sources may be gone. */
         RETIRE,
         /** What the job does not compare is given up. */
-        WAIVE
+        WAIVE,
+        /** Some rows will be deleted or redacted, or have been. */
+        ERASE
     }
 }

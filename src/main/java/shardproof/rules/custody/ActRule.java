@@ -107,7 +107,11 @@ public final class ActRule {
 
     /** Any act. {@code certificates} are the statements of the verdicts for which a waiver holds. */
     public static Act act(Decree decree, Collection<Obligation> owed, List<String> columns, List<String> certificates) {
-        List<String> ids = owed.stream().map(Obligation::id).toList();
+        return act(decree, owed.stream().map(Obligation::id).toList(), columns, rows(owed), certificates);
+    }
+
+    /** The same for an act that counts its own rows. */
+    public static Act act(Decree decree, List<String> ids, List<String> columns, long rows, List<String> certificates) {
         var record = new ActRecord(
                 decree.id(),
                 decree.job(),
@@ -117,7 +121,7 @@ public final class ActRule {
                 decree.reason(),
                 ids,
                 columns.stream().distinct().toList(),
-                rows(owed));
+                rows);
         return new Act(
                 decree.id(),
                 decree.type(),

@@ -3,6 +3,7 @@ package shardproof.rules.custody;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
@@ -11,13 +12,18 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -38,22 +44,59 @@ public final class Custody {
     private final ImmutableListMultimap<Integer, Obligation> byShard;
     private final ImmutableListMultimap<String, Heir> heirsOf;
     private final ImmutableSet<String> waived;
+    private final ImmutableMap<String, Counted> tallies;
 
     /**
      * The form in which snapshots and bundles hold it.
      *
      * @param shelvedReleases see {@link Custody#shelvedReleases}
+     * @param erasures only the open ones
+     * @param tallies oldest first
+     * @param actVolumes the names in the evidence of the last volumes of acts that have left the ledger
      */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     public record Stored(
-            List<Obligation> obligations, List<Heir> heirs, List<Act> acts, List<Release> shelvedReleases) {
+            List<Obligation> obligations,
+            List<Heir> heirs,
+            List<Act> acts,
+            List<Release> shelvedReleases,
+            List<Erasure> erasures,
+            List<Counted> tallies,
+            List<String> actVolumes) {
         public Stored {
             obligations = List.copyOf(Objects.requireNonNullElse(obligations, List.of()));
             heirs = List.copyOf(Objects.requireNonNullElse(heirs, List.of()));
             acts = List.copyOf(Objects.requireNonNullElse(acts, List.of()));
             shelvedReleases = List.copyOf(Objects.requireNonNullElse(shelvedReleases, List.of()));
+            erasures = List.copyOf(Objects.requireNonNullElse(erasures, List.of()));
+            tallies = List.copyOf(Objects.requireNonNullElse(tallies, List.of()));
+            actVolumes = List.copyOf(Objects.requireNonNullElse(actVolumes, List.of()));
+        }
+
+        /** One without erasures or tallies. */
+        public Stored(List<Obligation> obligations, List<Heir> heirs, List<Act> acts, List<Release> shelvedReleases) {
+            this(obligations, heirs, acts, shelvedReleases, List.of(), List.of(), List.of());
+        }
+
+        Stored with(List<Obligation> otherObligations, List<Heir> otherHeirs) {
+            return new Stored(otherObligations, otherHeirs, acts, shelvedReleases, erasures, tallies, actVolumes);
+        }
+
+        Stored withErasures(List<Erasure> others) {
+            return new Stored(obligations, heirs, acts, shelvedReleases, others, tallies, actVolumes);
+        }
+
+        Stored withTallies(List<Counted> others) {
+            return new Stored(obligations, heirs, acts, shelvedReleases, erasures, others, actVolumes);
+        }
+
+        Stored withActs(List<Act> others, List<String> volumes) {
+            return new Stored(obligations, heirs, others, shelvedReleases, erasures, tallies, volumes);
         }
     }
+
+    /** The name in the evidence of the tally of some rows, which {@link Provable#rowsId} names. */
+    public record Counted(String rows, String tally) {}
 
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     public Custody(Stored stored) {
@@ -64,6 +107,7 @@ public final class Custody {
         var heirs = ImmutableListMultimap.<String, Heir>builder();
         stored.heirs.forEach(heir -> heir.of().forEach(id -> heirs.put(id, heir)));
         heirsOf = heirs.build();
+        tallies = Maps.uniqueIndex(stored.tallies, Counted::rows);
         waived = ActRule.waived(stored.acts, this::find);
     }
 
@@ -97,6 +141,33 @@ public final class Custody {
     /** The documents of the releases that no shard lists: retired ones, and those of a bundle that conflicted. */
     public List<Release> shelvedReleases() {
         return stored.shelvedReleases;
+    }
+
+    /** The open ones. */
+    public List<Erasure> erasures() {
+        return stored.erasures;
+    }
+
+    /** Null unless it is open. */
+    public @Nullable Erasure erasure(String id) {
+        return stored.erasures.stream()
+                .filter(each -> each.id().equals(id))
+                .findFirst()
+                .orElse(null);
+    }
+
+    public List<Counted> tallies() {
+        return stored.tallies;
+    }
+
+    /** The name in the evidence of a record's tally, if it has one. */
+    public @Nullable String tallyOf(Provable record) {
+        Counted counted = tallies.isEmpty() ? null : tallies.get(record.rowsId());
+        return counted == null ? null : counted.tally;
+    }
+
+    public List<String> actVolumes() {
+        return stored.actVolumes;
     }
 
     public @Nullable Obligation find(String id) {
@@ -140,8 +211,27 @@ public final class Custody {
 
     /** The record itself, then its heirs, then theirs. A proof of any of them proves the first. */
     public List<Provable> lineage(Provable first) {
-        Traverser<Provable> heirs = Traverser.forGraph(each -> heirsOf.get(each.id()));
-        return ImmutableSet.copyOf(heirs.breadthFirst(first)).asList();
+        return lineage(List.of(first));
+    }
+
+    /** The same for several records. */
+    public List<Provable> lineage(List<? extends Provable> first) {
+        return ImmutableList.copyOf(Traverser.<Provable>forGraph(this::heirsOf).breadthFirst(first));
+    }
+
+    /** Those that stand in for the record directly. */
+    public List<Heir> heirsOf(Provable record) {
+        return heirsOf.get(record.id());
+    }
+
+    /** The ids of all records for which one of the chosen heirs stands in, directly or not. */
+    public Set<String> forebears(Predicate<Heir> chosen) {
+        Traverser<String> upwards = Traverser.forGraph(
+                id -> Optional.ofNullable(heirsById.get(id)).map(Heir::of).orElse(Set.of()));
+        return ImmutableSet.copyOf(upwards.breadthFirst(stored.heirs.stream()
+                .filter(chosen)
+                .flatMap(heir -> heir.of().stream())
+                .toList()));
     }
 
     /** The open obligation that the gate has recorded for this certificate and kind, if there is one. */
@@ -174,33 +264,85 @@ public final class Custody {
         return waived.contains(Sha256.hex(certificate));
     }
 
-    /** Whether this has an obligation that {@code earlier} lacks, or has found any rows in another archive. */
+    /** Whether this has an obligation that {@code earlier} lacks, has found any rows in another archive, or has other open erasures. */
     public boolean goesBeyond(Custody earlier) {
         if (equals(earlier)) {
             return false;
         }
-        return provables().anyMatch(each -> switch (earlier.provable(each.id())) {
-            case null -> !(each instanceof Obligation added && added.isBlank() && !added.covers());
-            case Provable before ->
-                !before.home()
-                        .isArchiveOf(Objects.requireNonNull(provable(each.id())).home());
-        });
+        return !erasures().equals(earlier.erasures())
+                || provables().anyMatch(each -> switch (earlier.provable(each.id())) {
+                    case null -> !(each instanceof Obligation added && added.isBlank() && !added.covers());
+                    case Provable before ->
+                        !before.home()
+                                .isArchiveOf(Objects.requireNonNull(provable(each.id()))
+                                        .home());
+                });
     }
 
-    /** Every record of either. An obligation that either has ended stays ended, and this one's homes are kept. */
+    /** Every record of either. An obligation or erasure that either has ended stays ended, and this one's homes are kept. */
     public Custody union(Custody other) {
-        return new Custody(new Stored(
+        var all = new Custody(new Stored(
                 united(stored.obligations, other.obligations(), Obligation::id, Custody::united),
                 united(stored.heirs, other.heirs(), Heir::id, (own, given) -> own.alsoOf(given.of())),
                 united(stored.acts, other.acts(), Act::id, (own, _) -> own),
-                united(stored.shelvedReleases, other.shelvedReleases(), Release::certificate, (own, _) -> own)));
+                united(stored.shelvedReleases, other.shelvedReleases(), Release::certificate, (own, _) -> own),
+                united(stored.erasures, other.erasures(), Erasure::id, (own, _) -> own),
+                united(other.tallies(), stored.tallies, Counted::rows, (_, own) -> own),
+                united(stored.actVolumes, other.actVolumes(), name -> name, (own, _) -> own)));
+        for (Erasure erasure : all.erasures()) {
+            String id = erasure.id();
+            if (all.acts().stream()
+                    .anyMatch(act ->
+                            act.type() == Act.Type.WITHDRAW && act.obligations().contains(id))) {
+                all = all.withdrawing(id);
+            } else if (hasClosed(id) || other.hasClosed(id)) {
+                all = all.closing(id);
+            }
+        }
+        return all;
+    }
+
+    /** Keeps an open erasure, with its act. */
+    public Custody opening(Erasure erasure, Act act) {
+        return union(new Custody(NONE.stored.withActs(List.of(act), List.of()).withErasures(List.of(erasure))));
+    }
+
+    /** The erasure's remainders stand for good, and those that they supersede go. */
+    public Custody closing(String erasure) {
+        return erasure(erasure) == null ? this : ending(erasure, RemainderRule.afterClosing(stored.heirs, erasure));
+    }
+
+    /** Takes those of the tallies, given by their rows, that are its own records'. */
+    public Custody counting(Map<String, String> given) {
+        List<Counted> added = new TreeMap<>(given)
+                .entrySet().stream()
+                        .map(each -> new Counted(each.getKey(), each.getValue()))
+                        .toList();
+        return withLive(united(stored.tallies, added, Counted::rows, (_, newer) -> newer));
+    }
+
+    /** Without the remainders and tallies that closed erasures have superseded. */
+    public Custody pruned() {
+        return new Custody(stored.with(stored.obligations, RemainderRule.withoutSuperseded(this)))
+                .withLive(stored.tallies);
+    }
+
+    /** Lets a volume in the evidence take the place of some acts, and of the earlier volumes that it names. */
+    public Custody shelvingActs(Set<String> ids, Set<String> earlier, String volume) {
+        return new Custody(stored.withActs(
+                select(stored.acts, act -> !ids.contains(act.id()) || erasure(act.id()) != null),
+                united(
+                        select(stored.actVolumes, name -> !earlier.contains(name)),
+                        List.of(volume),
+                        name -> name,
+                        (own, _) -> own)));
     }
 
     public Custody plus(List<Obligation> added) {
         return added.isEmpty() ? this : union(of(added, List.of()));
     }
 
-    /** Records the act, and ends the open obligations that it withdraws or retires. */
+    /** Records the act, and ends the open obligations and erasures that it withdraws or retires. */
     public Custody after(Act act) {
         Set<String> ids = Set.copyOf(act.obligations());
         Custody ended = replacing(each -> !each.isOpen() || !ids.contains(each.id())
@@ -208,18 +350,30 @@ public final class Custody {
                 : switch (act.type()) {
                     case WITHDRAW -> each.with(State.WITHDRAWN);
                     case RETIRE -> each.with(State.RETIRED);
-                    case WAIVE -> each;
+                    case WAIVE, ERASE -> each;
                 });
+        for (Erasure erasure :
+                select(stored.erasures, each -> act.type() == Act.Type.WITHDRAW && ids.contains(each.id()))) {
+            ended = ended.withdrawing(erasure.id());
+        }
         return ended.union(new Custody(new Stored(List.of(), List.of(), List.of(act), List.of())));
     }
 
     /** Takes from the proofs what concerns its own records. */
-    public Custody after(Proofs proofs) {
-        if (proofs.equals(Proofs.NONE)) {
+    public Custody after(Proofs found) {
+        if (found.equals(Proofs.NONE)) {
             return this;
         }
-        List<Heir> own = select(proofs.heirs(), heir -> heir.of().stream().anyMatch(id -> provable(id) != null));
-        Stored next = new Stored(
+        Proofs proofs = keepingFilesBeforeErasures(found);
+        List<Heir> own = new ArrayList<>();
+        Set<String> added = new HashSet<>();
+        for (Heir heir : proofs.heirs()) {
+            if (heir.of().stream().anyMatch(id -> provable(id) != null || added.contains(id))) {
+                own.add(heir);
+                added.add(heir.id());
+            }
+        }
+        Stored next = stored.with(
                 stored.obligations.stream()
                         .map(each -> after(each, proofs).readBy(proofs.readers().getOrDefault(each.id(), 0)))
                         .toList(),
@@ -228,9 +382,7 @@ public final class Custody {
                                 ? heir.with(proofs.homes().get(heir.id()))
                                 : heir)
                         .map(heir -> heir.readBy(proofs.readers().getOrDefault(heir.id(), 0)))
-                        .toList(),
-                stored.acts,
-                stored.shelvedReleases);
+                        .toList());
         return next.equals(stored) ? this : new Custody(next);
     }
 
@@ -278,9 +430,37 @@ public final class Custody {
     }
 
     private Custody with(List<Obligation> obligations) {
-        return obligations.equals(stored.obligations)
-                ? this
-                : new Custody(new Stored(obligations, stored.heirs, stored.acts, stored.shelvedReleases));
+        return obligations.equals(stored.obligations) ? this : new Custody(stored.with(obligations, stored.heirs));
+    }
+
+    private Custody withdrawing(String erasure) {
+        return ending(erasure, RemainderRule.afterWithdrawing(this, erasure));
+    }
+
+    private Custody ending(String erasure, List<Heir> heirs) {
+        return new Custody(stored.with(stored.obligations, heirs)
+                        .withErasures(select(stored.erasures, each -> !each.id().equals(erasure))))
+                .pruned();
+    }
+
+    private boolean hasClosed(String erasure) {
+        return erasure(erasure) == null
+                && stored.acts.stream().anyMatch(act -> act.id().equals(erasure));
+    }
+
+    private Custody withLive(List<Counted> all) {
+        List<Counted> live = all.isEmpty() ? all : RemainderRule.liveTallies(this, all);
+        return live.equals(stored.tallies) ? this : new Custody(stored.withTallies(live));
+    }
+
+    /** Files that hold only a remainder must not prove the rows before it, should its erasure be withdrawn. */
+    private Proofs keepingFilesBeforeErasures(Proofs found) {
+        Set<String> before = forebears(heir -> !Remainder.of(heir).erasures().isEmpty());
+        Map<String, Home> homes = new HashMap<>(found.homes());
+        homes.replaceAll((id, home) -> before.contains(id) && provable(id) != null
+                ? home.withNode(Objects.requireNonNull(provable(id)).home().node())
+                : home);
+        return found.and(Proofs.ofHomes(homes));
     }
 
     private Stream<Provable> provables() {

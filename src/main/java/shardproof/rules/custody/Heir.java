@@ -16,6 +16,7 @@ import shardproof.rules.Terms;
  *
  * @param id that of an obligation, if the heir has that one's rows. They then share their heirs.
  * @param of the ids of the obligations and heirs for which it stands in
+ * @param remainder null unless it lacks erased rows
  */
 public record Heir(
         String id,
@@ -26,7 +27,8 @@ public record Heir(
         int reader,
         Home home,
         Decision.@Nullable Basis basis,
-        Set<String> of)
+        Set<String> of,
+        @Nullable Remainder remainder)
         implements Provable {
 
     public Heir {
@@ -39,17 +41,45 @@ public record Heir(
         of = ImmutableSortedSet.copyOf(of);
     }
 
+    /** One that lacks no row. */
+    public Heir(
+            String id,
+            int shard,
+            Terms terms,
+            String hashKey,
+            Digest digest,
+            int reader,
+            Home home,
+            Decision.@Nullable Basis basis,
+            Set<String> of) {
+        this(id, shard, terms, hashKey, digest, reader, home, basis, of, null);
+    }
+
+    /** What erasures leave of a record's rows. */
+    public static Heir remainder(String id, Provable of, Digest rows, Home home, Remainder remainder) {
+        return new Heir(
+                id, of.shard(), of.terms(), of.hashKey(), rows, of.reader(), home, null, Set.of(of.id()), remainder);
+    }
+
+    Heir with(Remainder other) {
+        return new Heir(id, shard, terms, hashKey, digest, reader, home, basis, of, other);
+    }
+
+    Heir standingFor(Set<String> others) {
+        return new Heir(id, shard, terms, hashKey, digest, reader, home, basis, others, remainder);
+    }
+
     public Heir with(Home found) {
-        return new Heir(id, shard, terms, hashKey, digest, reader, found, basis, of);
+        return new Heir(id, shard, terms, hashKey, digest, reader, found, basis, of, remainder);
     }
 
     /** After a reader's own reading has given the digest. */
     Heir readBy(int other) {
-        return other <= reader ? this : new Heir(id, shard, terms, hashKey, digest, other, home, basis, of);
+        return other <= reader ? this : new Heir(id, shard, terms, hashKey, digest, other, home, basis, of, remainder);
     }
 
     public Heir alsoOf(Set<String> others) {
-        return new Heir(id, shard, terms, hashKey, digest, reader, home, basis, Sets.union(of, others));
+        return standingFor(Sets.union(of, others));
     }
 
     /** Leaves out the hash key. */

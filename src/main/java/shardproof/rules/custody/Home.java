@@ -48,4 +48,13 @@ public record Home(
     public boolean isArchiveOf(Home other) {
         return path.equals(other.path) && settings.equals(other.settings) && Objects.equals(place, other.place);
     }
+
+    /** Whether its top folder is the other's, or lies within it. */
+    public boolean liesIn(Home other) {
+        return folder().startsWith(other.folder())
+                && (place == null
+                        || other.place == null
+                        || !folder().equals(other.folder())
+                        || place.equals(other.place));
+    }
 }

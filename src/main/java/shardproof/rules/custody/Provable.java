@@ -1,9 +1,12 @@
 package shardproof.rules.custody;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import shardproof.reconcile.Digest;
 import shardproof.rules.Decision;
+import shardproof.rules.Placing;
 import shardproof.rules.Terms;
 
 /** Rows that a proof can look for. It succeeds if some rows give the digest under these terms and this hash key. */
@@ -30,6 +33,21 @@ public sealed interface Provable permits Obligation, Heir {
 
     /** What the verdict on these rows was bound to, if that is known. */
     Decision.@Nullable Basis basis();
+
+    /** Null unless it is an heir that lacks erased rows. */
+    default @Nullable Remainder remainder() {
+        return null;
+    }
+
+    /** Names its rows, which have one tally whichever record holds them. */
+    default String rowsId() {
+        Placing placing = terms().placing();
+        return Obligation.idOf(
+                shard(),
+                requireNonNullElse(digest(), Digest.EMPTY),
+                hashKey(),
+                placing == null ? "" : placing.column());
+    }
 
     /** Whether other terms pick the same rows for a shard, and give each the same hash. */
     default boolean isReadAs(Terms other, String otherHashKey) {

@@ -1,0 +1,50 @@
+package shardproof.ledger;
+
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import shardproof.rules.custody.Act;
+import shardproof.rules.custody.Erasure;
+import shardproof.rules.custody.Heir;
+
+/** The commands about erasures and tallies. They span jobs, since several can share an archive. */
+public sealed interface ErasureCommand extends CustodyCommand {
+    /** Records a folder of scratch that is about to get a selector. It is deleted unless an erasure opens with it. */
+    @JsonTypeName("StageSelector")
+    record StageSelector(String folder) implements ErasureCommand {}
+
+    /**
+     * Adds remainders. It records nothing if {@link Fence#obligations} is no longer {@code obligations}.
+     *
+     * @param act null if the remainders follow from erasures that are open already
+     * @param opened null if no row is left to erase
+     * @param jobs the names of those that keep the act and the erasure, besides any that gets a remainder
+     */
+    @JsonTypeName("Subtract")
+    record Subtract(
+            long obligations,
+            @Nullable Act act,
+            @Nullable Erasure opened,
+            List<String> jobs,
+            List<Heir> remainders,
+            Stamp stamp)
+            implements ErasureCommand {}
+
+    /** Closes those of these erasures that are open. */
+    @JsonTypeName("CloseErasures")
+    record CloseErasures(List<String> ids) implements ErasureCommand {}
+
+    /** Names tallies in the evidence, by {@link Provable#rowsId}. A job keeps those of its own records. */
+    @JsonTypeName("KeepTallies")
+    record KeepTallies(Map<String, String> tallies) implements ErasureCommand {}
+
+    /**
+     * Takes the acts of closed erasures out of a job's custody, since a volume in the evidence has them now.
+     *
+     * @param earlier the volumes that this one names
+     */
+    @JsonTypeName("ShelveActs")
+    record ShelveActs(String job, Set<String> ids, Set<String> earlier, String volume) implements ErasureCommand {}
+}

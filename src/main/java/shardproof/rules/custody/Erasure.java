@@ -1,0 +1,29 @@
+package shardproof.rules.custody;
+
+import com.google.common.collect.ImmutableSortedMap;
+import java.util.Map;
+import shardproof.task.StoredSelector;
+
+/**
+ * An erasure that is open: its rows are no longer owed, but some may still be in the archive.
+ *
+ * @param job the one whose operator announced it
+ * @param archive where it was announced
+ * @param redacts false if its rows will be deleted
+ * @param verifiedBefore by shard of the job that keeps this copy, the generation of a VERIFIED that did not need the erasure
+ */
+public record Erasure(
+        StoredSelector selector, String job, Home archive, boolean redacts, Map<Integer, Long> verifiedBefore) {
+    public Erasure {
+        verifiedBefore = ImmutableSortedMap.copyOf(verifiedBefore);
+    }
+
+    /** That of its act. */
+    public String id() {
+        return selector.erasure();
+    }
+
+    public Erasure with(Map<Integer, Long> verified) {
+        return new Erasure(selector, job, archive, redacts, verified);
+    }
+}

@@ -1,0 +1,112 @@
+package shardproof.rules.custody;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
+import com.google.common.graph.Traverser;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import shardproof.reconcile.Digest;
+
+/**
+ * What becomes of a job's heirs when an erasure ends. The ledger runs this in replay, so a change of any result needs a
+ * new format.
+ */
+final class RemainderRule {
+    private RemainderRule() {}
+
+    static List<Heir> afterClosing(List<Heir> heirs, String erasure) {
+        return heirs.stream()
+                .map(heir ->
+                        restsOn(heir, erasure) ? heir.with(Remainder.of(heir).without(erasure)) : heir)
+                .toList();
+    }
+
+    /**
+     * No heir that rests on a withdrawn erasure stands in any more. A remainder that other erasures have made too gets a
+     * successor with the withdrawn rows added back, since their rows may be gone by now.
+     */
+    static List<Heir> afterWithdrawing(Custody custody, String erasure) {
+        Map<String, Set<String>> replaced = new HashMap<>();
+        Map<String, Provable> kept = new LinkedHashMap<>();
+        custody.obligations().forEach(each -> kept.put(each.id(), each));
+        List<Heir> heirs = new ArrayList<>();
+        for (Heir heir : custody.heirs()) {
+            Heir next = heir.standingFor(Sets.difference(heir.of(), replaced.keySet()));
+            if (restsOn(heir, erasure)) {
+                Set<String> parents = heir.of().stream()
+                        .flatMap(id -> replaced.getOrDefault(id, Set.of(id)).stream())
+                        .collect(Collectors.toSet());
+                next = successor(heir, erasure, parents, kept);
+                replaced.put(heir.id(), next == null ? parents : Set.of(next.id()));
+            }
+            if (next != null) {
+                heirs.add(next);
+                kept.putIfAbsent(next.id(), next);
+            }
+        }
+        Custody all = Custody.of(custody.obligations(), heirs);
+        Set<Provable> reached = Set.copyOf(all.lineage(all.obligations()));
+        return all.heirs().stream().filter(reached::contains).toList();
+    }
+
+    private static @Nullable Heir successor(
+            Heir heir, String erasure, Set<String> parents, Map<String, Provable> kept) {
+        Digest taken = Remainder.of(heir).taken().get(erasure);
+        if (taken == null) {
+            return null;
+        }
+        Heir next = Heir.remainder(
+                        Obligation.idOf(heir.id(), erasure),
+                        heir,
+                        heir.digest().plus(taken),
+                        heir.home().withNode(null),
+                        Remainder.of(heir).without(erasure))
+                .standingFor(parents);
+        return parents.stream().map(kept::get).allMatch(parent -> parent == null || parent.hasRowsOf(next))
+                ? null
+                : next;
+    }
+
+    /** Drops each remainder that has rows which a closed erasure took. Its heirs pass to the records that it stood in for. */
+    static List<Heir> withoutSuperseded(Custody custody) {
+        Map<String, Set<String>> dropped = custody.heirs().stream()
+                .filter(heir -> heir.remainder() != null && isSuperseded(custody, heir))
+                .collect(Collectors.toMap(Heir::id, Heir::of));
+        Traverser<String> upwards = Traverser.forGraph(id -> dropped.getOrDefault(id, Set.of()));
+        return custody.heirs().stream()
+                .filter(heir -> !dropped.containsKey(heir.id()))
+                .map(heir -> heir.standingFor(
+                        Sets.difference(ImmutableSet.copyOf(upwards.breadthFirst(heir.of())), dropped.keySet())))
+                .toList();
+    }
+
+    /** A verdict rests on an open erasure only through its remainder, which must stay for as long. */
+    private static boolean isSuperseded(Custody custody, Heir remainder) {
+        Set<String> open = Remainder.of(remainder).erasures();
+        List<Heir> heirs = custody.heirsOf(remainder);
+        return heirs.stream()
+                        .anyMatch(heir -> heir.remainder() != null
+                                && open.containsAll(Remainder.of(heir).erasures()))
+                && heirs.stream().allMatch(heir -> Remainder.of(heir).erasures().containsAll(open));
+    }
+
+    /** The tallies that are still needed. One that counts erased rows would name their tenants for ever. */
+    static List<Custody.Counted> liveTallies(Custody custody, List<Custody.Counted> all) {
+        Set<String> superseded = custody.forebears(heir -> Remainder.FINAL.equals(heir.remainder()));
+        Set<String> live = custody.lineage(custody.open()).stream()
+                .filter(record -> !superseded.contains(record.id()))
+                .map(Provable::rowsId)
+                .collect(Collectors.toSet());
+        return all.stream().filter(each -> live.contains(each.rows())).toList();
+    }
+
+    static boolean restsOn(Provable record, String erasure) {
+        return Remainder.of(record).erasures().contains(erasure);
+    }
+}
