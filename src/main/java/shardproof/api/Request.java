@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.BadInputException;
 import shardproof.common.Refusal;
+import shardproof.input.database.ScriptOptions;
 import shardproof.job.Job;
 import shardproof.job.TopFolders;
 import shardproof.store.Place;
@@ -233,6 +234,8 @@ public sealed interface Request<R> {
      *     deletion
      * @param places as in {@link Verify}
      * @param waive why the caller gives up whatever the job does not compare, even if an obligation owes it
+     * @param sql with {@code release}, the script to write for each shard's table. The receipt names it for a {@link ManifestNode}.
+     * @param id random, and new for each command. A repeat under the same id goes on with the slices of a table that are read.
      */
     @Route("/v1/check")
     record Check(
@@ -241,26 +244,36 @@ public sealed interface Request<R> {
             boolean release,
             boolean certificateOnly,
             @JsonInclude(NON_EMPTY) Map<String, Place> places,
-            @Nullable String waive)
+            @Nullable String waive,
+            @Nullable ScriptOptions sql,
+            @Nullable String id)
             implements Request<Reply.Checked> {
         public Check {
             places = requireNonNullElse(places, Map.of());
         }
 
         public Check(@Nullable Job job, List<Claim> claims, boolean release, boolean certificateOnly) {
-            this(job, claims, release, certificateOnly, Map.of(), null);
+            this(job, claims, release, certificateOnly, Map.of(), null, null, null);
         }
 
         public Check withPlaces(Map<String, Place> own) {
-            return new Check(job, claims, release, certificateOnly, own, waive);
+            return new Check(job, claims, release, certificateOnly, own, waive, sql, id);
         }
 
         public Check withClaims(List<Claim> other) {
-            return new Check(job, other, release, certificateOnly, places, waive);
+            return new Check(job, other, release, certificateOnly, places, waive, sql, id);
         }
 
         public Check withWaiver(@Nullable String reason) {
-            return new Check(job, claims, release, certificateOnly, places, reason);
+            return new Check(job, claims, release, certificateOnly, places, reason, sql, id);
+        }
+
+        public Check withSql(@Nullable ScriptOptions script) {
+            return new Check(job, claims, release, certificateOnly, places, waive, script, id);
+        }
+
+        public Check withId(String other) {
+            return new Check(job, claims, release, certificateOnly, places, waive, sql, other);
         }
 
         public Check(@Nullable Job job, List<Claim> claims, boolean release) {

@@ -1,6 +1,7 @@
 package shardproof.certificate;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a release lets its operator delete. A certificate speaks for the export, and equal counts do not tie that to the
@@ -9,14 +10,16 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 public enum License {
     @JsonProperty("export-files")
     EXPORT_FILES,
-    /** Only in receipts of 0.4.0 to 0.6.0, which gave it for equal counts. */
+
+    /** The export's files, and the rows of a {@link ComparedTable}. Versions 0.4.0 to 0.6.0 gave it for equal counts. */
     @JsonProperty("database-rows")
     DATABASE_ROWS;
 
-    /** {@link #EXPORT_FILES} in words. */
-    public static String describeExportFiles(Certificate certificate) {
+    /** The license in words, for a release that has compared {@code table}, or no table. */
+    public static String describe(Certificate certificate, @Nullable ComparedTable table) {
         return "This licenses deleting the export's files"
                 + (certificate.condition() == null ? "" : " that hold no row outside the range")
-                + ", and no DELETE in the database, whose content was not compared.";
+                + ", and "
+                + (table == null ? "no DELETE in the database, whose content was not compared." : table.describe());
     }
 }

@@ -12,6 +12,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param releasedBy the credential that asked
  * @param releasedAt in ISO 8601
  * @param licenses absent in a receipt of 0.3.0 or earlier
+ * @param database present if and only if the content of a table was compared
  * @param givenUp absent if all of the source was compared, and in a receipt of 0.6.0 or earlier
  * @param terms the certificate's range, if it has one
  */
@@ -26,12 +27,18 @@ public record Receipt(
         String releasedBy,
         String releasedAt,
         @Nullable License licenses,
+        @Nullable ComparedTable database,
         @Nullable GivenUp givenUp,
         ObjectNode terms) {
     private static final Statement<Receipt> STATEMENT = new Statement<>("receipt", Receipt.class);
 
     /** The statement of the receipt for a certificate's statement. */
-    public static String statementFor(String certificateStatement, @Nullable Long liveRows, String by, String at)
+    public static String statementFor(
+            String certificateStatement,
+            @Nullable Long liveRows,
+            @Nullable ComparedTable database,
+            String by,
+            String at)
             throws BadEvidenceException {
         Certificate certificate = Certificate.parse(certificateStatement);
         var receipt = new Receipt(
@@ -44,7 +51,8 @@ public record Receipt(
                 liveRows,
                 by,
                 at,
-                License.EXPORT_FILES,
+                database == null ? License.EXPORT_FILES : License.DATABASE_ROWS,
+                database,
                 certificate.givenUp(),
                 certificate.terms().deepCopy().retain("range"));
         return STATEMENT.write(
@@ -53,12 +61,12 @@ public record Receipt(
                 receipt.manifestSha256,
                 receipt,
                 "A fresh listing of both stores matched the certificate's manifest. "
-                        + License.describeExportFiles(certificate) + certificate.describeGivenUp());
+                        + License.describe(certificate, database) + certificate.describeGivenUp());
     }
 
     /** Whether an earlier version signed this as a license to DELETE in the database, on nothing but equal counts. */
     public boolean licensedByCounts() {
-        return licenses == License.DATABASE_ROWS;
+        return licenses == License.DATABASE_ROWS && database == null;
     }
 
     public static boolean isReceipt(String statement) {

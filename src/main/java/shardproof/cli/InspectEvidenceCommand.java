@@ -142,6 +142,9 @@ final class InspectEvidenceCommand extends Subcommand {
             say(file + ": a genuine receipt");
             say("  shard %d of %s was released by %s at %s"
                     .formatted(receipt.shard(), receipt.job(), receipt.releasedBy(), receipt.releasedAt()));
+            if (receipt.database() != null) {
+                say("  It licensed deleting " + receipt.database().describe());
+            }
             if (receipt.licensedByCounts()) {
                 say("  It rests on equal counts, so it licenses no DELETE in the database, whatever its text says.");
             }

@@ -15,12 +15,14 @@ import shardproof.cli.output.GateReport;
 import shardproof.cli.output.JsonOutput;
 import shardproof.common.BadInputException;
 import shardproof.evidence.EvidenceFolder;
+import shardproof.input.database.ScriptOptions;
 import shardproof.job.Job;
 
 @Command(
         description = {
             "Check, then record for good that a shard's source may go.",
-            "Prints the covered source files that are still there unchanged, one a line. It can be repeated, and deletes nothing."
+            "Prints the covered source files that are still there unchanged, one a line. It can be repeated, and deletes nothing.",
+            "If the job names a database, its rows must be the certified ones too."
         })
 final class ReleaseCommand extends GateCommand {
     @Option(
@@ -34,6 +36,20 @@ final class ReleaseCommand extends GateCommand {
             description = "Save each released shard's certificate, receipt and list of source files.")
     private @Nullable Path folder;
 
+    @Option(
+            names = "--sql",
+            paramLabel = "delete|drop",
+            description =
+                    "Save shard-N.sql, a script for PostgreSQL that removes exactly the certified rows. Needs --out.")
+    private ScriptOptions.@Nullable Action sql;
+
+    @Option(
+            names = "--sql-allow",
+            paramLabel = "NAME",
+            description = "A publication, replication slot or event trigger that the script may set off, because it"
+                    + " cannot reach the archive. Can be repeated.")
+    private List<String> allowed = new ArrayList<>();
+
     @Override
     public Integer call() throws IOException {
         // First, so that no way of failing leaves an earlier list behind.
@@ -43,7 +59,13 @@ final class ReleaseCommand extends GateCommand {
         if (json && nulEnded) {
             throw new BadInputException("--json and --null are two forms of output; give one");
         }
-        Request.Check request = request(true);
+        if (sql == null ? !allowed.isEmpty() : folder == null) {
+            throw new BadInputException(
+                    sql == null
+                            ? "--sql-allow goes with --sql"
+                            : "--sql needs --out DIR, in which to save the scripts");
+        }
+        Request.Check request = request(true).withSql(sql == null ? null : new ScriptOptions(sql, allowed));
         EvidenceFolder evidence = folder == null ? null : EvidenceFolder.create(folder);
         try (Connection service = where.open()) {
             var released = new ReleasedShards(this, service, waive, evidence);

@@ -3,11 +3,13 @@ package shardproof.cli;
 import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.certificate.Certificate;
+import shardproof.certificate.ComparedTable;
 import shardproof.certificate.License;
 import shardproof.cli.client.Connection;
 import shardproof.cli.output.GateReport;
@@ -32,7 +34,8 @@ record ReleasedShards(
     int release(Request.Check request, Listener listener) throws IOException {
         var evidence = new ServiceEvidence(service);
         int exitCode = ExitCode.OK;
-        for (Reply.Outcome outcome : waive.check(command, service, request, folder)) {
+        for (Reply.Outcome outcome :
+                waive.check(command, service, request.withId(UUID.randomUUID().toString()), folder)) {
             int shard = outcome.shard();
             if (outcome.refusal() != null) {
                 command.remark("Shard " + shard + " is NOT released: " + Text.refusal(outcome));
@@ -41,15 +44,21 @@ record ReleasedShards(
             }
             List<String> files = evidence.deletableFiles(outcome);
             Certificate certificate = evidence.certificate(outcome.signed());
+            ComparedTable table = evidence.receipt(outcome.signed()).database();
             if (folder != null) {
                 folder.save(shard, outcome.signed());
                 folder.saveSourceFiles(shard, files);
+                if (table != null && table.script() != null) {
+                    folder.saveScript(shard, evidence.readChecked(table.script().sha256()));
+                }
             }
             command.remark("Shard " + shard + " is released. Source files that may go: " + Text.count(files.size())
                     + ". "
-                    + License.describeExportFiles(certificate) + certificate.describeGivenUp()
+                    + License.describe(certificate, table) + certificate.describeGivenUp()
                     + describePlace(certificate));
-            exitCode = Math.max(exitCode, listener.accept(GateReport.Shard.passed(certificate, files)));
+            exitCode = Math.max(
+                    exitCode,
+                    listener.accept(GateReport.Shard.passed(certificate, files).withDatabase(table)));
         }
         return exitCode;
     }

@@ -33,6 +33,7 @@ public enum Code {
     // Databases
     DATABASE_UNSUPPORTED("database-unsupported"),
     DATABASE_DIFFERS("database-differs"),
+    DATABASE_SIDE_EFFECT("database-side-effect"),
 
     // Reading and running
     FILE_UNREADABLE("file-unreadable"),

@@ -25,6 +25,7 @@ import shardproof.api.Api;
 import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.certificate.BadEvidenceException;
+import shardproof.certificate.ComparedTable;
 import shardproof.common.BadInputException;
 import shardproof.common.Json;
 import shardproof.common.LostOutputException;
@@ -222,6 +223,10 @@ public final class Bundle implements AutoCloseable {
                 Release release = releases.get(number - 1);
                 Release.Origin origin = Objects.requireNonNull(release.origin());
                 target.copyWhatIsLeft(release.basis());
+                // After a restore, these show what a half-run script has left.
+                for (ComparedTable table : release.tables()) {
+                    target.copyIfKept(table.slicesSha256());
+                }
                 target.saveDocuments(
                         shard.getKey(),
                         number == releases.size() ? null : number,

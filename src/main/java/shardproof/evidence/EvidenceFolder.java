@@ -12,6 +12,7 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.List;
@@ -34,6 +35,7 @@ public record EvidenceFolder(Path folder) implements Manifest.Nodes {
     private static final String CERTIFICATE_SUFFIX = ".certificate.json";
     private static final String RECEIPT_SUFFIX = ".receipt.json";
 
+    private static final String STALE_SUFFIX = ".stale";
     private static final int MAX_DOCUMENT_BYTES = 16 << 20;
 
     private static final int KEPT_NAME_DIGITS = 12;
@@ -215,13 +217,29 @@ public record EvidenceFolder(Path folder) implements Manifest.Nodes {
         write(sourceFiles(shard), text.toString().getBytes(UTF_8));
     }
 
-    /** To be called before these shards are checked again: a list may name files that have changed since it was saved. */
+    public void saveScript(int shard, byte[] sql) throws IOException {
+        write(script(shard, ""), sql);
+        Files.deleteIfExists(script(shard, STALE_SUFFIX));
+    }
+
+    /**
+     * To be called before these shards are checked again: a list may name files that have changed since it was saved. A
+     * script does not look at the archive, so it must not run after a failed check either. It is only renamed, since it may
+     * be the last copy.
+     */
     public void removeSourceFiles(List<Integer> shards) throws IOException {
         if (Files.isDirectory(folder)) {
             for (int shard : shards) {
                 Files.deleteIfExists(sourceFiles(shard));
+                if (Files.exists(script(shard, ""))) {
+                    Files.move(script(shard, ""), script(shard, STALE_SUFFIX), StandardCopyOption.REPLACE_EXISTING);
+                }
             }
         }
+    }
+
+    private Path script(int shard, String suffix) {
+        return folder.resolve(nameOf(shard) + ".sql" + suffix);
     }
 
     private Path sourceFiles(int shard) {

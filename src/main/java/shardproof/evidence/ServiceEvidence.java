@@ -12,6 +12,7 @@ import shardproof.api.Request;
 import shardproof.certificate.BadEvidenceException;
 import shardproof.certificate.Certificate;
 import shardproof.certificate.Envelope;
+import shardproof.certificate.Receipt;
 import shardproof.common.Sha256;
 import shardproof.manifest.FileEntry;
 import shardproof.manifest.Manifest;
@@ -40,15 +41,28 @@ public final class ServiceEvidence implements Manifest.Nodes {
         }
     }
 
+    public Receipt receipt(Reply.Signed documents) throws IOException {
+        try {
+            return Receipt.parse(Envelope.open(Objects.requireNonNull(documents.receipt()), publicKey()));
+        } catch (BadEvidenceException e) {
+            throw new IOException("the service gave a bad receipt: " + e.getMessage(), e);
+        }
+    }
+
+    /** Reads an object, and holds it to its name. */
+    public byte[] readChecked(String sha256) throws IOException {
+        byte[] content = read(sha256);
+        if (!Sha256.hex(content).equals(sha256)) {
+            throw new IOException("manifest node " + sha256 + ": its content has another SHA-256");
+        }
+        return content;
+    }
+
     /** The data files that a release lets go: not markers that were only passed over. */
     public List<String> deletableFiles(Reply.Outcome release) throws IOException {
         List<String> files = new ArrayList<>();
         for (String sha256 : Objects.requireNonNull(release.deletable(), "a release names its pages")) {
-            byte[] page = read(sha256);
-            if (!Sha256.hex(page).equals(sha256)) {
-                throw new IOException("manifest node " + sha256 + ": its content has another SHA-256");
-            }
-            FileEntry.parsePage(page).stream()
+            FileEntry.parsePage(readChecked(sha256)).stream()
                     .filter(entry -> entry.sha256() != null)
                     .forEach(entry -> files.add(entry.path()));
         }

@@ -247,6 +247,7 @@ public record Job(
      *
      * @param path a path pattern that ends in a slash, or null while the shard is not exported
      * @param rows the database's own count
+     * @param database the table that a release compares with the export
      */
     public record Source(
             @Nullable String path,
@@ -254,7 +255,10 @@ public record Job(
             @Nullable Long rows,
 
             @JsonInclude(value = CUSTOM, valueFilter = SideSettings.IsNone.class)
-            SideSettings settings) {
+            SideSettings settings,
+
+            @Nullable SourceDatabase database) {
+
         public Source {
             settings = requireNonNullElse(settings, SideSettings.NONE);
             JobRules.checkSnapshot(snapshot);
@@ -263,6 +267,15 @@ public record Job(
 
         public Source(@Nullable String path, @Nullable String snapshot, @Nullable Long rows) {
             this(path, snapshot, rows, SideSettings.NONE);
+        }
+
+        public Source(@Nullable String path, @Nullable String snapshot, @Nullable Long rows, SideSettings settings) {
+            this(path, snapshot, rows, settings, null);
+        }
+
+        /** All on which a verdict depends. */
+        public Source withoutDatabase() {
+            return new Source(path, snapshot, rows, settings);
         }
     }
 

@@ -28,8 +28,11 @@ public final class Locations {
     public static String folder(String typed, Path base) {
         Matcher scheme = SCHEME.matcher(typed);
         if (scheme.lookingAt()) {
+            // The rest may be a database's URL, with its password.
             JobRules.require(
-                    scheme.group(1).matches("(?i)s3[an]?"), "%s is neither a local folder nor an s3:// URL", typed);
+                    scheme.group(1).matches("(?i)s3[an]?"),
+                    "a path that starts with %s is neither a local folder nor an s3:// URL",
+                    scheme.group());
             return withSlash(PathPattern.S3 + typed.substring(scheme.end()));
         }
         JobRules.require(!typed.startsWith("~/"), "%s starts with ~, which only a shell expands", typed);

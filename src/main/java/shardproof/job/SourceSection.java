@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.row.Column;
 
@@ -32,24 +34,33 @@ final class SourceSection {
             Setting source, ShardSection shardSection, List<Column> columns, List<String> keyColumns) {
         int shardCount = shardSection.count();
         SourceSection section = new SourceSection(
-                source.withKeys(SideSection.keysWith("path", "snapshot", "rows", "shards")),
-                shardCount,
-                columns,
-                keyColumns);
+                source.withKeys(keysWith("path", "snapshot", "rows", "shards")), shardCount, columns, keyColumns);
         source.find("shards").ifPresent(shards -> shards.entries().forEach(section::addWave));
+        var databases = new DatabaseSection(shardSection.scheme().names());
         List<Job.Source> sources = new ArrayList<>();
         for (int shard = 0; shard < shardCount; shard++) {
-            sources.add(section.source(shard));
+            sources.add(section.source(shard, databases));
         }
         if (sources.stream().allMatch(each -> each.path() == null)) {
             throw source.fault("source lacks 'path'");
+        }
+        if (sources.stream().allMatch(each -> each.database() == null)
+                && IntStream.range(0, shardCount)
+                        .anyMatch(shard -> section.find(shard, "table").isPresent()
+                                && sources.get(shard).path() != null)) {
+            throw source.fault("source has a table, but lacks 'database'");
         }
         source.check(() -> JobRules.checkSources(sources, shardSection.scheme().names()));
         return sources;
     }
 
+    private static String[] keysWith(String... own) {
+        return SideSection.keysWith(
+                Stream.concat(Stream.of(own), DatabaseSection.KEYS.stream()).toArray(String[]::new));
+    }
+
     private void addWave(Setting wave) {
-        wave.withKeys(SideSection.keysWith("path", "snapshot", "rows"));
+        wave.withKeys(keysWith("path", "snapshot", "rows"));
         for (int shard : wave.locate(() -> ShardSet.parse(wave.name(), shardCount))) {
             Setting earlier = waves.put(shard, wave);
             if (earlier != null) {
@@ -58,7 +69,7 @@ final class SourceSection {
         }
     }
 
-    private Job.Source source(int shard) {
+    private Job.Source source(int shard, DatabaseSection databases) {
         Optional<Setting> path = find(shard, "path");
         if (path.isEmpty()) {
             return new Job.Source(null, null, null);
@@ -69,7 +80,8 @@ final class SourceSection {
                 find(shard, "rows").map(rows -> rows(rows, shard)).orElse(null),
                 settingsByWave.computeIfAbsent(
                         waves.getOrDefault(shard, defaults).name(),
-                        _ -> SideSection.read(key -> find(shard, key), columns, keyColumns, false)));
+                        _ -> SideSection.read(key -> find(shard, key), columns, keyColumns, false)),
+                databases.read(shard, key -> find(shard, key)));
     }
 
     private Optional<Setting> find(int shard, String key) {

@@ -19,7 +19,8 @@ public final class Bindings {
 
     /** What a shard's certificate is about. A job without optional settings has the hash that 0.1.0 gave it. */
     public static String ofShard(Job job, int shard) {
-        String plain = Json.sha256(job.name(), ofPlacing(job), job.sources().get(shard), job.archivePath());
+        String plain =
+                Json.sha256(job.name(), ofPlacing(job), job.sources().get(shard).withoutDatabase(), job.archivePath());
         List<?> settings = settings(job);
         return settings.equals(settings(List.of(), null, false, null, SideSettings.NONE))
                 ? plain

@@ -2,9 +2,12 @@ package shardproof.rules;
 
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.certificate.BadEvidenceException;
+import shardproof.certificate.ComparedTable;
 import shardproof.certificate.Receipt;
 import shardproof.common.Shared;
 import shardproof.reconcile.Digest;
@@ -72,6 +75,19 @@ public record Release(
             return Instant.parse(Receipt.parse(originalReceipt()).releasedAt());
         } catch (BadEvidenceException | DateTimeParseException e) {
             return Instant.EPOCH;
+        }
+    }
+
+    /** The database tables that its first receipt and its present one name, in that order. */
+    public List<ComparedTable> tables() {
+        try {
+            return Stream.of(Receipt.parse(originalReceipt()), Receipt.parse(receipt))
+                    .flatMap(each -> Stream.ofNullable(each.database()))
+                    .distinct()
+                    .toList();
+        } catch (BadEvidenceException e) {
+            // An earlier version imported such receipts, and it compared no table.
+            return List.of();
         }
     }
 

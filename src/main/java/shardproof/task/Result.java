@@ -17,6 +17,7 @@ public sealed interface Result
                 ProofSums,
                 ManifestResult,
                 CustodyResult,
+                DatabaseResult,
                 ProbeResult,
                 Result.Named,
                 Result.Done,

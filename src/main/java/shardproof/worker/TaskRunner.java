@@ -13,6 +13,7 @@ import shardproof.store.StoreDownException;
 import shardproof.task.Assignment;
 import shardproof.task.CompareTask;
 import shardproof.task.CustodyTask;
+import shardproof.task.DatabaseTask;
 import shardproof.task.ListingTask;
 import shardproof.task.ManifestTask;
 import shardproof.task.ProbeTask;
@@ -83,6 +84,7 @@ public final class TaskRunner {
             case CompareTask<?> task -> CompareRunner.run(task, context, stores, reader);
             case ManifestTask<?> task -> ManifestRunner.run(task, context, stores);
             case CustodyTask<?> task -> CustodyRunner.run(task, context, stores);
+            case DatabaseTask<?> task -> DatabaseRunner.run(task, context, stores);
             case ProbeTask<?> task -> ProbeRunner.run(task, context, stores);
             case ProofTask task -> new ProofRunner(context, stores, reader).run(task);
             case ScratchTask<?> task -> ScratchRunner.run(task, context, stores);

@@ -49,6 +49,7 @@ class EnvelopeTest {
                         "2027-01-04T00:00:00Z",
                         License.EXPORT_FILES,
                         null,
+                        null,
                         Json.MAPPER.createObjectNode()));
     }
 
@@ -147,7 +148,7 @@ class EnvelopeTest {
     }
 
     private static String receipt() throws BadEvidenceException {
-        return Receipt.statementFor(CERTIFICATE.statement(), 12L, "ops", "2027-01-04T00:00:00Z");
+        return Receipt.statementFor(CERTIFICATE.statement(), 12L, null, "ops", "2027-01-04T00:00:00Z");
     }
 
     private String open(String text) throws BadEvidenceException {

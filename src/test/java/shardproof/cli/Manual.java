@@ -11,8 +11,6 @@ import java.util.regex.Pattern;
 
 /** Runs the manual's own commands, so that they cannot go stale. */
 final class Manual {
-    private static final Pattern BASH_BLOCK =
-            Pattern.compile("^```bash\n(.*?)^```$", Pattern.DOTALL | Pattern.MULTILINE);
 
     private Manual() {}
 
@@ -23,7 +21,11 @@ final class Manual {
     }
 
     static List<String> blocks(String page) throws IOException {
-        return BASH_BLOCK
+        return blocks(page, "bash");
+    }
+
+    static List<String> blocks(String page, String language) throws IOException {
+        return Pattern.compile("^```" + language + "\n(.*?)^```$", Pattern.DOTALL | Pattern.MULTILINE)
                 .matcher(Files.readString(Path.of("docs", page)))
                 .results()
                 .map(block -> block.group(1))

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import shardproof.common.Parallel;
+import shardproof.common.Ports;
 import shardproof.store.PathRange;
 import shardproof.store.S3Server;
 import shardproof.store.Store;
@@ -55,13 +56,13 @@ class WalkThroughTest {
     void twoRoundsGoFromPostgresIntoALiveArchive() throws Exception {
         Result.of(Result.process(Path.of("."), "scripts/install-tools", "postgres", "writers"))
                 .expect(0);
-        Process postgres = new ProcessBuilder("scripts/postgres-server")
+        Process postgres = new ProcessBuilder("scripts/postgres-server", Integer.toString(Ports.take(1)))
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
                 .start();
         try {
             postgres.inputReader()
                     .lines()
-                    .limit(2)
+                    .limit(4)
                     .map(line -> line.split("[ =]", 3))
                     .forEach(words -> environment.put(words[1], words[2]));
             assertThat(environment).containsKey("PGHOST");
@@ -80,7 +81,7 @@ class WalkThroughTest {
                             "covered 2 of the job's 2 shards",
                             "revisions-2024: 2 VERIFIED; 2 released",
                             "genuine receipt");
-            assertThat(result.err()).contains("no DELETE in the database");
+            assertThat(result.err()).contains("deleted 366 rows", "deleted 364 rows");
 
             assertThat(Manual.bash(
                                     "psql -At shard0 -c 'SELECT DISTINCT extract(year FROM created_at) FROM revisions ORDER BY 1'",
@@ -88,7 +89,7 @@ class WalkThroughTest {
                                     environment)
                             .expect(0)
                             .out())
-                    .isEqualTo("2024\n2025\n2026\n");
+                    .isEqualTo("2026\n");
             assertThat(files("archive/year=2026/")).as("written throughout").hasSizeGreaterThan(10);
             // The fourth file straddles the turn of the year, and the later ones hold rows of 2025.
             assertThat(files("export/2024/shard=0/"))

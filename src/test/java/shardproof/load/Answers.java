@@ -34,6 +34,7 @@ import shardproof.task.CompareResult;
 import shardproof.task.CompareTask;
 import shardproof.task.CustodyResult;
 import shardproof.task.CustodyTask;
+import shardproof.task.DatabaseTask;
 import shardproof.task.ListingResult;
 import shardproof.task.ListingTask;
 import shardproof.task.ManifestResult;
@@ -90,6 +91,7 @@ record Answers(Estate estate, Set<Integer> damaged, Map<String, List<Page>> page
 
     Result of(Task<?> any) {
         return switch (any) {
+            case DatabaseTask<?> _ -> throw new IllegalArgumentException("the load has no database");
             case ListingTask.ListFiles task -> new ModelledLister(estate, task).run();
             case ListingTask.Split task -> ModelledLister.split(estate, task);
             case ScanTask.Scan task -> scanned(task.chunk());

@@ -8,6 +8,7 @@ import shardproof.reconcile.Digest;
 import shardproof.reconcile.Side;
 import shardproof.task.CompareTask;
 import shardproof.task.CustodyTask;
+import shardproof.task.DatabaseTask;
 import shardproof.task.ListingResult;
 import shardproof.task.ListingTask;
 import shardproof.task.ManifestTask;
@@ -79,6 +80,7 @@ record Costs(Answers answers, double compression) {
     Cost of(Task<?> any, Result result) {
         Estate estate = answers.estate();
         return switch (any) {
+            case DatabaseTask<?> _ -> throw new IllegalArgumentException("the load has no database");
             case ListingTask.ListFiles _ -> {
                 long files = listedFiles((ListingResult.Listed) result);
                 long lists = ((ListingResult.Listed) result)

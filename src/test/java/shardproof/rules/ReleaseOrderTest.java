@@ -136,6 +136,6 @@ class ReleaseOrderTest {
                         stated)
                 .statement();
         return new Release(
-                basis(rows), certificate, Receipt.statementFor(certificate, null, "ann", at), terms(JOB), null);
+                basis(rows), certificate, Receipt.statementFor(certificate, null, null, "ann", at), terms(JOB), null);
     }
 }

@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Reply;
 import shardproof.certificate.Certificate;
+import shardproof.certificate.ComparedTable;
 import shardproof.certificate.GivenUp;
 import shardproof.common.Code;
 
@@ -14,6 +15,7 @@ public record GateReport(List<Shard> shards) {
      *
      * @param reason for people; programs match the code
      * @param files after a release, the source files that may go
+     * @param database after a release, the table whose rows may go
      */
     public record Shard(
             int shard,
@@ -21,13 +23,18 @@ public record GateReport(List<Shard> shards) {
             @Nullable Code code,
             @Nullable String reason,
             @Nullable GivenUp givenUp,
-            @Nullable List<String> files) {
+            @Nullable List<String> files,
+            @Nullable ComparedTable database) {
         public static Shard refused(Reply.Outcome outcome) {
-            return new Shard(outcome.shard(), false, outcome.code(), outcome.refusal(), null, null);
+            return new Shard(outcome.shard(), false, outcome.code(), outcome.refusal(), null, null, null);
         }
 
         public static Shard passed(Certificate certificate, @Nullable List<String> files) {
-            return new Shard(certificate.shard(), true, null, null, certificate.givenUp(), files);
+            return new Shard(certificate.shard(), true, null, null, certificate.givenUp(), files, null);
+        }
+
+        public Shard withDatabase(@Nullable ComparedTable table) {
+            return new Shard(shard, passed, code, reason, givenUp, files, table);
         }
     }
 }

@@ -45,6 +45,7 @@ final class CustodyStep {
     private final HomeMoves moves;
     private final LastCopyStep lastCopies;
     private final StaleLists lists;
+    private final DatabaseStep databases;
 
     /** By id, the homes with which each obligation has been tested. */
     private final Map<String, Set<Home>> tested = new HashMap<>();
@@ -52,7 +53,8 @@ final class CustodyStep {
     private final Set<String> searched = new HashSet<>();
     private final Map<Integer, Set<String>> tablesByShard = new HashMap<>();
 
-    CustodyStep(Candidates candidates) {
+    CustodyStep(Candidates candidates, DatabaseStep databases) {
+        this.databases = databases;
         this.candidates = candidates;
         session = candidates.session;
         request = candidates.request;
@@ -117,7 +119,9 @@ final class CustodyStep {
         return now.custody().recorded(claim.shard(), kind(), certificate) != null
                 && (request.waive() == null || now.custody().isWaived(certificate))
                 && (!request.release()
-                        || (state.receipt() != null && !Statements.isOutdated(state.receipt(), claim.liveRows())));
+                        || (state.receipt() != null
+                                && !Statements.isOutdated(
+                                        state.receipt(), claim.liveRows(), databases.table(claim.shard()))));
     }
 
     private CompletableFuture<Void> attempt(Supplier<List<Request.Claim>> passing) {
@@ -168,7 +172,7 @@ final class CustodyStep {
         if (!request.release()) {
             return new CustodyCommand.Grant(owed, state.generation(), null, null);
         }
-        return Statements.release(session, owed, state, claim.liveRows(), stamp);
+        return Statements.release(owed, state, claim.liveRows(), databases.table(shard), stamp);
     }
 
     private @Nullable Act waiver(List<Integer> shards, Command.Stamp stamp) {

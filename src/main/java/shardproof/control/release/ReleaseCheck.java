@@ -53,6 +53,7 @@ public final class ReleaseCheck {
     private final ManifestStep manifests;
     private final StorageStep storage;
     private final DeletableStep deletable;
+    private final DatabaseStep databases;
     private final CustodyStep custody;
 
     /** A claim is judged up to three times, and checking thousands of signatures takes seconds. */
@@ -76,7 +77,8 @@ public final class ReleaseCheck {
         manifests = new ManifestStep(candidates);
         storage = new StorageStep(candidates);
         deletable = new DeletableStep(candidates);
-        custody = new CustodyStep(candidates);
+        databases = new DatabaseStep(candidates, patience);
+        custody = new CustodyStep(candidates, databases);
     }
 
     /** A check for a run, which no caller has to wait for. */
@@ -90,6 +92,9 @@ public final class ReleaseCheck {
         if (request.release() && request.certificateOnly()) {
             throw new BadInputException("a check cannot both release and only fetch certificates");
         }
+        if (request.sql() != null && !request.release()) {
+            throw new BadInputException("only a release writes a script");
+        }
         if (request.waive() != null) {
             Request.Ending.checkReason(request.waive());
         }
@@ -98,16 +103,17 @@ public final class ReleaseCheck {
     }
 
     private CompletableFuture<Reply.Checked> run() {
-        return session.checks
-                .after(detector.admitWorkers()
+        return compareDatabases()
+                .thenCompose(compared -> session.checks.after(detector.admitWorkers()
                         .thenCompose(admitted -> manifests.replaceLostPages())
-                        .thenCompose(found -> beforeListing()))
+                        .thenCompose(found -> beforeListing())))
                 .thenCompose(inspected -> {
                     patience.require();
                     return new ListingStep(candidates, detector).list();
                 })
                 .thenCompose(listing -> inspectFolder(listing).thenCompose(done -> findDeletable(listing)))
                 .thenCompose(done -> custody.record(this::grantable))
+                .thenCompose(done -> databases.forgetSlices())
                 .thenCompose(done -> outcomes())
                 .exceptionallyCompose(failure -> {
                     if (TaskFailedException.of(failure) instanceof Result.Lost && attempt < MAX_ATTEMPTS) {
@@ -125,6 +131,24 @@ public final class ReleaseCheck {
     private CompletableFuture<Reply.Checked> again() {
         patience.require();
         return new ReleaseCheck(session, detector, request, caller, patience, attempt + 1).run();
+    }
+
+    /** This can take hours, so it comes before all other facts. No server is read for a claim that has failed already. */
+    private CompletableFuture<?> compareDatabases() {
+        JobState state = candidates.before;
+        List<Request.Claim> claims = request.claims().stream()
+                .filter(claim -> candidates.shards().contains(claim.shard()) && databases.concerns(claim.shard()))
+                .toList();
+        if (claims.isEmpty()) {
+            return Futures.done();
+        }
+        return detector.admitWorkers()
+                .thenCompose(admitted -> session.offLoop(() -> claims.stream()
+                        .filter(claim -> presented(claim, state.shard(claim.shard())) == null)
+                        .map(Request.Claim::shard)
+                        .distinct()
+                        .toList()))
+                .thenCompose(databases::compare);
     }
 
     private CompletableFuture<?> beforeListing() {
@@ -169,11 +193,13 @@ public final class ReleaseCheck {
     private List<Request.Claim> grantable() {
         JobState now = session.state();
         requireAnswer(now);
-        return passing(now).stream().filter(this::hasFiles).toList();
+        return passing(now).stream().filter(this::isPrepared).toList();
     }
 
-    private boolean hasFiles(Request.Claim claim) {
-        return !request.release() || deletable.pages(claim.shard()) != null;
+    private boolean isPrepared(Request.Claim claim) {
+        return !request.release()
+                || (deletable.pages(claim.shard()) != null
+                        && (!databases.concerns(claim.shard()) || databases.table(claim.shard()) != null));
     }
 
     /** Nothing is recorded for a caller who gets no answer. */
@@ -220,7 +246,7 @@ public final class ReleaseCheck {
             return Reply.Outcome.refused(shard, refusal);
         }
         ShardState state = now.shard(shard);
-        return hasFiles(claim) && custody.isRecorded(claim, now)
+        return isPrepared(claim) && custody.isRecorded(claim, now)
                 ? Reply.Outcome.passed(
                         shard,
                         Manifest.PREFIX + candidates.basis(shard).manifest(),

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.api.Reply;
 import shardproof.certificate.ActRecord;
 import shardproof.certificate.BadEvidenceException;
+import shardproof.certificate.ComparedTable;
 import shardproof.certificate.Receipt;
 import shardproof.certificate.SigningKey;
 import shardproof.common.BadInputException;
@@ -45,32 +46,41 @@ public final class Statements {
 
     /** The release of a shard that is VERIFIED in {@code state}, with its receipt. */
     static CustodyCommand.Grant release(
-            Session session, Obligation owed, ShardState state, @Nullable Long liveRows, Command.Stamp stamp) {
+            Obligation owed,
+            ShardState state,
+            @Nullable Long liveRows,
+            @Nullable ComparedTable table,
+            Command.Stamp stamp) {
         try {
             String earlier = state.receipt();
             Long counted =
-                    liveRows == null && earlier != null ? Receipt.parse(earlier).liveRows() : liveRows;
-            String receipt =
-                    Receipt.statementFor(Objects.requireNonNull(state.statement()), counted, stamp.by(), stamp.at());
+                    liveRows == null && earlier != null ? receipt(earlier).liveRows() : liveRows;
+            String receipt = Receipt.statementFor(
+                    Objects.requireNonNull(state.statement()), counted, table, stamp.by(), stamp.at());
             return new CustodyCommand.Grant(
                     owed,
                     state.generation(),
                     receipt,
-                    earlier != null && isOutdated(earlier, liveRows) ? earlier : null);
+                    earlier != null && isOutdated(earlier, liveRows, table) ? earlier : null);
         } catch (BadEvidenceException e) {
-            throw new IllegalStateException(
-                    "a certificate of " + session.job.name() + " in the ledger cannot be read", e);
+            throw new IllegalStateException("a certificate in the ledger cannot be read", e);
         }
     }
 
     /**
-     * Whether a recorded receipt must give way to a new one, because it licenses a DELETE by counts, or lacks the
-     * database's count that a caller now gives.
+     * Whether a recorded receipt must give way to a new one, because it licenses a DELETE by counts, lacks the database's
+     * count that a caller now gives, or says something else of the table than this release has found.
      */
-    static boolean isOutdated(String receipt, @Nullable Long liveRows) {
+    static boolean isOutdated(String receipt, @Nullable Long liveRows, @Nullable ComparedTable table) {
+        Receipt recorded = receipt(receipt);
+        boolean sameTable =
+                recorded.database() == null ? table == null : table != null && table.licensesSame(recorded.database());
+        return recorded.licensedByCounts() || (liveRows != null && recorded.liveRows() == null) || !sameTable;
+    }
+
+    static Receipt receipt(String statement) {
         try {
-            Receipt recorded = Receipt.parse(receipt);
-            return recorded.licensedByCounts() || (liveRows != null && recorded.liveRows() == null);
+            return Receipt.parse(statement);
         } catch (BadEvidenceException e) {
             throw new IllegalStateException("a receipt in the ledger cannot be read", e);
         }

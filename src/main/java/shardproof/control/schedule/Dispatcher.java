@@ -23,6 +23,7 @@ final class Dispatcher {
     private final Set<KnownWorker> waiting = new LinkedHashSet<>();
     private final StragglerDetector stragglers = new StragglerDetector();
     private final WorkerFaults faults;
+    private final ServerLimits servers;
     private boolean dispatchDue;
 
     /** The worker that is left to run empty for a task that must run alone. Other jobs would otherwise keep all busy. */
@@ -32,6 +33,7 @@ final class Dispatcher {
         this.faults = faults;
         this.loop = loop;
         this.ticks = ticks;
+        servers = new ServerLimits(ticks);
     }
 
     void open(OpenTask task) {
@@ -39,6 +41,10 @@ final class Dispatcher {
     }
 
     void enqueue(OpenTask task) {
+        if (servers.holdBack(task)) {
+            admitToServers();
+            return;
+        }
         if (task.addressee != null) {
             unsent.add(task);
         } else if (task.runsAlone()) {
@@ -51,7 +57,7 @@ final class Dispatcher {
 
     /** Takes back a task that waits, unless it is to run alone, and returns whether it did. */
     boolean withdraw(OpenTask task) {
-        return queue.remove(task) || unsent.remove(task);
+        return queue.remove(task) || unsent.remove(task) || servers.adopt(task);
     }
 
     boolean hasOpen(String job) {
@@ -62,6 +68,13 @@ final class Dispatcher {
         queue.closed(task);
         toRunAlone.remove(task);
         unsent.remove(task);
+        servers.close(task);
+        admitToServers();
+    }
+
+    /** Queues the tasks that their database servers' limits no longer hold back. */
+    void admitToServers() {
+        servers.admit().forEach(this::enqueue);
     }
 
     /** Learns how long a finished task's kind takes. */
@@ -112,7 +125,12 @@ final class Dispatcher {
         List<KnownWorker> idle = new ArrayList<>(waiting);
         Predicate<OpenTask> slow = stragglers.slow(open, ticks.getAsLong());
         for (OpenTask task : open) {
-            if (task.holders.size() == 1 && task.addressee == null && !task.runsAlone() && slow.test(task)) {
+            // A copy would be one more connection than its server allows.
+            if (task.holders.size() == 1
+                    && task.addressee == null
+                    && !ServerLimits.applyTo(task)
+                    && !task.runsAlone()
+                    && slow.test(task)) {
                 idle.removeIf(worker -> !worker.hasRoom() || worker.leases.size() >= worker.poll.slots());
                 idle.stream()
                         .filter(worker -> !task.holders.contains(worker)

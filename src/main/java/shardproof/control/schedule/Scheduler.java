@@ -97,6 +97,7 @@ public final class Scheduler {
             }
             KnownWorker holder = unasked.remove(assignment.id());
             if (holder != null) {
+                dispatcher.withdraw(task);
                 holder.lease(task, ticks);
             } else {
                 dispatcher.enqueue(task);
@@ -296,6 +297,7 @@ public final class Scheduler {
         if (faults.expire(ticks)) {
             dispatcher.dispatchSoon();
         }
+        dispatcher.admitToServers();
         dispatcher.runStragglersTwice(tasks.values());
     }
 
@@ -425,7 +427,9 @@ public final class Scheduler {
 
     /** A store that one worker cannot reach, or may not list, is tried by another. Returns whether it is. */
     private boolean passOn(OpenTask task, KnownWorker worker, Refusal refusal) {
-        if (refusal.code() != Code.STORE_UNAVAILABLE || !task.addUnserved(worker.poll.worker(), refusal.reason())) {
+        boolean mayBeOwn = refusal.code() == Code.STORE_UNAVAILABLE
+                || (refusal.code() == Code.CREDENTIALS && ServerLimits.applyTo(task));
+        if (!mayBeOwn || !task.addUnserved(worker.poll.worker(), refusal.reason())) {
             return false;
         }
         Set<String> unserved = task.unserved.keySet();

@@ -93,7 +93,7 @@ final class ColumnBinding {
         if (direct != null) {
             return field(position, TEXTS.contains(stored.type().format()) ? withNull(nullText, direct) : direct);
         }
-        Dialect.ComputedField converted = table.engine().dialect().convert(stored, column);
+        Dialect.ComputedField converted = Dialect.of(table.engine()).convert(stored, column);
         if (converted == null) {
             throw new InputException(
                     Code.VALUE_INVALID,

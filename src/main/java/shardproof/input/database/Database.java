@@ -1,7 +1,6 @@
 package shardproof.input.database;
 
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -15,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
 import shardproof.input.InputException;
+import shardproof.job.DatabaseUrl;
 
 /**
  * Reads tables over one connection, which it opens when it is needed and drops after any failure. Each step is a
@@ -41,7 +41,7 @@ public final class Database implements AutoCloseable {
         this.url = url;
         this.environment = Map.copyOf(environment);
         this.limits = limits;
-        dialect = url.engine().dialect();
+        dialect = Dialect.of(url.engine());
     }
 
     /** Takes the name as SQL spells it, and refuses a table whose rows cannot all be read. */
@@ -70,8 +70,36 @@ public final class Database implements AutoCloseable {
         return locked(selection, COUNT_TIMEOUT, sql -> dialect.count(sql, selection));
     }
 
+    /** Whether the table has no row outside the selection. */
+    public boolean isWhole(RowSelection selection) throws InputException {
+        return selection.range() == null
+                || locked(
+                        selection,
+                        COUNT_TIMEOUT,
+                        sql -> sql.rows("SELECT 1 FROM %s WHERE (%s) IS NOT TRUE LIMIT 1"
+                                        .formatted(
+                                                dialect.from(selection.table()),
+                                                dialect.where(selection, KeySlice.ALL)))
+                                .isEmpty());
+    }
+
+    /** Refuses a table for which there is no such script, or on which that would take or set off more than it may. */
+    public void requireSafe(RowSelection selection, ScriptOptions script) throws InputException {
+        GuardScript.requireSupported(url.engine());
+        locked(selection, limits.statementTimeout(), sql -> {
+            SideEffects.requireNone(sql, selection.table(), script);
+            return script;
+        });
+        if (script.action() == ScriptOptions.Action.DROP && !isWhole(selection)) {
+            throw new InputException(
+                    Code.DATABASE_DIFFERS,
+                    selection.table().label()
+                            + " has rows outside the job's range. Name a partition that has none, or use --sql delete.");
+        }
+    }
+
     /** Cuts the whole range of keys into slices. The same selected rows give the same bounds. */
-    public List<KeySlice> slices(RowSelection selection) throws InputException {
+    public List<KeySlice> slices(RowSelection selection, int sliceRows) throws InputException {
         List<KeySlice> slices = new ArrayList<>();
         Set<List<String>> seen = new HashSet<>();
         do {
@@ -86,7 +114,7 @@ public final class Database implements AutoCloseable {
                     locked(
                             selection,
                             limits.statementTimeout(),
-                            sql -> dialect.nextBound(sql, selection, from, limits.sliceRows()))));
+                            sql -> dialect.nextBound(sql, selection, from, sliceRows))));
         } while (!slices.getLast().before().isEmpty());
         return slices;
     }
@@ -103,12 +131,6 @@ public final class Database implements AutoCloseable {
     /** After an exception, the rows already handed over count for nothing. */
     SliceSum read(RowSelection selection, KeySlice slice, List<Dialect.ComputedField> computed, Dialect.RecordSink sink)
             throws IOException, FileFault {
-        try {
-            Thread.sleep(limits.pacer().book(limits.sliceRows()));
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException("interrupted between two slices");
-        }
         var checksum = new SliceChecksum();
         locked(selection, limits.statementTimeout(), sql -> {
             dialect.fetch(sql, selection, slice, computed, row -> {
@@ -117,9 +139,7 @@ public final class Database implements AutoCloseable {
             });
             return slice;
         });
-        SliceSum sum = checksum.finish(slice);
-        limits.pacer().correct(sum.rows() - limits.sliceRows());
-        return sum;
+        return checksum.finish(slice);
     }
 
     @Override
@@ -199,7 +219,7 @@ public final class Database implements AutoCloseable {
                 : said.substring(0, Math.min(said.length(), MAX_MESSAGE_CHARACTERS));
         String advice = code == Code.CREDENTIALS
                 ? " (" + FileFault.quote(url.user()) + " needs SELECT on the whole table, and its password in the file"
-                        + " that " + PasswordFile.variable(url.engine()) + " names)"
+                        + " that " + url.engine().passwordVariable + " names)"
                 : "";
         return new InputException(code, url.place() + ": " + cause + advice);
     }

@@ -29,6 +29,7 @@ public final class DatabaseInput implements Input<DatabaseInput.PlannedSlice> {
     private final String table;
     private final Job job;
     private final int shard;
+    private final int sliceRows;
     private final List<KeySlice> keptSlices;
 
     public record PlannedSlice(RowSelection selection, KeySlice slice) {}
@@ -39,7 +40,14 @@ public final class DatabaseInput implements Input<DatabaseInput.PlannedSlice> {
      * @param keptSlices an earlier snapshot's slices, or none. If bounds were found anew, one late row would move all
      *     later ones, and every slice after it would be scanned again.
      */
-    public DatabaseInput(Supplier<Database> connections, String table, Job job, int shard, List<KeySlice> keptSlices) {
+    public DatabaseInput(
+            Supplier<Database> connections,
+            String table,
+            Job job,
+            int shard,
+            int sliceRows,
+            List<KeySlice> keptSlices) {
+        this.sliceRows = sliceRows;
         this.connections = connections;
         this.table = table;
         this.job = job;
@@ -56,7 +64,7 @@ public final class DatabaseInput implements Input<DatabaseInput.PlannedSlice> {
             if (rows == 0) {
                 throw new InputException(Code.SOURCE_ABSENT, label + " has no row to compare");
             }
-            List<KeySlice> slices = keptSlices.isEmpty() ? database.slices(selection) : keptSlices;
+            List<KeySlice> slices = keptSlices.isEmpty() ? database.slices(selection, sliceRows) : keptSlices;
             return new Snapshot<>(
                     null,
                     slices.stream()

@@ -4,6 +4,7 @@ import java.util.List;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
 import shardproof.input.InputException;
+import shardproof.job.Engine;
 
 /**
  * A table's definition, as far as its rows and their order depend on it.

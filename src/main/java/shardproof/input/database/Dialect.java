@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
 import shardproof.input.InputException;
+import shardproof.job.DatabaseUrl;
+import shardproof.job.Engine;
 import shardproof.job.Job;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
@@ -25,6 +27,13 @@ abstract sealed class Dialect permits PostgresDialect, MysqlDialect {
 
     interface RecordSink {
         void accept(RowRecord row) throws InputException, FileFault;
+    }
+
+    static Dialect of(Engine engine) {
+        return switch (engine) {
+            case POSTGRESQL -> new PostgresDialect();
+            case MYSQL -> new MysqlDialect();
+        };
     }
 
     abstract Connection connect(DatabaseUrl url, String password, Duration timeout) throws SQLException;

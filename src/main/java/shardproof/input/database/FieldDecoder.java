@@ -6,6 +6,7 @@ import static shardproof.row.Encoding.longAt;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;

@@ -7,6 +7,7 @@ import java.util.List;
 import shardproof.common.Code;
 import shardproof.common.Sha256;
 import shardproof.input.InputException;
+import shardproof.job.Engine;
 
 /**
  * Writes a script for psql that removes exactly the rows that were read, and rolls back on any other. The server checks
@@ -14,7 +15,7 @@ import shardproof.input.InputException;
  * content gives the same script.
  */
 public final class GuardScript {
-    private static final String HAZARDS = """
+    private static final String DELETE_HAZARDS = """
             UNION ALL SELECT 'the foreign key ' || conname FROM pg_constraint JOIN tree ON confrelid = id
             WHERE contype = 'f' AND confdeltype NOT IN ('a', 'r')
             UNION ALL SELECT 'the trigger ' || tgname FROM pg_trigger JOIN tree ON tgrelid = id
@@ -30,37 +31,35 @@ public final class GuardScript {
     private final DatabaseTable table;
     private final String tableName;
     private final Dialect dialect;
+    private final String hazards;
 
-    private GuardScript(TableContent content) throws InputException {
+    private GuardScript(TableContent content, ScriptOptions options) {
         this.content = content;
         table = content.selection().table();
-        if (table.engine() != Engine.POSTGRESQL) {
+        tableName = PostgresSql.name(table.schema(), table.name());
+        dialect = Dialect.of(table.engine());
+        hazards = PostgresSql.STRANGERS + "UNION ALL " + SideEffects.query(options);
+    }
+
+    public static String write(TableContent content, ScriptOptions options) throws InputException {
+        requireSupported(content.selection().table().engine());
+        var script = new GuardScript(content, options);
+        return switch (options.action()) {
+            case DELETE -> script.deleteSlices();
+            case DROP -> script.dropTable();
+        };
+    }
+
+    static void requireSupported(Engine engine) throws InputException {
+        if (engine != Engine.POSTGRESQL) {
             throw new InputException(
                     Code.DATABASE_UNSUPPORTED,
                     "there is no guarded script for MySQL, whose DELETE can remove rows that a check does not see. Move the"
-                            + " rows out with EXCHANGE PARTITION, and verify and drop that table.");
+                            + " rows out with EXCHANGE PARTITION, release that table without --sql, and drop it.");
         }
-        tableName = PostgresSql.name(table.schema(), table.name());
-        dialect = table.engine().dialect();
     }
 
     /** Each slice commits by itself, and one that is already empty is passed over, so the script can be run again. */
-    public static String delete(TableContent content) throws InputException {
-        return new GuardScript(content).deleteSlices();
-    }
-
-    /** Takes the {@link Database#count} of the whole table, and refuses a table that has other rows too. */
-    public static String drop(TableContent content, long rowsInTable) throws InputException {
-        var script = new GuardScript(content);
-        if (rowsInTable != content.rows()) {
-            throw new InputException(
-                    Code.DATABASE_DIFFERS,
-                    script.table.label() + " has " + rowsInTable + " rows, and the certificate covers " + content.rows()
-                            + ". Name a partition that holds only those, or delete them instead.");
-        }
-        return script.dropTable();
-    }
-
     private String deleteSlices() {
         var script = new StringBuilder(header("Deletes"));
         for (int index = 0; index < content.slices().size(); index++) {
@@ -69,7 +68,7 @@ public final class GuardScript {
                 continue;
             }
             // The lock keeps out new triggers, rules and foreign keys, but not new partitions and inheriting tables.
-            String passes = refuse(PostgresSql.STRANGERS + HAZARDS)
+            String passes = refuse(hazards + DELETE_HAZARDS)
                     + "EXIT WHEN pass = 2;\n"
                     + sum("DELETE FROM " + rowsOf(slice) + "\nRETURNING " + ROW_HASH)
                     + require("found_rows = 0 OR " + matches(slice), differs(index));
@@ -86,7 +85,7 @@ public final class GuardScript {
                 + (PostgresSql.tree(table.schema(), table.name()) + "SELECT FROM tree").indent(2)
                 + ") THEN\n  RAISE NOTICE 'shardproof: the table is absent';\n  RETURN;\nEND IF;\n"
                 + lock("ACCESS EXCLUSIVE")
-                + refuse(PostgresSql.STRANGERS));
+                + refuse(hazards));
         for (int index = 0; index < content.slices().size(); index++) {
             SliceSum slice = content.slices().get(index);
             if (slice.rows() > 0) {

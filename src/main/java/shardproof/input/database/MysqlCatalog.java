@@ -8,6 +8,7 @@ import java.util.regex.Pattern;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
 import shardproof.input.InputException;
+import shardproof.job.Engine;
 
 /** Describes a table of MySQL or MariaDB. */
 final class MysqlCatalog {

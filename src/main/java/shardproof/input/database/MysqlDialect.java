@@ -25,6 +25,7 @@ import org.mariadb.jdbc.Driver;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
 import shardproof.input.InputException;
+import shardproof.job.DatabaseUrl;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
 

@@ -11,15 +11,12 @@ import org.jspecify.annotations.Nullable;
 import shardproof.common.BadInputException;
 import shardproof.common.Code;
 import shardproof.input.InputException;
+import shardproof.job.DatabaseUrl;
+import shardproof.job.Engine;
 
 /** Lines of {@code host:port:database:user:password}, as libpq reads them. The first line that matches counts. */
 final class PasswordFile {
     private PasswordFile() {}
-
-    /** The environment variable that names the file. */
-    static String variable(Engine engine) {
-        return engine == Engine.MYSQL ? "SHARDPROOF_MYSQL_PASSFILE" : "PGPASSFILE";
-    }
 
     /** Returns null if there is no file or no line for this URL, since a server may ask for no password. */
     static @Nullable String find(DatabaseUrl url, Map<String, String> environment) throws InputException {
@@ -51,7 +48,7 @@ final class PasswordFile {
     }
 
     private static @Nullable Path locate(Engine engine, Map<String, String> environment) {
-        String named = environment.getOrDefault(variable(engine), "");
+        String named = environment.getOrDefault(engine.passwordVariable, "");
         if (!named.isEmpty()) {
             return Path.of(named);
         }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import shardproof.format.FileFault;
 import shardproof.input.InputException;
+import shardproof.job.Engine;
 
 /** Describes a table from the system catalogs, since {@code information_schema} hides the columns that a role cannot read. */
 final class PostgresCatalog {

@@ -24,6 +24,7 @@ import org.postgresql.ssl.DefaultJavaSSLFactory;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
 import shardproof.input.InputException;
+import shardproof.job.DatabaseUrl;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
 
@@ -44,8 +45,7 @@ final class PostgresDialect extends Dialect {
         // A named statement would outlive its transaction, which a pooler may not allow.
         PGProperty.PREPARE_THRESHOLD.set(properties, 0);
         PGProperty.GSS_ENC_MODE.set(properties, "disable");
-        PGProperty.SSL_MODE.set(
-                properties, url.sslMode().name().toLowerCase(Locale.ROOT).replace('_', '-'));
+        PGProperty.SSL_MODE.set(properties, url.sslMode().text());
         if (url.rootCertificate() != null) {
             PGProperty.SSL_ROOT_CERT.set(properties, url.rootCertificate());
         } else if (url.sslMode() != DatabaseUrl.SslMode.REQUIRE) {

@@ -32,10 +32,6 @@ public record RowSelection(DatabaseTable table, Job.@Nullable Range range) {
         return new RowSelection(table, new Job.Range(column.name(), range.from(), range.before()));
     }
 
-    public RowSelection wholeTable() {
-        return new RowSelection(table, null);
-    }
-
     /** The job's type whose order the server's agrees with, if any. */
     static @Nullable ColumnType orderedAs(DatabaseColumn column) {
         return switch (column.type().format()) {

@@ -7,7 +7,8 @@ import java.util.List;
  *
  * @param slices in the order of the key. Every key has exactly one.
  */
-public record TableContent(RowSelection selection, List<SliceSum> slices, ServerPosition server) {
+public record TableContent(RowSelection selection, List<SliceSum> slices) {
+
     public TableContent {
         slices = List.copyOf(slices);
     }

@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import shardproof.common.Code;
 import shardproof.common.Sha256;
+import shardproof.job.Engine;
 import shardproof.row.Encoding;
 
 class CopyStreamTest {

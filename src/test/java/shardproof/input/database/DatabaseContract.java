@@ -16,6 +16,7 @@ import shardproof.common.Code;
 import shardproof.format.FileFault;
 import shardproof.format.RowReader;
 import shardproof.input.database.DatabaseServer.Product;
+import shardproof.job.DatabaseUrl;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.reconcile.Digest;
@@ -33,7 +34,7 @@ abstract class DatabaseContract extends OnDatabase {
 
         TableContent content = compare("notes", job, certified);
         assertThat(content.slices()).map(SliceSum::rows).containsExactly(4L, 4L, 2L);
-        assertThat(content.server().identifier()).isNotEmpty();
+        assertThat(database.position().identifier()).isNotEmpty();
         assertThat(compare("notes", job, certified).slices()).isEqualTo(content.slices());
 
         for (String change : List.of(
@@ -126,8 +127,8 @@ abstract class DatabaseContract extends OnDatabase {
                 + ") numbers");
         Job job = job("body: string");
         database.close();
-        database = open(
-                url("reader", "127.0.0.1", "?sslmode=disable"), DatabaseServer.PASSWORD, LIMITS.withSliceRows(2500));
+        database = open(url("reader", "127.0.0.1", "?sslmode=disable"), DatabaseServer.PASSWORD, LIMITS);
+        sliceRows = 2500;
 
         assertThat(compare("notes", job, certify(job, "SELECT n AS id, " + body + " AS body FROM range(3000) r(n)"))
                         .slices())
@@ -233,7 +234,7 @@ abstract class DatabaseContract extends OnDatabase {
     @Test
     void aLockedTableIsAnOutageThatPasses() throws Exception {
         RowSelection selection = selectNotes();
-        var impatient = new ReadLimits(4, Pacer.unlimited(), Duration.ofSeconds(1), LIMITS.statementTimeout());
+        var impatient = new ReadLimits(Duration.ofSeconds(1), LIMITS.statementTimeout());
         try (Database reader =
                         open(url("reader", "127.0.0.1", "?sslmode=require"), DatabaseServer.PASSWORD, impatient);
                 Connection other = server.admin(name)) {

@@ -26,7 +26,7 @@ import shardproof.job.Job;
 class DatabaseInputTest extends OnDatabase {
     private final Product product;
     private Job job;
-    private int sliceRows = 8;
+    private int splitRows = 8;
 
     DatabaseInputTest(Product product) {
         this.product = product;
@@ -50,7 +50,7 @@ class DatabaseInputTest extends OnDatabase {
 
     @Test
     void underKeptBoundsALateRowChangesOneSplitAndNoNameShowsAKey() throws Exception {
-        sliceRows = 1;
+        splitRows = 1;
         admin.execute("INSERT INTO notes VALUES (1000000001, 'a'), (1000000003, 'b'), (1000000005, 'c')");
         Snapshot<PlannedSlice> first = inputOf(List.of()).snapshot();
         DatabaseInput input =
@@ -78,7 +78,7 @@ class DatabaseInputTest extends OnDatabase {
 
         @Override
         protected void append(SortedMap<Long, String> rows) throws Exception {
-            sliceRows = Math.max(sliceRows, rows.size() / 2);
+            splitRows = Math.max(splitRows, rows.size() / 2);
             admin.execute("INSERT INTO notes VALUES "
                     + Sql.list(List.copyOf(rows.keySet()), id -> "(" + id + ", '" + rows.get(id) + "')"));
         }
@@ -95,15 +95,12 @@ class DatabaseInputTest extends OnDatabase {
     }
 
     private DatabaseInput inputOf(List<KeySlice> kept) {
-        return new DatabaseInput(this::connect, "notes", job, 0, kept);
+        return new DatabaseInput(this::connect, "notes", job, 0, splitRows, kept);
     }
 
     private Database connect() {
         try {
-            return open(
-                    url("reader", "127.0.0.1", "?sslmode=disable"),
-                    DatabaseServer.PASSWORD,
-                    LIMITS.withSliceRows(sliceRows));
+            return open(url("reader", "127.0.0.1", "?sslmode=disable"), DatabaseServer.PASSWORD, LIMITS);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

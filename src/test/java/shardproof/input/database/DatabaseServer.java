@@ -26,21 +26,21 @@ import shardproof.common.Ports;
  * A real server on loopback, which all tests of a JVM share. Its defaults are the awkward ones that a reader must
  * override. The user {@code reader} logs in with a password, and the certificate is for 127.0.0.1 alone.
  */
-final class DatabaseServer implements AutoCloseable {
-    static final String PASSWORD = "s3cret:pa/ss";
+public final class DatabaseServer implements AutoCloseable {
+    public static final String PASSWORD = "s3cret:pa/ss";
 
     private static final Path TOOLS = Path.of(".tools").toAbsolutePath();
     private static final boolean ROOT = System.getProperty("user.name").equals("root");
     private static final Map<Product, DatabaseServer> SHARED = new EnumMap<>(Product.class);
 
-    enum Product {
+    public enum Product {
         POSTGRES,
         MYSQL,
         MARIADB
     }
 
     final Product product;
-    final int port = Ports.take(1);
+    public final int port = Ports.take(1);
     final Path folder = Files.createTempDirectory("database-server");
     private final Thread stopAtExit = new Thread(this::stop);
     private Process process;
@@ -57,7 +57,7 @@ final class DatabaseServer implements AutoCloseable {
                 + " -keyout key.pem -out certificate.pem"));
     }
 
-    static synchronized DatabaseServer shared(Product product) throws Exception {
+    public static synchronized DatabaseServer shared(Product product) throws Exception {
         if (!SHARED.containsKey(product)) {
             String tool = product.name().toLowerCase(Locale.ROOT);
             Result.of(Result.process(Path.of("."), "scripts/install-tools", tool))
@@ -82,11 +82,11 @@ final class DatabaseServer implements AutoCloseable {
         return replica;
     }
 
-    Path certificate() {
+    public Path certificate() {
         return folder.resolve("certificate.pem");
     }
 
-    Connection admin(String database) throws SQLException {
+    public Connection admin(String database) throws SQLException {
         return product == Product.POSTGRES
                 ? DriverManager.getConnection(
                         "jdbc:postgresql://127.0.0.1:" + port + "/" + database + "?sslmode=disable", "postgres", "")
@@ -129,7 +129,7 @@ final class DatabaseServer implements AutoCloseable {
                         "postgres",
                         "-D data -p " + port + " -c listen_addresses=127.0.0.1 -c unix_socket_directories= -c fsync=off"
                                 + " -c ssl=on -c ssl_cert_file=../certificate.pem -c ssl_key_file=../key.pem"
-                                + " -c timezone=Asia/Kathmandu -c extra_float_digits=-3 -c max_standby_streaming_delay=0"),
+                                + " -c timezone=Asia/Kathmandu -c extra_float_digits=-3 -c max_standby_streaming_delay=0 -c wal_level=logical"),
                 "postgres");
     }
 

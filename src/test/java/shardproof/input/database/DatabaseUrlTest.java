@@ -13,7 +13,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.common.BadInputException;
 import shardproof.common.Code;
-import shardproof.input.database.DatabaseUrl.SslMode;
+import shardproof.job.DatabaseUrl;
+import shardproof.job.DatabaseUrl.SslMode;
+import shardproof.job.Engine;
 
 /** No test here connects to anything. */
 class DatabaseUrlTest {

@@ -42,14 +42,14 @@ class GuardScriptTest extends OnDatabase {
                 CREATE FUNCTION nothing() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN OLD; END'
                 """);
         job = job("body: string", "range: {column: id, before: 10}");
-        delete = GuardScript.delete(content("notes"));
-        drop = GuardScript.drop(content("old"), 10);
+        delete = deleteScript(content("notes"));
+        drop = dropScript(content("old"));
     }
 
     @Test
     void deletesExactlyTheCertifiedRowsAndCanBeRunAgain() throws Exception {
         admin.execute("INSERT INTO notes VALUES (13, 'later')");
-        assertThat(GuardScript.delete(content("notes"))).isEqualTo(delete);
+        assertThat(deleteScript(content("notes"))).isEqualTo(delete);
 
         run(delete).expect(0);
         run(delete).expect(0);
@@ -69,10 +69,12 @@ class GuardScriptTest extends OnDatabase {
     @Test
     void aTableWithRowsOutsideTheRangeIsNeverDropped() throws Exception {
         TableContent content = content("notes");
-        long rows = database.count(content.selection().wholeTable());
-        assertRefused(Code.DATABASE_DIFFERS, () -> GuardScript.drop(content, rows));
+        assertRefused(
+                Code.DATABASE_DIFFERS,
+                () -> database.requireSafe(
+                        content.selection(), new ScriptOptions(ScriptOptions.Action.DROP, List.of())));
 
-        assertChangesNothing(GuardScript.drop(content, content.rows()));
+        assertChangesNothing(dropScript(content));
     }
 
     @ParameterizedTest
@@ -127,9 +129,57 @@ class GuardScriptTest extends OnDatabase {
         assertThat(assertChangesNothing(delete)).contains("side");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE PUBLICATION side FOR TABLE notes",
+                "CREATE PUBLICATION side FOR TABLE old",
+                "CREATE PUBLICATION side FOR TABLE notes WITH (publish_via_partition_root)",
+                "CREATE PUBLICATION side FOR TABLES IN SCHEMA public",
+                "CREATE PUBLICATION side FOR ALL TABLES WITH (publish_via_partition_root)",
+                "SELECT pg_create_logical_replication_slot('side', 'test_decoding', temporary => true)"
+            })
+    void changeCaptureStopsADeleteUnlessItIsAllowed(String feed) throws Exception {
+        TableContent partition = content("old");
+        admin.execute(feed);
+
+        assertRefused(
+                Code.DATABASE_SIDE_EFFECT,
+                () -> database.requireSafe(
+                        partition.selection(), new ScriptOptions(ScriptOptions.Action.DELETE, List.of())));
+        assertThat(assertChangesNothing(delete)).contains("side");
+        assertThat(assertChangesNothing(deleteScript(partition, "it's $guard$")))
+                .contains("side");
+        run(deleteScript(partition, "side")).expect(0);
+        assertThat(ids()).isEqualTo(UNCERTIFIED);
+    }
+
+    @Test
+    void aPublicationThatForwardsNoneOfTheseDeletionsStopsNothing() throws Exception {
+        admin.execute("""
+                CREATE PUBLICATION inserts FOR TABLE notes WITH (publish = 'insert, update');
+                CREATE PUBLICATION neighbour FOR TABLE recent
+                """);
+        run(deleteScript(content("old"))).expect(0);
+        assertThat(ids()).isEqualTo(UNCERTIFIED);
+    }
+
+    @Test
+    void anEventTriggerStopsADropUnlessItIsAllowedButAPublicationDoesNot() throws Exception {
+        admin.execute("""
+                CREATE PUBLICATION feed FOR ALL TABLES;
+                CREATE FUNCTION idle() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN END';
+                CREATE EVENT TRIGGER creations ON ddl_command_end WHEN TAG IN ('CREATE TABLE') EXECUTE FUNCTION idle();
+                CREATE EVENT TRIGGER side ON sql_drop WHEN TAG IN ('drop table') EXECUTE FUNCTION idle()
+                """);
+        assertThat(assertChangesNothing(drop)).contains("side");
+        run(dropScript(content("old"), "side")).expect(0);
+        assertThat(ids()).isEqualTo(UNCERTIFIED);
+    }
+
     @Test
     void aCascadeFromTheParentIsSeenFromItsPartition() throws Exception {
-        String script = GuardScript.delete(content("old"));
+        String script = deleteScript(content("old"));
         admin.execute("CREATE TABLE side (id int REFERENCES notes ON DELETE CASCADE); INSERT INTO side VALUES (1)");
 
         assertThat(assertChangesNothing(script)).contains("side");
@@ -154,7 +204,7 @@ class GuardScriptTest extends OnDatabase {
     @Test
     void anInheritingTableKeepsItsOwnColumns() throws Exception {
         admin.execute("ALTER TABLE notes DETACH PARTITION old");
-        String script = GuardScript.delete(content("old"));
+        String script = deleteScript(content("old"));
         admin.execute(
                 "CREATE TABLE heir (own text) INHERITS (old); INSERT INTO heir VALUES (1, 'é1', 'only here'); DELETE FROM ONLY old WHERE id = 1");
 
@@ -268,10 +318,10 @@ class GuardScriptTest extends OnDatabase {
                         + " INSERT INTO @.@ SELECT $text$@$text$ || n, n, n, n, n FROM generate_series(1, 6) n")
                 .replace("@", odd));
         TableContent content = assertSlicesCoverEachRowOnce(odd + "." + odd, 6);
-        String script = GuardScript.delete(content);
+        String script = deleteScript(content);
 
         assertThat(US_ASCII.newEncoder().canEncode(script)).isTrue();
-        run("BEGIN;\n" + GuardScript.drop(content, 6) + "ROLLBACK;").expect(0);
+        run("BEGIN;\n" + dropScript(content) + "ROLLBACK;").expect(0);
         assertThat(run(script).expect(0).err()).contains("deleted 4 rows", "deleted 2 rows");
     }
 

@@ -76,7 +76,7 @@ class MysqlTest extends DatabaseContract {
                 point | POINT(0, 0) | bytes | unhex('000000000101000000' || repeat('00', 16))
                 """ + own));
 
-        assertThat(assertRefused(Code.DATABASE_UNSUPPORTED, () -> GuardScript.delete(content)))
+        assertThat(assertRefused(Code.DATABASE_UNSUPPORTED, () -> deleteScript(content)))
                 .contains("EXCHANGE PARTITION");
     }
 

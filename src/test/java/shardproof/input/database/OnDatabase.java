@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import shardproof.common.Code;
+import shardproof.common.Refusal;
 import shardproof.format.FileContent;
 import shardproof.format.FileFault;
 import shardproof.format.ReadOptions;
@@ -31,6 +32,7 @@ import shardproof.format.RowReader;
 import shardproof.format.parquet.ParquetReader;
 import shardproof.input.InputException;
 import shardproof.input.database.DatabaseServer.Product;
+import shardproof.job.DatabaseUrl;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.job.JobFile;
@@ -39,14 +41,17 @@ import shardproof.oracle.DuckDb;
 import shardproof.reconcile.Digest;
 import shardproof.row.Encoder;
 import shardproof.row.Values;
+import shardproof.rules.DatabaseRule;
 import shardproof.scan.RowScanner;
-import shardproof.worker.DatabaseCheck;
+import shardproof.task.DatabaseResult;
+import shardproof.worker.SliceScan;
 
 /** Gives each test an empty database, in which {@code reader} may read every table, and slices of four rows. */
 @Tag("slow")
 @Tag("tools")
 abstract class OnDatabase {
-    static final ReadLimits LIMITS = ReadLimits.of(Pacer.unlimited()).withSliceRows(4);
+    static final ReadLimits LIMITS = ReadLimits.DEFAULT;
+    int sliceRows = 4;
 
     private static final AtomicInteger DATABASES = new AtomicInteger();
 
@@ -105,7 +110,7 @@ abstract class OnDatabase {
         Path file = Files.writeString(
                 Files.createTempFile(root, "passwords", ""), "*:*:*:*:" + password.replace(":", "\\:") + "\n");
         DatabaseUrl parsed = DatabaseUrl.parse(url);
-        return new Database(parsed, Map.of(PasswordFile.variable(parsed.engine()), file.toString()), limits);
+        return new Database(parsed, Map.of(parsed.engine().passwordVariable, file.toString()), limits);
     }
 
     /** A job of one shard, with the key {@code id} and these further columns. */
@@ -149,9 +154,37 @@ abstract class OnDatabase {
         return sum[0];
     }
 
+    /** The steps of a first release, on one connection. */
     TableContent compare(String table, Job job, Digest certified) throws IOException {
+        var rule = new DatabaseRule("", certified, null, List.of());
+        RowSelection selection = RowSelection.of(database.inspect(table), job, 0);
+        long counted = database.count(selection);
+        require(rule.countRefusal(selection.table(), counted));
+        List<SliceSum> sums = new ArrayList<>();
+        List<Digest> digests = new ArrayList<>();
         try (RowScanner scanner = scanner(job)) {
-            return DatabaseCheck.compare(database, table, job, 0, scanner, certified);
+            for (KeySlice slice : database.slices(selection, sliceRows)) {
+                DatabaseResult.SliceRead read = SliceScan.run(database, selection, slice, 0, scanner);
+                sums.add(new SliceSum(slice, read.rows(), read.sha256()));
+                digests.add(read.digest());
+            }
+        }
+        var content = new TableContent(selection, sums);
+        require(rule.refusal(counted, content, digests));
+        return content;
+    }
+
+    static String deleteScript(TableContent content, String... allow) throws InputException {
+        return GuardScript.write(content, new ScriptOptions(ScriptOptions.Action.DELETE, List.of(allow)));
+    }
+
+    static String dropScript(TableContent content, String... allow) throws InputException {
+        return GuardScript.write(content, new ScriptOptions(ScriptOptions.Action.DROP, List.of(allow)));
+    }
+
+    private static void require(Refusal refusal) throws InputException {
+        if (refusal != null) {
+            throw new InputException(refusal.code(), refusal.reason());
         }
     }
 
@@ -160,7 +193,7 @@ abstract class OnDatabase {
         RowSelection selection = RowSelection.of(database.inspect(table), job, 0);
         List<List<String>> rows = new ArrayList<>();
         try (RowReader reader = new ParquetReader(job.columns())) {
-            for (KeySlice slice : database.slices(selection)) {
+            for (KeySlice slice : database.slices(selection, sliceRows)) {
                 new SliceRows(database, selection, slice)
                         .read(reader, ReadOptions.of(job, 0), RowReader.RowGroups.ALL, null, batch -> {
                             for (int row = 0; row < batch.size(); row++) {
@@ -206,17 +239,17 @@ abstract class OnDatabase {
     TableContent assertSlicesCoverEachRowOnce(String table, int rows) throws IOException {
         var selection = new RowSelection(database.inspect(table), null);
         List<SliceSum> sums = new ArrayList<>();
-        for (KeySlice slice : database.slices(selection)) {
+        for (KeySlice slice : database.slices(selection, sliceRows)) {
             sums.add(database.checksum(selection, slice));
         }
-        int whole = LIMITS.sliceRows();
+        int whole = sliceRows;
         assertThat(sums)
                 .as("%s", selection.table().keyColumns())
                 .map(sum -> (int) sum.rows())
                 .isEqualTo(IntStream.range(0, Math.ceilDiv(rows, whole))
                         .mapToObj(slice -> Math.min(whole, rows - slice * whole))
                         .toList());
-        return new TableContent(selection, sums, database.position());
+        return new TableContent(selection, sums);
     }
 
     /** Returns the reason. */

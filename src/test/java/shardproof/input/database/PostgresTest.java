@@ -14,6 +14,7 @@ import shardproof.cli.Result;
 import shardproof.common.Code;
 import shardproof.common.Json;
 import shardproof.input.database.DatabaseServer.Product;
+import shardproof.job.Engine;
 import shardproof.job.Job;
 import shardproof.reconcile.Digest;
 import shardproof.row.Column;
@@ -115,7 +116,7 @@ class PostgresTest extends DatabaseContract {
                 place | ROW(NULL, NULL) | string | '(,)'
                 """));
 
-        assertThat(runScript(GuardScript.delete(content))).isZero();
+        assertThat(runScript(deleteScript(content))).isZero();
         assertThat(admin.values("SELECT id FROM every_type")).isEmpty();
     }
 
@@ -134,8 +135,8 @@ class PostgresTest extends DatabaseContract {
                 """);
         Job job = job("decimal: decimal, date: date, timestamp: timestamp, time: time, interval: interval");
         database.close();
-        database = open(
-                url("reader", "127.0.0.1", "?sslmode=disable"), DatabaseServer.PASSWORD, LIMITS.withSliceRows(5000));
+        database = open(url("reader", "127.0.0.1", "?sslmode=disable"), DatabaseServer.PASSWORD, LIMITS);
+        sliceRows = 5000;
 
         List<List<String>> printed =
                 admin.rows("SELECT " + Sql.list(job.columns(), column -> "s.\"" + column.name() + "\"::text")
@@ -181,9 +182,7 @@ class PostgresTest extends DatabaseContract {
                         "CREATE TABLE keyed AS SELECT k, n FROM source, generate_series(1, %d) n; ALTER TABLE keyed ADD PRIMARY KEY (%s)"
                                 .formatted(copies, primaryKey));
                 TableContent content = assertSlicesCoverEachRowOnce("keyed", 6 * copies);
-                assertThat(runScript(GuardScript.drop(content, 6L * copies)))
-                        .as("%s", key)
-                        .isZero();
+                assertThat(runScript(dropScript(content))).as("%s", key).isZero();
             }
             admin.execute("DROP TABLE source");
         }
@@ -198,11 +197,11 @@ class PostgresTest extends DatabaseContract {
                 ALTER TABLE events ADD PRIMARY KEY (tenant, id); CREATE INDEX ON events (sent); ANALYZE events
                 """);
         database.close();
-        database =
-                open(url("reader", "127.0.0.1", "?sslmode=disable"), DatabaseServer.PASSWORD, LIMITS.withSliceRows(20));
+        database = open(url("reader", "127.0.0.1", "?sslmode=disable"), DatabaseServer.PASSWORD, LIMITS);
+        sliceRows = 20;
         var selection = new RowSelection(database.inspect("events"), new Job.Range("sent", "50000", "52000"));
-        Dialect dialect = Engine.POSTGRESQL.dialect();
-        List<KeySlice> slices = database.slices(selection);
+        Dialect dialect = Dialect.of(Engine.POSTGRESQL);
+        List<KeySlice> slices = database.slices(selection, sliceRows);
 
         long visited = 0;
         admin.execute("BEGIN; " + String.join("; ", PostgresSql.SETTINGS));
@@ -338,9 +337,10 @@ class PostgresTest extends DatabaseContract {
 
             TableContent content = compare("notes", job, certified);
 
-            assertThat(content.server().identifier()).isEqualTo(primary.identifier());
-            assertThat(List.of(primary.readOnly(), content.server().readOnly())).containsExactly(false, true);
-            assertThat(runScript(GuardScript.delete(content))).isNotZero();
+            assertThat(database.position().identifier()).isEqualTo(primary.identifier());
+            assertThat(List.of(primary.readOnly(), database.position().readOnly()))
+                    .containsExactly(false, true);
+            assertThat(runScript(deleteScript(content))).isNotZero();
             assertThat(admin.values("SELECT id FROM notes")).hasSize(11);
         }
     }
@@ -362,7 +362,7 @@ class PostgresTest extends DatabaseContract {
                     LIMITS);
             if (encoding.equals("LATIN1")) {
                 Job job = job("é: string");
-                String script = GuardScript.delete(compare("notes", job, certify(job, "SELECT 1 AS id, 'é' AS \"é\"")));
+                String script = deleteScript(compare("notes", job, certify(job, "SELECT 1 AS id, 'é' AS \"é\"")));
                 assertThat(Result.of(server.psql(other, Files.writeString(root.resolve("latin.sql"), script)))
                                 .expect(0)
                                 .err())

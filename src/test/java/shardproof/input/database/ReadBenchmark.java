@@ -12,6 +12,7 @@ import java.util.concurrent.Callable;
 import org.postgresql.PGConnection;
 import shardproof.cli.Result;
 import shardproof.format.RowReader;
+import shardproof.job.DatabaseUrl;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.job.JobFile;
@@ -55,11 +56,11 @@ final class ReadBenchmark {
         Job job = JobFile.load(Files.writeString(server.folder.resolve("job.yaml"), JOB))
                 .job();
         var url = DatabaseUrl.parse("postgresql://postgres@127.0.0.1:" + server.port + "/postgres?sslmode=disable");
-        try (var database = new Database(url, Map.of(), ReadLimits.of(Pacer.unlimited()));
+        try (var database = new Database(url, Map.of(), ReadLimits.DEFAULT);
                 Connection bare = server.admin("postgres");
                 RowScanner scanner = OnDatabase.scanner(job)) {
             RowSelection selection = RowSelection.of(database.inspect("revisions"), job, 0);
-            var slices = database.slices(selection);
+            var slices = database.slices(selection, ReadLimits.MAX_SLICE_ROWS);
             var sums = new ArrayList<SliceSum>();
             for (int round = 0; round < 4; round++) {
                 time(
@@ -68,7 +69,7 @@ final class ReadBenchmark {
                                 .getCopyAPI()
                                 .copyOut("COPY revisions TO STDOUT (FORMAT binary)", OutputStream.nullOutputStream()));
                 time("count", () -> database.count(selection));
-                time("bounds", () -> database.slices(selection));
+                time("bounds", () -> database.slices(selection, ReadLimits.MAX_SLICE_ROWS));
                 time("slices", () -> {
                     sums.clear();
                     for (KeySlice slice : slices) {
@@ -79,7 +80,7 @@ final class ReadBenchmark {
                     return sums;
                 });
             }
-            String script = GuardScript.delete(new TableContent(selection, sums, database.position()));
+            String script = OnDatabase.deleteScript(new TableContent(selection, sums));
             time("plain DELETE", () -> {
                 admin.execute("BEGIN; DELETE FROM revisions; ROLLBACK");
                 return rows;

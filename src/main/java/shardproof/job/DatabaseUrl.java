@@ -1,19 +1,23 @@
-package shardproof.input.database;
+package shardproof.job;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
 import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.BadInputException;
 
 /**
- * Where a database is, and who reads it. It holds no password, since certificates copy the job.
+ * Where a database is, and who reads it. It holds no password, since the ledger and bundles copy the job.
  *
  * @param host a name, an IPv4 address, or an IPv6 address in brackets
  * @param rootCertificate a PEM file of the authorities to trust, in place of the JDK's
@@ -36,7 +40,11 @@ public record DatabaseUrl(
         VERIFY_FULL,
         VERIFY_CA,
         REQUIRE,
-        DISABLE
+        DISABLE;
+
+        public String text() {
+            return name().toLowerCase(Locale.ROOT).replace('_', '-');
+        }
     }
 
     /** Throws a {@link BadInputException} that quotes no part of the text, which may hold a password anywhere. */
@@ -47,8 +55,8 @@ public record DatabaseUrl(
         Map<String, String> options = options(url.group("query"));
         require(
                 !url.group("user").contains(":") && !options.containsKey("password"),
-                "holds a password, which certificates would copy. Put it in the file that "
-                        + PasswordFile.variable(engine) + " names");
+                "holds a password, which the ledger and bundles would copy. Put it in the file that "
+                        + engine.passwordVariable + " names");
         String mode = options.remove("sslmode");
         String rootCertificate = options.remove("sslrootcert");
         require(options.isEmpty(), "takes only the options sslmode and sslrootcert");
@@ -71,7 +79,34 @@ public record DatabaseUrl(
 
     /** The database, whoever reads it and however. */
     public String place() {
-        return (engine == Engine.MYSQL ? "mysql://" : "postgresql://") + host + ":" + port + "/" + database;
+        return scheme() + server() + "/" + database;
+    }
+
+    /** What the limits on connections and rows apply to. */
+    public String server() {
+        return host.toLowerCase(Locale.ROOT) + ":" + port;
+    }
+
+    /** The same, with a relative {@code sslrootcert} taken as a neighbour of this file. */
+    DatabaseUrl besideFile(Path file) {
+        String absolute = rootCertificate == null
+                ? null
+                : file.toAbsolutePath().resolveSibling(rootCertificate).toString();
+        return new DatabaseUrl(engine, user, host, port, database, sslMode, absolute);
+    }
+
+    /** Reverses {@link #parse}. */
+    String text() {
+        return scheme() + encode(user) + "@" + host + ":" + port + "/" + encode(database) + "?sslmode=" + sslMode.text()
+                + (rootCertificate == null ? "" : "&sslrootcert=" + encode(rootCertificate));
+    }
+
+    static String encode(String part) {
+        return URLEncoder.encode(part, UTF_8).replace("+", "%20");
+    }
+
+    private String scheme() {
+        return engine == Engine.MYSQL ? "mysql://" : "postgresql://";
     }
 
     private static Map<String, String> options(@Nullable String query) {
@@ -85,13 +120,10 @@ public record DatabaseUrl(
     }
 
     private static SslMode sslMode(String text) {
-        return switch (text) {
-            case "verify-full" -> SslMode.VERIFY_FULL;
-            case "verify-ca" -> SslMode.VERIFY_CA;
-            case "require" -> SslMode.REQUIRE;
-            case "disable" -> SslMode.DISABLE;
-            default -> throw bad("needs an sslmode of verify-full, verify-ca, require or disable");
-        };
+        return Stream.of(SslMode.values())
+                .filter(mode -> mode.text().equals(text))
+                .findFirst()
+                .orElseThrow(() -> bad("needs an sslmode of verify-full, verify-ca, require or disable"));
     }
 
     private static String decode(String part) {

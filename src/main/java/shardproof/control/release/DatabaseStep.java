@@ -1,0 +1,211 @@
+package shardproof.control.release;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNullElseGet;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import shardproof.api.Request;
+import shardproof.certificate.ComparedTable;
+import shardproof.common.Code;
+import shardproof.common.Json;
+import shardproof.common.Refusal;
+import shardproof.control.session.Futures;
+import shardproof.control.session.Session;
+import shardproof.control.session.TaskFailedException;
+import shardproof.input.database.DatabaseColumn;
+import shardproof.input.database.ReleasedSlices;
+import shardproof.input.database.ScriptOptions;
+import shardproof.input.database.ServerPosition;
+import shardproof.job.Job;
+import shardproof.job.SourceDatabase;
+import shardproof.ledger.KeptResult;
+import shardproof.ledger.TaskCommand;
+import shardproof.reconcile.Digest;
+import shardproof.rules.DatabaseRule;
+import shardproof.rules.Release;
+import shardproof.task.DatabaseResult;
+import shardproof.task.DatabaseTask;
+import shardproof.task.Result;
+import shardproof.workstore.EvidenceStore;
+
+/**
+ * Compares the content of each shard's table for a release, and words what the receipt says of it. Every release reads the
+ * table, a repeat too. No verdict rests on the database, so the caller's job file may name another than the kept job does.
+ */
+final class DatabaseStep {
+
+    /** A script guards its rows itself, so any command that asks for one may go on with slices that another has read. */
+    private static final String GUARDED = "guarded";
+
+    private static final int MAX_POSITION_CHARACTERS = 2_000;
+
+    private final Candidates candidates;
+    private final Session session;
+    private final Request.Check request;
+    private final Patience patience;
+    private final Map<Integer, ComparedTable> compared = new HashMap<>();
+    private final Set<Integer> read = new HashSet<>();
+
+    /** A receipt's table, with the slices that it names and the digest of its release. */
+    private record Licensed(Digest certified, ComparedTable table, ReleasedSlices slices) {}
+
+    DatabaseStep(Candidates candidates, Patience patience) {
+        this.candidates = candidates;
+        this.patience = patience;
+        session = candidates.session;
+        request = candidates.request;
+    }
+
+    /** Reads the tables of these shards, which nothing is known against so far. */
+    CompletableFuture<?> compare(List<Integer> shards) {
+        return Futures.each(shards, shard -> {
+            SourceDatabase database = databaseOf(shard);
+            if (database == null) {
+                candidates.object(shard, request.sql() == null ? null : unnamed(shard));
+                return Futures.done();
+            }
+            read.add(shard);
+            return candidates.objectIfFailed(
+                    List.of(shard),
+                    session.offLoop(() -> licensed(shard))
+                            .thenCompose(licensed -> compare(shard, database, licensed))
+                            .thenAccept(table -> compared.put(shard, table)));
+        });
+    }
+
+    /** Whether a release of this shard needs {@link #compare}. */
+    boolean concerns(int shard) {
+        return request.release() && (request.sql() != null || databaseOf(shard) != null);
+    }
+
+    /** Null unless the shard's table has passed. */
+    @Nullable
+    ComparedTable table(int shard) {
+        return compared.get(shard);
+    }
+
+    /** Drops the slices' results once the gate has its answer, so that the next release reads afresh. */
+    CompletableFuture<Void> forgetSlices() {
+        String job = session.job.name();
+        return read.isEmpty()
+                ? Futures.done()
+                : session.settle()
+                        .thenCompose(settled -> session.commit(
+                                List.copyOf(Maps.filterValues(session.ledger.results(job), this::isOwn)
+                                        .keySet()),
+                                part -> new TaskCommand.Forget(job, part, List.of())));
+    }
+
+    private boolean isOwn(KeptResult kept) {
+        return kept.result() instanceof DatabaseResult.SliceRead && read.contains(kept.owner());
+    }
+
+    private CompletableFuture<ComparedTable> compare(int shard, SourceDatabase database, List<Licensed> licensed) {
+        Digest certified = candidates.basis(shard).source().rows();
+        Licensed last = Streams.findLast(
+                        licensed.stream().filter(each -> each.certified().equals(certified)))
+                .orElse(null);
+        var rule = new DatabaseRule(
+                candidates.before.context().hashKey(),
+                certified,
+                last == null ? null : last.slices(),
+                licensed.stream()
+                        .filter(each -> !each.certified().equals(certified))
+                        .map(Licensed::slices)
+                        .toList());
+        String scope = request.sql() != null
+                ? GUARDED
+                : "command " + requireNonNullElseGet(request.id(), session.environment::randomId);
+        return new TableComparison(
+                        session, patience, new DatabaseTask.CountTable(database, shard, request.sql()), rule, scope)
+                .run()
+                .thenCompose(passed -> save(shard, database, passed.slices(), passed.count(), last))
+                .exceptionallyCompose(failure -> last != null && isDropped(failure, database, last.table())
+                        ? save(shard, database, last.slices(), null, last)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /** A repeat that asks for no script keeps the one that still fits. A dropped table has no {@code count}. */
+    private CompletableFuture<ComparedTable> save(
+            int shard,
+            SourceDatabase database,
+            ReleasedSlices slices,
+            DatabaseResult.@Nullable TableCount count,
+            @Nullable Licensed last) {
+        ScriptOptions options = request.sql();
+        ComparedTable.Script kept =
+                last != null && last.slices().equals(slices) ? last.table().script() : null;
+        List<String> uncompared = slices.content().selection().table().columns().stream()
+                .map(DatabaseColumn::name)
+                .filter(session.job.settingsOf(shard).uncompared()::contains)
+                .toList();
+        return session.run(new DatabaseTask.SaveSlices(slices, options))
+                .thenApply(saved -> new ComparedTable(
+                        database.address().place(),
+                        database.table(),
+                        slices.content().rows(),
+                        (count == null || kept != null) ? null : count.wholeTable(),
+                        uncompared,
+                        saved.slices(),
+                        options == null
+                                ? kept
+                                : new ComparedTable.Script(
+                                        options.action().toString(), options.allow(), requireNonNull(saved.script())),
+                        count == null ? requireNonNull(last).table().server() : describe(count.server())));
+    }
+
+    /** Oldest first. Slices that the work store has lost excuse no difference any more. */
+    private List<Licensed> licensed(int shard) throws IOException {
+        var evidence = new EvidenceStore(session.environment.store(), session.environment.workFolder());
+        List<Licensed> licensed = new ArrayList<>();
+        for (Release release : candidates.before.shard(shard).releases()) {
+            for (ComparedTable table : release.tables()) {
+                evidence.find(table.slicesSha256())
+                        .map(json -> Json.parse(json, ReleasedSlices.class))
+                        .ifPresent(slices ->
+                                licensed.add(new Licensed(release.source().rows(), table, slices)));
+            }
+        }
+        return licensed;
+    }
+
+    private @Nullable SourceDatabase databaseOf(int shard) {
+        List<Job.Source> sources =
+                requireNonNullElse(request.job(), session.job).sources();
+        return shard < sources.size() ? sources.get(shard).database() : null;
+    }
+
+    private static boolean isDropped(Throwable failure, SourceDatabase database, ComparedTable released) {
+        return TaskFailedException.of(failure) instanceof Result.Refused refused
+                && refused.refusals().getFirst().code() == Code.SOURCE_ABSENT
+                && released.place().equals(database.address().place())
+                && released.table().equals(database.table());
+    }
+
+    private static ComparedTable.Server describe(ServerPosition server) {
+        return new ComparedTable.Server(
+                server.version(),
+                server.identifier(),
+                server.readOnly(),
+                Ascii.truncate(server.logPosition(), MAX_POSITION_CHARACTERS, "..."));
+    }
+
+    private static Refusal unnamed(int shard) {
+        return new Refusal(
+                Code.DATABASE_UNSUPPORTED,
+                "a script needs the database of shard " + shard
+                        + ". Add source.database and source.table to the job file, and give it with --job.");
+    }
+}

@@ -1,0 +1,53 @@
+package shardproof.input.database;
+
+import java.sql.SQLException;
+import java.util.List;
+import shardproof.common.Code;
+import shardproof.format.FileFault;
+import shardproof.input.InputException;
+
+/**
+ * Finds what a deletion would set off beyond its table. Change capture that feeds the archive would delete the archived
+ * rows too, and no server knows where its changes go. So each is a hazard until the operator allows it by name.
+ */
+final class SideEffects {
+
+    /** A partition is published through its parents too. Plug-ins other than pgoutput need no publication. */
+    private static final String OF_DELETE = """
+            SELECT 'the publication ', pubname::text FROM pg_publication JOIN pg_publication_tables USING (pubname)
+              JOIN pg_namespace n ON nspname = schemaname JOIN pg_class c ON relnamespace = n.oid AND relname = tablename
+            WHERE pubdelete AND c.oid IN (SELECT id FROM tree UNION SELECT relid::oid FROM tree, pg_partition_ancestors(id))
+            UNION ALL SELECT 'the replication slot ', slot_name::text FROM pg_replication_slots
+            WHERE database = current_database() AND plugin <> 'pgoutput'
+            """;
+
+    private static final String OF_DROP = """
+            SELECT 'the event trigger ', evtname::text FROM pg_event_trigger
+            WHERE evtenabled <> 'D' AND evtevent IN ('ddl_command_start', 'ddl_command_end', 'sql_drop')
+              AND (evttags IS NULL OR 'DROP TABLE' = ANY (evttags))
+            """;
+
+    private SideEffects() {}
+
+    /** After {@link PostgresSql#tree}, selects a description of each that is not allowed. */
+    static String query(ScriptOptions options) {
+        return "SELECT kind || name FROM (\n"
+                + (options.action() == ScriptOptions.Action.DELETE ? OF_DELETE : OF_DROP).indent(2)
+                + ") AS effect (kind, name) WHERE name <> ALL (ARRAY["
+                + Sql.list(options.allow(), PostgresSql::literal) + "]::text[])\n";
+    }
+
+    static void requireNone(Sql sql, DatabaseTable table, ScriptOptions options) throws SQLException, InputException {
+        List<String> found = sql.values(PostgresSql.tree(table.schema(), table.name()) + query(options)).stream()
+                .distinct()
+                .sorted()
+                .toList();
+        if (!found.isEmpty()) {
+            throw new InputException(
+                    Code.DATABASE_SIDE_EFFECT,
+                    "a " + options.action().name() + " of " + table.label() + " would reach "
+                            + Sql.list(found, FileFault::quote) + ", which could delete the archived rows too."
+                            + " Give --sql-allow NAME for each that you know cannot.");
+        }
+    }
+}

@@ -1,0 +1,104 @@
+package shardproof.rules;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
+import shardproof.common.Json;
+import shardproof.common.Refusal;
+import shardproof.input.database.DatabaseTable;
+import shardproof.input.database.ReleasedSlices;
+import shardproof.input.database.TableContent;
+import shardproof.reconcile.Digest;
+
+/**
+ * Whether the rows that a read has found in a table may be deleted there. They must be the certified rows. After an earlier
+ * release of a table, they may also be what its deletion has left, and those together with a top-up's later rows.
+ *
+ * @param hashKey blinds the commitments
+ * @param certified the digest of the certificate's source rows, which for a top-up are the later rows
+ * @param repeated what the last release of these very rows has licensed, if it compared a table
+ * @param earlier what the shard's other open releases have licensed. A VERIFIED has proved those rows in the archive.
+ */
+public record DatabaseRule(
+        String hashKey, Digest certified, @Nullable ReleasedSlices repeated, List<ReleasedSlices> earlier) {
+
+    /** Null unless the count alone shows that the table differs, which spares the server a read. */
+    public @Nullable Refusal countRefusal(DatabaseTable table, long rows) {
+        long beyond = rows - certified.count();
+        boolean possible = beyond == 0
+                || (repeated != null && rows <= repeated.content().rows())
+                || (beyond > 0
+                        && earlier.stream()
+                                .anyMatch(each -> beyond <= each.content().rows()));
+        if (possible) {
+            return null;
+        }
+        String counts =
+                table.label() + " has " + rows + " rows to compare, but the certificate covers " + certified.count();
+        return rows == 0 ? new Refusal(Code.SOURCE_ABSENT, counts) : differs(counts);
+    }
+
+    /**
+     * Null if and only if every row that the slices' checksums cover may go.
+     *
+     * @param counted the table's rows, by a count that used no index
+     * @param digests of each slice
+     */
+    public @Nullable Refusal refusal(long counted, TableContent content, List<Digest> digests) {
+        String label = content.selection().table().label();
+        if (content.rows() != counted) {
+            return new Refusal(
+                    Code.ROW_COUNT,
+                    label + " has " + counted + " rows to compare, but its primary key leads to " + content.rows()
+                            + ". Stop the writes to these rows; if there are none, check the index for damage.");
+        }
+        Digest found = digests.stream().reduce(Digest.EMPTY, Digest::plus);
+        // Otherwise the scanner has left out a row that a script would delete.
+        boolean allHashed = found.count() == counted;
+        boolean known = found.equals(certified)
+                || isUnchanged(content)
+                || (repeated != null && repeated.tails().contains(commitment(found)))
+                || earlier.stream().anyMatch(each -> each.tails().contains(commitment(found.minus(certified))));
+        return allHashed && known ? null : differs(label + " holds other rows than the certificate covers");
+    }
+
+    /** Whether each slice is as the repeated release read it, or empty, so that its script still fits. */
+    public boolean isUnchanged(TableContent content) {
+        return repeated != null
+                && repeated.content().selection().equals(content.selection())
+                && Set.copyOf(repeated.content().slices())
+                        .containsAll(content.slices().stream()
+                                .filter(slice -> slice.rows() > 0)
+                                .toList());
+    }
+
+    /** What a release keeps of a content that has passed. */
+    public ReleasedSlices released(TableContent content, List<Digest> digests) {
+        List<String> tails = new ArrayList<>();
+        Digest tail = Digest.EMPTY;
+        for (Digest slice : digests.reversed()) {
+            tail = tail.plus(slice);
+            tails.add(commitment(tail));
+        }
+        return new ReleasedSlices(content, List.copyOf(tails.reversed()));
+    }
+
+    @Override
+    public String toString() {
+        return "the rule for a " + certified;
+    }
+
+    private String commitment(Digest rows) {
+        return Json.sha256("shardproof slices 1", hashKey, rows);
+    }
+
+    private Refusal differs(String finding) {
+        return new Refusal(
+                Code.DATABASE_DIFFERS,
+                finding + ". To find the keys, export the shard again with an exporter that keeps every value exactly,"
+                        + " and run verify."
+                        + (repeated == null ? "" : " If released rows have been deleted, export only the later ones."));
+    }
+}

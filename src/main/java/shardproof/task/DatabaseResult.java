@@ -1,0 +1,35 @@
+package shardproof.task;
+
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import shardproof.input.database.KeySlice;
+import shardproof.input.database.RowSelection;
+import shardproof.input.database.ServerPosition;
+import shardproof.reconcile.Digest;
+
+/** How a {@link DatabaseTask} ended. */
+public sealed interface DatabaseResult extends Result {
+
+    /** {@code wholeTable} says that no row lies outside the range. A script tests that itself, so then it is null. */
+    @JsonTypeName("table-count")
+    record TableCount(
+            RowSelection selection, long rows, @Nullable Boolean wholeTable, ServerPosition server)
+            implements DatabaseResult {}
+
+    @JsonTypeName("table-cut")
+    record TableCut(List<KeySlice> slices) implements DatabaseResult {}
+
+    /**
+     * One read of a slice.
+     *
+     * @param rows how many the checksum covers
+     * @param digest of those of them that the job compares
+     */
+    @JsonTypeName("slice-read")
+    record SliceRead(long rows, String sha256, Digest digest) implements DatabaseResult {}
+
+    /** Names in the evidence. */
+    @JsonTypeName("slices-saved")
+    record SlicesSaved(String slices, @Nullable String script) implements DatabaseResult {}
+}

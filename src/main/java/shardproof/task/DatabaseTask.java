@@ -1,0 +1,47 @@
+package shardproof.task;
+
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import org.jspecify.annotations.Nullable;
+import shardproof.input.database.KeySlice;
+import shardproof.input.database.ReleasedSlices;
+import shardproof.input.database.RowSelection;
+import shardproof.input.database.ScriptOptions;
+import shardproof.job.SourceDatabase;
+
+/** Reads a shard's table for a release. Bounds quote keys, so no result that the ledger keeps has any. */
+public sealed interface DatabaseTask<R extends Result> extends Task<R> {
+
+    /** A task that holds one connection while it runs. */
+    sealed interface OnServer<R extends Result> extends DatabaseTask<R> {
+        SourceDatabase database();
+    }
+
+    /**
+     * Describes the table, and counts the rows to compare.
+     *
+     * @param script if set, a table that this script could not be run on is refused
+     */
+    @JsonTypeName("count-table")
+    record CountTable(
+            SourceDatabase database, int shard, @Nullable ScriptOptions script)
+            implements OnServer<DatabaseResult.TableCount> {}
+
+    /** Finds the bounds of slices with so many rows. */
+    @JsonTypeName("cut-table")
+    record CutTable(SourceDatabase database, RowSelection selection, int sliceRows)
+            implements OnServer<DatabaseResult.TableCut> {}
+
+    /**
+     * Hashes a slice's rows, and checksums the same bytes.
+     *
+     * @param expectedRows what the scheduler books against the server's rate
+     */
+    @JsonTypeName("read-slice")
+    record ReadSlice(SourceDatabase database, int shard, RowSelection selection, KeySlice slice, long expectedRows)
+            implements OnServer<DatabaseResult.SliceRead>, Task.Kept<DatabaseResult.SliceRead> {}
+
+    /** Puts the slices into the evidence, and their script if one is asked for. */
+    @JsonTypeName("save-slices")
+    record SaveSlices(ReleasedSlices slices, @Nullable ScriptOptions script)
+            implements DatabaseTask<DatabaseResult.SlicesSaved> {}
+}

@@ -1,0 +1,138 @@
+package shardproof.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static shardproof.control.session.Environment.TICKS_PER_SECOND;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+import shardproof.api.Request;
+import shardproof.control.schedule.Scheduler;
+import shardproof.input.database.DatabaseTable;
+import shardproof.input.database.KeySlice;
+import shardproof.input.database.RowSelection;
+import shardproof.job.Engine;
+import shardproof.job.SourceDatabase;
+import shardproof.reconcile.Digest;
+import shardproof.task.Assignment;
+import shardproof.task.DatabaseResult;
+import shardproof.task.DatabaseTask;
+import shardproof.task.JobContext;
+import shardproof.task.Report;
+
+/** A database server's limits, as workers see them through the scheduler. */
+class ServerLimitsTest {
+
+    private static final RowSelection NOTES =
+            new RowSelection(new DatabaseTable(Engine.POSTGRESQL, "public", "notes", List.of(), List.of()), null);
+
+    private final Queue<Runnable> loop = new ArrayDeque<>();
+    private final Scheduler scheduler = new Scheduler(loop::add);
+    private final SetMultimap<String, String> running = HashMultimap.create();
+    private final Set<String> workers = new TreeSet<>(List.of("ann", "bob"));
+    private long sequence;
+
+    @Test
+    void allJobsAndWorkersShareAServersConnectionsAndNoStragglerIsCopied() {
+        submit("a", "one/first", 2, null);
+        submit("b", "ONE/second", 2, null);
+        submit("c", "one/third", 8, null);
+        submit("elsewhere", "two/first", 1, null);
+        pass(70);
+        assertThat(running.values()).containsExactlyInAnyOrder("a", "b", "elsewhere");
+
+        finish("a", 100);
+        assertThat(running.values()).containsExactlyInAnyOrder("b", "c", "elsewhere");
+    }
+
+    @Test
+    void aLostWorkersSliceKeepsItsTurnAndACancelledOneGivesItUp() {
+        submit("a", "one/app", 1, null);
+        submit("b", "one/app", 1, null);
+        pass(1);
+        workers.removeAll(running.keySet());
+        running.clear();
+        pass(7);
+        assertThat(running.values()).containsExactly("a");
+
+        scheduler.cancel("a");
+        running.clear();
+        pass(1);
+        assertThat(running.values()).containsExactly("b");
+    }
+
+    @Test
+    void slicesStartAtTheRateOfTheRowsThatTheyHadAndIdleTimeEarnsNoBurst() {
+        submit("long ago", "one/app", 8, 10L);
+        pass(1);
+        finish("long ago", 100);
+        pass(60);
+        List.of("a", "b", "c").forEach(id -> submit(id, "one/app", 8, 10L));
+        pass(9);
+        assertThat(running.values()).containsExactly("a");
+        pass(2);
+        assertThat(running.values()).containsExactlyInAnyOrder("a", "b");
+
+        finish("b", 30);
+        assertThat(running.values()).containsExactly("a");
+        pass(2);
+        assertThat(running.values()).containsExactlyInAnyOrder("a", "c");
+    }
+
+    @Test
+    void aSliceThatRunsForAnEarlierLeaderTakesAConnection() {
+        running.put("ann", "b");
+        pass(1);
+        submit("b", "one/app", 1, null);
+        submit("c", "one/app", 1, null);
+        pass(1);
+        assertThat(running.values()).containsExactly("b");
+    }
+
+    /** Each slice belongs to a job of its own. */
+    private void submit(String id, String place, int connections, Long rowsPerSecond) {
+        var database = new SourceDatabase("postgresql://reader@" + place, "notes", connections, rowsPerSecond);
+        var _ = scheduler.submit(new Assignment(
+                id, id, "revision", new DatabaseTask.ReadSlice(database, 0, NOTES, KeySlice.ALL, 100), false));
+    }
+
+    private void finish(String id, long rows) {
+        for (String worker : workers) {
+            if (running.remove(worker, id)) {
+                scheduler.finish(
+                        worker,
+                        new Report(id, id, "revision", new DatabaseResult.SliceRead(rows, "", Digest.EMPTY), 0, 0, 0));
+            }
+        }
+        pass(1);
+    }
+
+    private void pass(int seconds) {
+        for (int tick = 0; tick < seconds * TICKS_PER_SECOND; tick++) {
+            for (String worker : workers) {
+                var _ = scheduler
+                        .poll(new Request.Poll(
+                                worker,
+                                worker,
+                                JobContext.SOFTWARE,
+                                ++sequence,
+                                4,
+                                4,
+                                List.copyOf(running.get(worker)),
+                                Map.of(),
+                                null))
+                        .thenAccept(reply -> reply.tasks().forEach(task -> running.put(worker, task.id())));
+            }
+            scheduler.tick();
+            while (!loop.isEmpty()) {
+                loop.remove().run();
+            }
+        }
+    }
+}
