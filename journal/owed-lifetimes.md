@@ -24,7 +24,14 @@ on Amazon without a matching rule, and otherwise one HEAD for each file with owe
 
 ## Whose day counts
 
-An audit holds the archive to the job's present `keptUntil`, so an operator can accept a new lifecycle rule by editing it. We first used only the day in the obligation's terms. Then a longer period in the
-job protected nothing, and a shorter one stopped the job's own later waves. Now a job speaks for its own rows in its own archive, and every other job must respect the later of the two days.
+An audit holds the archive to the job's present `keptUntil`, so an operator can accept a new lifecycle rule by editing it. We first made other jobs respect the later of the recorded day and the
+present one. A tester then adopted a retention policy as the audit advises, and every later monthly job was refused for good, since no act shortens a lifetime. So the present day counts, for as long as the
+job names that archive. Editing it is the operator's word on that job's own rows, which its certificates and signed audits state.
+
+## What else the tester found
+
+- A proof by unchanged files ignored their paths. So a file that had moved into another value's folder still proved its rows, one object stood in for a deleted one with the same ETag, and the store was asked about
+  the old path. The path now counts, and a renamed file is read.
+- A home on a `tmpfs` counted as lasting.
 
 `certificate` still does not ask when its own archive expires. It permits no deletion by the manual, and `check` and `release` do ask.

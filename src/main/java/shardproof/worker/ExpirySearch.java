@@ -85,6 +85,11 @@ final class ExpirySearch {
         if (!ask(() -> ProofRunner.isAt(store, archive, asked.places()))) {
             throw refuse(Code.PLACE_DIFFERS, archive + ": a worker finds it in another store");
         }
+        Optional<String> memory = task.archive() == null ? Optional.empty() : ask(() -> store.memoryMount(archive));
+        if (memory.isPresent()) {
+            throw refuse(
+                    Code.ARCHIVE_NOT_DURABLE, archive + " lies on " + memory.get() + ", which is lost at a restart");
+        }
         Retention retention = ask(() -> store.retention(archive));
         EvidenceStore evidence = context.evidence;
         Node node = Node.parse(evidence.get(task.node()));

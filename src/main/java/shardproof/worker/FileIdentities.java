@@ -2,7 +2,6 @@ package shardproof.worker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,7 +12,6 @@ import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import shardproof.job.Layout;
 import shardproof.manifest.FileEntry;
 import shardproof.store.StoredFile;
 import shardproof.store.Stores;
@@ -38,16 +36,15 @@ final class FileIdentities {
                 });
     }
 
-    /** What a listing shows of a file that outlasts a change of mode, and any rename that does not hide it. */
+    /**
+     * What a listing shows of a file that outlasts a change of mode. The path counts, because folders hold columns, lifecycle
+     * rules go by prefixes, and two objects can have one ETag.
+     */
     static long listed(StoredFile file) {
         String identity = LocalVersion.of(file)
                 .map(version -> version.inode() + " " + version.modifiedNanos())
                 .orElseGet(() -> ObjectTime.without(file.physical()));
-        long hidden = Splitter.on('/')
-                .splitToStream(file.path())
-                .filter(Layout::isHidden)
-                .count();
-        return hash(file.size() + " " + identity + " " + hidden + " " + file.detailsSha256());
+        return hash(file.size() + " " + identity + " " + file.detailsSha256() + " " + file.path());
     }
 
     static long path(FileEntry entry) {

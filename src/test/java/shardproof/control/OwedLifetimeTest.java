@@ -62,14 +62,39 @@ class OwedLifetimeTest extends OnSite {
     }
 
     @ParameterizedTest
-    @CsvSource({"2090-01-01,2095-01-01", "2095-01-01,2090-01-01"})
-    void anEditOfTheFirstJobCanOnlyLengthenWhatAnotherMustRespect(String then, String now) throws IOException {
+    @CsvSource({"2090-01-01,2095-01-01,true", "2095-01-01,2090-01-01,false", ",2090-01-01,false"})
+    void theDayThatTheFirstJobGivesNowCounts(@Nullable String then, String now, boolean refused) throws IOException {
         releaseFirstJob(then);
         site.verifyAs(firstJob(now));
         site.store.expiries.put(site.path(archive(4)).toString(), EXPIRY);
         verifyLossyCopy();
 
+        assertThat(site.release(0, null).code()).isEqualTo(refused ? Code.RELEASED_ROWS_AT_RISK : null);
+    }
+
+    @Test
+    void aHomeInMemoryKeepsNothing() throws IOException {
+        releaseFirstJob(null);
+        verifyLossyCopy();
+        site.store.inMemory.add(site.path("archive") + "/");
+
         assertThat(site.release(0, null).code()).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "workspace=4/renamed,false,false",
+        "workspace=4/renamed,true,true",
+        "workspace=7/part.parquet,false,true"
+    })
+    void aMovedFileIsJudgedWhereItLiesNow(String path, boolean expires, boolean refused) throws IOException {
+        releaseFirstJob(null);
+        verifyLossyCopy();
+        site.move(archive(4), "archive/" + path);
+        site.store.expiries.put(
+                site.path(expires ? "archive/" + path : archive(4)).toString(), EXPIRY);
+
+        assertThat(site.release(0, null).code()).isEqualTo(refused ? Code.RELEASED_ROWS_AT_RISK : null);
     }
 
     @ParameterizedTest
@@ -110,7 +135,7 @@ class OwedLifetimeTest extends OnSite {
         site.write("export/a", Row.range(0, 1, 2));
         site.write("cold/a", Row.all(0).reversed());
         assertThat(reason(site.verifyAs(secondJob("export/", ", body: string", "", null)), 0))
-                .isNull();
+                .doesNotContain("obligation");
 
         site.store.expiries.put(site.path(archive(0)).toString(), EXPIRY);
 

@@ -45,6 +45,9 @@ final class WatchedStore implements Store {
     final Set<String> synced = ConcurrentHashMap.newKeySet();
     volatile @Nullable String fuseMount;
 
+    /** The folders that are said to lie in memory. */
+    final Set<String> inMemory = ConcurrentHashMap.newKeySet();
+
     /** Takes the place of the one that the store derives. */
     volatile @Nullable Place place;
 
@@ -148,6 +151,11 @@ final class WatchedStore implements Store {
     @Override
     public Optional<String> fuseMount(String folder) {
         return Optional.ofNullable(fuseMount);
+    }
+
+    @Override
+    public Optional<String> memoryMount(String folder) {
+        return Optional.of(folder).filter(inMemory::contains);
     }
 
     @Override

@@ -55,11 +55,8 @@ final class HomeMoves {
                                     List<Owed> owed = open.keySet().stream()
                                             .filter(each ->
                                                     folders.contains(each.home().folder()))
-                                            .map(each -> new Owed(
-                                                    each,
-                                                    List.of(each.home()),
-                                                    true,
-                                                    owing.lifetime(each, session.job)))
+                                            .map(each ->
+                                                    new Owed(each, List.of(each.home()), true, owing.lifetime(each)))
                                             .filter(each -> waived || rule.keepsLongEnough(each))
                                             .toList();
                                     owed.forEach(each -> leaving.addAll(owing.lineage(each.obligation())));

@@ -103,12 +103,12 @@ final class LastCopyStep {
     }
 
     /** Each group is taken to overlap the source, until it is known not to. */
-    private List<Alike> group(Owing owing, Map<Obligation, List<Home>> obligations) {
+    private static List<Alike> group(Owing owing, Map<Obligation, List<Home>> obligations) {
         Map<List<?>, Alike> groups = new LinkedHashMap<>();
         obligations.forEach((owed, homes) -> {
             List<Home> archives =
                     homes.stream().map(home -> home.withNode(null)).distinct().toList();
-            Lifetime lifetime = owing.lifetime(owed, session.job);
+            Lifetime lifetime = owing.lifetime(owed);
             groups.computeIfAbsent(
                             Arrays.asList(owed.terms(), archives, owed.tables(), lifetime),
                             _ -> new Alike(new Owed(owed, archives, true, lifetime), new ArrayList<>()))

@@ -64,9 +64,8 @@ public final class Owing {
         return homes;
     }
 
-    /** How long the rows are owed, as far as a deletion or a repair by {@code asking} goes. */
-    Lifetime lifetime(Obligation owed, Job asking) {
-        return Lifetime.owed(owed, jobs.get(owed.job()), asking);
+    Lifetime lifetime(Obligation owed) {
+        return Lifetime.owed(owed, jobs.get(owed.job()));
     }
 
     /** The ids of an obligation and its heirs. */

@@ -1,6 +1,7 @@
 package shardproof.rules.custody;
 
 import java.time.LocalDate;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import shardproof.job.Job;
 import shardproof.job.Locations;
@@ -16,25 +17,17 @@ public record Lifetime(@Nullable LocalDate until) {
     }
 
     /**
-     * How long an obligation's rows are owed. Its own job may move that day, as it may for its audits. Any other job must
-     * respect both the day that was recorded and the present one.
+     * How long an obligation's rows are owed: as long as its job says now, to which its audits hold the archive too.
      *
-     * @param owner the kept job of the obligation's name, which speaks for it only while it names its archive
-     * @param asking the job whose deletion or repair could harm the rows
+     * @param owner the kept job of the obligation's name. Unless it still names their archive, the recorded day counts.
      */
-    public static Lifetime owed(Obligation obligation, @Nullable Job owner, Job asking) {
-        Lifetime recorded = new Lifetime(obligation.terms().keptUntil());
-        if (owner == null) {
-            return recorded;
-        }
-        String archive = Locations.topFolder(owner.archivePath());
-        boolean atHome = archive.equals(obligation.home().folder());
-        if (atHome && owner.name().equals(asking.name())) {
-            return of(owner);
-        }
-        boolean speaks =
-                atHome || archive.equals(Locations.topFolder(obligation.terms().archivePath()));
-        return speaks && of(owner).covers(recorded) ? of(owner) : recorded;
+    public static Lifetime owed(Obligation obligation, @Nullable Job owner) {
+        List<String> archives = List.of(
+                obligation.home().folder(),
+                Locations.topFolder(obligation.terms().archivePath()));
+        return owner != null && archives.contains(Locations.topFolder(owner.archivePath()))
+                ? of(owner)
+                : new Lifetime(obligation.terms().keptUntil());
     }
 
     /** Whether this one ends no sooner than the other. */
