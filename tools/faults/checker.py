@@ -11,6 +11,7 @@ from typing import Any
 
 import conduct
 import losses
+import obligations
 from documents import flaw, statement
 from record import Json
 from truth import Spell, Timeline, in_range
@@ -67,7 +68,10 @@ def report(entries: list[Json]) -> int:
 def check(entries: list[Json]) -> list[Violation]:
     violations = [
         *_whole_run(entries),
-        *(Violation(*found) for found in (*conduct.check(entries), *losses.check(entries))),
+        *(
+            Violation(*found)
+            for found in (*conduct.check(entries), *losses.check(entries), *obligations.check(entries))
+        ),
     ]
     by_job: dict[str, list[Json]] = defaultdict(list)
     for entry in entries:
@@ -82,11 +86,20 @@ def check(entries: list[Json]) -> list[Violation]:
         violations += _ledger_order(replies)
         deletions = [entry for entry in by_job[job["job"]] if entry["op"] == "delete-released"]
         violations += _work_done_once(job | {"deletions": deletions}, replies, writes, wipes, recoveries)
+        around = job | {"deletions": deletions, "elsewhere": _changes_elsewhere(job, entries)}
         for shard in range(job["shards"]):
-            violations += _shard(
-                job | {"deletions": deletions}, shard, replies, Timeline(job, writes, shard), recoveries
-            )
+            violations += _shard(around, shard, replies, Timeline(job, writes, shard), recoveries)
     return violations
+
+
+def _changes_elsewhere(job: Json, entries: list[Json]) -> list[Json]:
+    """The writes to other jobs' archives, which may hold or lose rows that a list's advice has counted on."""
+    return [
+        entry
+        for entry in entries
+        if (entry["op"] == "careless write" or (entry["op"] == "write" and entry["job"] != job["job"]))
+        and entry["path"].startswith("archive/")
+    ]
 
 
 def sightings(replies: list[Json], shard: int) -> Iterator[Sighting]:
@@ -428,11 +441,21 @@ def _against_files(
         changes = (write for write in timeline.archive_writes if write["returned"] > max(upheld, fitting[0].start))
         if any(write["invoked"] < ended["returned"] for write in changes):
             return
+    if ended and _advice_outdated(job, shown, _began(first.generation, others), ended):
+        return
     if ended and not any(
         spell.voids and fitting[0].start < spell.start < ended["returned"] and before.end > upheld
         for before, spell in pairwise(timeline.spells)
     ):
         yield Violation("no void without a change", f"{title}: gone in {_name(ended)}")
+
+
+def _advice_outdated(job: Json, shown: Json, began: float, ended: Json) -> bool:
+    """A list that lets archive rows go rests on owed rows being proved in other archives."""
+    endangers = any(each["kind"] != "missing" for each in shown.get("offenders", []))
+    return endangers and any(
+        began < each["returned"] and each["invoked"] < ended["returned"] for each in job["elsewhere"]
+    )
 
 
 def _prints(job: Json, spell: Spell, release: Json) -> bool:

@@ -105,6 +105,11 @@ class HttpClient(Client):
         lines = [line.split("\t") for line in base64.b64decode(node["bytes"]).decode().splitlines()[1:]]
         return [fields[5] for fields in lines if fields[0] != "passed-over"]
 
+    def withdraw(self, data: Dataset, shard: int, obligation: str, timeout_s: float = READ_TIMEOUT_S) -> None:
+        with self.operation("withdraw", job=data.name, shard=shard, id=obligation) as entry:
+            body = {"name": data.name, "ids": [obligation], "reason": "nothing was deleted", "dryRun": False}
+            entry["reply"] = {"refusal": self._api.call("withdraw", body, timeout_s).get("refusal")}
+
     def forget(self, data: Dataset) -> Json:
         with self.operation("forget", job=data.name) as entry:
             entry["reply"] = self._api.call("forget", {"name": data.name}, LISTING_TIMEOUT_S)

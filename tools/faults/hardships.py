@@ -71,7 +71,7 @@ class Hardships:
     def restart_beside(self, harm: Callable[[Node], None], stop: Callable[[Node], None], minority: list[Node]) -> None:
         """With a minority away, another node restarts. The majority must then certify a new job by itself."""
         cluster = self._cluster
-        wait_for("the marks of all nodes", lambda: all(cluster.marks(node) for node in cluster.controls))
+        wait_for("the marks of all nodes", lambda: all(map(cluster.has_anchored_mark, cluster.controls)))
         for node in minority:
             harm(node)
         time.sleep(self._dice.uniform(0, 3))

@@ -223,6 +223,13 @@ class Cluster:
     def marks(self, control: Node) -> list[Path]:
         return list(self.work.glob(f"evidence/witness/log-*/{control.name}~*.json"))
 
+    def has_anchored_mark(self, control: Node) -> bool:
+        """A mark that has landed after a wipe counts for nothing, since its anchor is gone."""
+        anchors = (
+            mark.with_name(f"{control.name}~{mark.stem.rpartition('_')[2]}.anchor") for mark in self.marks(control)
+        )
+        return any(anchor.exists() for anchor in anchors)
+
     def await_listening(self, controls: list[Node]) -> None:
         for node in controls:
             wait_for(f"{node.name} to listen", partial(self._listens, node))

@@ -408,6 +408,31 @@ def edited_job_keeps_its_verdicts(entries: Record) -> None:
     _careless(entries, "verify")["terms"]["sources"].reverse()
 
 
+def _owed(reply: Json, state: str) -> Json:
+    return next(each for shown in reply["shards"] for each in shown.get("obligations", []) if each["state"] == state)
+
+
+def gate_records_nothing(entries: Record) -> None:
+    for entry in entries:
+        for shown in entry.get("reply", {}).get("shards", []):
+            shown["obligations"] = [each for each in shown.get("obligations", []) if each["kind"] != "release"]
+
+
+def obligation_replaced(entries: Record) -> None:
+    _owed(_reread(entries), "proved")["id"] = "planted"
+
+
+def obligation_ends_by_itself(entries: Record) -> None:
+    shown = _reread(entries)["shards"]
+    next(each for one in shown for each in one.get("obligations", []) if each["kind"] == "release")["state"] = "retired"
+
+
+def withdrawal_forgotten(entries: Record) -> None:
+    act = _answered(entries, "withdraw")[0]
+    owed = _reread(entries, act["job"])["shards"][act["shard"]]["obligations"]
+    next(each for each in owed if each["id"] == act["id"])["state"] = "proved"
+
+
 PLANTS: list[tuple[Callable[[Record], None], str]] = [
     (unread_row_differs, "no wrong VERIFIED"),
     (file_counted_twice, "no wrong VERIFIED"),
@@ -467,4 +492,8 @@ PLANTS: list[tuple[Callable[[Record], None], str]] = [
     (release_prints_an_archive_file, "released files"),
     (range_is_narrowed_after_a_release, "released terms kept"),
     (edited_job_keeps_its_verdicts, "no wrong VERIFIED"),
+    (gate_records_nothing, "a gate obliges"),
+    (obligation_replaced, "obligation kept"),
+    (obligation_ends_by_itself, "only an act ends an obligation"),
+    (withdrawal_forgotten, "act kept"),
 ]

@@ -15,6 +15,7 @@ from careless import Careless
 from clients import CommandClient, HttpClient
 from dataset import RELEASED_SHARDS, REWRITTEN_SHARD, SHARDS, Dataset
 from machines import flip_byte
+from obligations import OPEN
 from record import Json, Recorder
 from stores import FolderStore, Store
 
@@ -61,6 +62,7 @@ class Workload:
         # Each of these stays with one node, and so goes on asking a leader that has been deposed.
         for number, server in enumerate(self._access.servers):
             self._repeat(f"reader-{number}", 0.15, partial(self._read, self._http(f"reader-{number}"), server))
+        self._repeat("withdrawer", 2, partial(self._withdraw, self._http("withdrawer")))
         self._repeat("auditor", 0.5, partial(self._audit, self._http("auditor")))
         self._repeat("ballast", 0.6, partial(self._ballast, self._http("ballast")))
         self._repeat("command", 3, partial(self._command, CommandClient("command", self._access, self._recorder)))
@@ -117,9 +119,12 @@ class Workload:
         self._recorder.note("end")
 
     def _open(self, data: Dataset) -> None:
-        """Puts a release, a void and a mismatch into even the shortest record."""
+        """Puts a withdrawal, a release, a void and a mismatch into even the shortest record."""
         self._client.verify(data, PATIENCE_S)
         self._client.gate("certificate", data, RELEASED_SHARDS[-1], None, PATIENCE_S)
+        self._client.gate("certificate", data, SHARDS - 1, None, PATIENCE_S)
+        for obligation in _open_obligations(self._client.verify(data, PATIENCE_S), SHARDS - 1):
+            self._client.withdraw(data, SHARDS - 1, obligation, PATIENCE_S)
         for shard, certificate in data.certificates[:1]:
             self._client.gate("release", data, shard, certificate, PATIENCE_S)
             data.lose_archive_file()
@@ -210,6 +215,12 @@ class Workload:
         client.identity()
         client.history(self._pick(dice))
 
+    def _withdraw(self, client: HttpClient, dice: random.Random) -> None:
+        """Source files go only on releases, so the act is true. For a release itself, it must be refused."""
+        data, shard = self._pick(dice), dice.randrange(SHARDS)
+        if obligations := _open_obligations(client.status(data), shard):
+            client.withdraw(data, shard, dice.choice(obligations))
+
     def _gate(self, client: HttpClient | CommandClient, dice: random.Random) -> None:
         data = self._pick(dice)
         if data.certificates and dice.random() < 0.3:
@@ -232,6 +243,11 @@ class Workload:
             client.report(op, data)
         else:
             self._gate(client, dice)
+
+
+def _open_obligations(status: Json, shard: int) -> list[str]:
+    shown = status["reply"]["shards"][shard] if "reply" in status else {}
+    return [each["id"] for each in shown.get("obligations", []) if each["state"] in OPEN]
 
 
 def widen(job: Json, name: str) -> Json:
