@@ -9,6 +9,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 
 - [One record of what an archive owes](obligations.md)
 - [The gate](the-gate.md)
+- [How far an act or a cover reaches](reach-of-acts.md)
 - [How long owed rows are kept](owed-lifetimes.md)
 - [Proving obligations](proving-obligations.md)
 - [Counts license no DELETE](counts-license-no-delete.md)

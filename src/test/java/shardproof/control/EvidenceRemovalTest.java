@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import shardproof.common.BadInputException;
 import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -138,6 +139,10 @@ class EvidenceRemovalTest extends OnSite {
         site.verify();
         Set<String> before = stored();
         site.append(RECOVER);
+        assertThatThrownBy(() -> site.call(new Request.Forget("notes"))).isInstanceOf(BadInputException.class);
+        SiteActs.withdraw(site, "notes", 0, 1);
+        assertThatThrownBy(() -> site.call(new Request.Forget("notes"))).hasMessageContaining("shard 2");
+        SiteActs.withdraw(site, "notes", 2);
         site.call(new Request.Forget("notes"));
         assertThat(stored()).isEqualTo(before);
     }
@@ -170,6 +175,7 @@ class EvidenceRemovalTest extends OnSite {
         site.verify();
         Set<String> before = stored();
         site.append(RECOVER);
+        SiteActs.withdraw(site, "notes", 0, 1, 2);
 
         site.call(new Request.Forget("notes"));
 

@@ -725,6 +725,23 @@ class OnlyCopiesTest extends OnSite {
     }
 
     @Test
+    void aReleaseUnderARangeCoversOnlyTheFilesThatItPrints() throws IOException {
+        List<Row> early = Row.range(0, 1, 3);
+        List<Row> late = Row.range(0, 11, 13);
+        site.write("hot/early", early);
+        site.write("hot/late", late);
+        site.write("cold/early", early.reversed());
+        site.write("export/late", late.reversed());
+        site.write("again/early", early.reversed());
+        String before = "range: {column: id, before: 10}\n";
+        assertThat(release(job("tier", FAITHFUL, "path: hot/", "path: cold/") + before)).isNull();
+
+        assertThat(release(job("early", FAITHFUL, "path: again/", "path: hot/") + before)).isEqualTo(Code.RELEASED_FILE_IN_ARCHIVE);
+        site.delete("hot/early");
+        assertThat(release(job("late", FAITHFUL, "path: export/", "path: hot/") + "range: {column: id, from: 10}\n")).isNull();
+    }
+
+    @Test
     void aCheckWithoutACertificateIsAWholeCheck() {
         site.verify();
         site.store.fuseMount = "/mnt/bucket";

@@ -42,9 +42,8 @@ public final class Forgetting {
 
     /** The act that goes with the job's removal, if it needs one. It fails with a {@link BadInputException} if the job must stay. */
     public static CompletableFuture<Optional<Act>> withdrawal(Session session, Caller caller) {
-        // The blanks of a restore only say that nothing is known, and go with their job.
         List<Obligation> open = session.state().custody().obligations().stream()
-                .filter(owed -> owed.isOpen() && (!owed.isBlank() || owed.covers()))
+                .filter(Obligation::isOpen)
                 .toList();
         if (open.isEmpty()) {
             return completedFuture(Optional.empty());
@@ -75,7 +74,6 @@ public final class Forgetting {
                 });
     }
 
-    /** A replica may still have files that are gone from the store in which they were certified. */
     private static boolean isListedWhereItWas(JobState job, Obligation owed) {
         Obligation.Cover cover = owed.cover();
         String path = cover == null ? null : cover.export().path();
@@ -86,15 +84,7 @@ public final class Forgetting {
                         && path.equals(job.job().sources().get(owed.shard()).path())
                 ? new PlaceRule(job.job(), job.pins()).of(owed.shard())
                 : List.of();
-        if (now.isEmpty()) {
-            return !Stores.isRemote(path);
-        }
-        try {
-            JsonNode then = Certificate.parse(owed.certificate()).terms().path("sourceAt");
-            return then.isMissingNode() || then.equals(Json.MAPPER.valueToTree(now));
-        } catch (BadEvidenceException e) {
-            return false;
-        }
+        return ActRule.showsCertifiedFiles(now, path, owed.certificate());
     }
 
     private static CompletableFuture<Boolean> remain(Session session, String folder, List<Obligation> certificates) {

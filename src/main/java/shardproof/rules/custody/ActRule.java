@@ -1,5 +1,11 @@
 package shardproof.rules.custody;
 
+import tools.jackson.databind.JsonNode;
+import shardproof.store.Stores;
+import shardproof.store.Place;
+import shardproof.common.Json;
+import shardproof.certificate.Certificate;
+import shardproof.certificate.BadEvidenceException;
 import com.google.common.collect.ImmutableSet;
 import java.util.Collection;
 import java.util.Comparator;
@@ -73,6 +79,19 @@ public final class ActRule {
                                         ", since not all certified source files are still there. If no row has gone with them, `withdraw` its certificates first";
                                 })
                 .orElse(null);
+    }
+
+    /**
+     * Whether a listing of a source's path at these places shows the very files of a certificate. A replica may still have
+     * files that are gone from their own store. Where a place is unknown, only a local file's version tells it from a copy.
+     */
+    public static boolean showsCertifiedFiles(List<Place> places, String path, String certificate) {
+        try {
+            JsonNode then = Certificate.parse(certificate).terms().path("sourceAt");
+            return places.isEmpty() || then.isMissingNode() ? !Stores.isRemote(path) : then.equals(Json.MAPPER.valueToTree(places));
+        } catch (BadEvidenceException e) {
+            return false;
+        }
     }
 
     /**

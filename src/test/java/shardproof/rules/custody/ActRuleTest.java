@@ -1,5 +1,11 @@
 package shardproof.rules.custody;
 
+import shardproof.store.Place;
+import shardproof.common.Json;
+import tools.jackson.databind.JsonNode;
+import com.google.common.io.Resources;
+import java.util.stream.Stream;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -57,6 +63,18 @@ class ActRuleTest {
         } else {
             assertThat(refusal).contains(named);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"s3://b/, amazon, amazon, true", "s3://b/, amazon, https://replica.example, false", "s3://b/, , https://replica.example, false", "s3://b/, amazon, , false", "/data/, , / (ext4), true", "/data/, / (ext4), , true"})
+    void onlyItsOwnStoreShowsThatACertificatesFilesAreThere(String path, @Nullable String then, @Nullable String now, boolean shows) throws IOException {
+        JsonNode envelope = Json.MAPPER.readTree(Resources.toByteArray(Resources.getResource("format-5/certificate.json")));
+        JsonNode statement = Json.MAPPER.readTree(envelope.get("payload").binaryValue());
+        if (then != null) {
+            statement.withArray("/predicate/sourceAt").add(then);
+        }
+
+        assertThat(ActRule.showsCertifiedFiles(Stream.ofNullable(now).map(Place::new).toList(), path, statement.toString())).isEqualTo(shows);
     }
 
     @Test
