@@ -1,6 +1,6 @@
 # How far an act or a cover reaches
 
-A second round of careless-operator tests, by a model that had not written the rules, found five faults in the gate and the audit. Three more were known.
+A second round of careless-operator tests, by a model that had not written the rules, found six faults in the gate and the audit. Three more were known.
 Most have one cause: a record reached further than the facts behind it.
 
 | Fault | How it showed | Rule now |
@@ -10,6 +10,7 @@ Most have one cause: a record reached further than the facts behind it.
 | A cover took in the whole manifest. | One month of a shared archive was moved to cold storage under a range. Every other month's files counted as about to be deleted, and no act uncovers a release. | A cover takes in the files that a release can print. |
 | One column of a job stood for two owed ones. | `names: {credit: [credit, debit]}` met condition 1 for both. | A column that reads two owed ones keeps neither. |
 | An absent optional column switched off the test for a folder's column. | The test asked that *every* absent column be a folder's. | Columns that files may lack do not count against it. |
+| A file's column `d` was taken for the owed column in the folders `d={day}`. | The source had `uncompared: [d=]`, and was released. | A folder's name counts only if the home's files have no other column of that name. |
 | `forget` dropped a restore's blanks. | Reading the code against the design | A blank is an open obligation there too. |
 | `forget` believed a replica about a certificate that names no place. | A script with two S3 servers | Only the certified place, or a local file's version, shows that the files are there. |
 | A bundle's job was unsigned. | An edited `archivePath` pointed the audit at a copy. | Export format 6 signs the job's text beside the obligations. |
@@ -24,7 +25,8 @@ would have stayed `unaccounted` after its retirement, with no way out. Times wou
 those for its own rows. The number is 0 in older ledgers, which therefore read as before.
 
 **Files with rows on both sides of the range could stay covered.** That would protect an operator who deletes rows from such a file by hand. But the file at a month's boundary would
-block the next month for good, and the manual lets only printed files go. A proof at a home still leaves all of a cover's files out, which errs towards a refusal.
+block the next month for good, and the manual lets only printed files go. A proof at a home still leaves all of a cover's files out, which errs towards a refusal. We first mended only the gate's search, by
+reading. The test then showed that the refusal came from `verify`'s own search.
 
 **The bundle's signature could cover a hash of the job.** A later version that adds a field would write the job otherwise, and the hash would fail. The signed text is parsed and compared instead.
 A bundle of format 5 or earlier cannot be signed afterwards.

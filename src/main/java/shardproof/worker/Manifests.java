@@ -154,7 +154,8 @@ record Manifests(TaskContext context, Scratch scratch) {
         List<FileEntry> entries = page(page.sha256());
         if (!task.deletable()) {
             return entries.stream()
-                    .filter(entry -> entry.sha256() != null && listed.contains(entry.file()))
+                    .filter(entry -> ReleaseRule.mayDelete(
+                            listed.contains(entry.file()), entry.sha256() != null, entry.outside()))
                     .limit(Changes.MAX_NAMES)
                     .map(FileEntry::path)
                     .toList();

@@ -1,6 +1,5 @@
 package shardproof.control;
 
-import shardproof.common.BadInputException;
 import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -27,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Event;
 import shardproof.api.Request;
 import shardproof.api.UnavailableException;
+import shardproof.common.BadInputException;
 import shardproof.common.Sha256;
 import shardproof.ledger.Command;
 import shardproof.manifest.Manifest;

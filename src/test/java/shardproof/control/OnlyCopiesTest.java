@@ -734,11 +734,14 @@ class OnlyCopiesTest extends OnSite {
         site.write("export/late", late.reversed());
         site.write("again/early", early.reversed());
         String before = "range: {column: id, before: 10}\n";
-        assertThat(release(job("tier", FAITHFUL, "path: hot/", "path: cold/") + before)).isNull();
+        assertThat(release(job("tier", FAITHFUL, "path: hot/", "path: cold/") + before))
+                .isNull();
 
-        assertThat(release(job("early", FAITHFUL, "path: again/", "path: hot/") + before)).isEqualTo(Code.RELEASED_FILE_IN_ARCHIVE);
+        assertThat(release(job("early", FAITHFUL, "path: again/", "path: hot/") + before))
+                .isEqualTo(Code.RELEASED_FILE_IN_ARCHIVE);
         site.delete("hot/early");
-        assertThat(release(job("late", FAITHFUL, "path: export/", "path: hot/") + "range: {column: id, from: 10}\n")).isNull();
+        assertThat(release(job("late", FAITHFUL, "path: export/", "path: hot/") + "range: {column: id, from: 10}\n"))
+                .isNull();
     }
 
     @Test

@@ -16,10 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Caller;
-import shardproof.certificate.BadEvidenceException;
-import shardproof.certificate.Certificate;
 import shardproof.common.BadInputException;
-import shardproof.common.Json;
 import shardproof.control.session.Futures;
 import shardproof.control.session.Session;
 import shardproof.control.session.TaskFailures;
@@ -31,10 +28,8 @@ import shardproof.rules.custody.Act;
 import shardproof.rules.custody.ActRule;
 import shardproof.rules.custody.Obligation;
 import shardproof.store.Place;
-import shardproof.store.Stores;
 import shardproof.task.CustodyResult;
 import shardproof.task.CustodyTask;
-import tools.jackson.databind.JsonNode;
 
 /** Finds whether a job may be forgotten, which withdraws its certificates if all their files are still there. */
 public final class Forgetting {

@@ -1,11 +1,5 @@
 package shardproof.rules.custody;
 
-import tools.jackson.databind.JsonNode;
-import shardproof.store.Stores;
-import shardproof.store.Place;
-import shardproof.common.Json;
-import shardproof.certificate.Certificate;
-import shardproof.certificate.BadEvidenceException;
 import com.google.common.collect.ImmutableSet;
 import java.util.Collection;
 import java.util.Comparator;
@@ -19,11 +13,17 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.certificate.ActRecord;
+import shardproof.certificate.BadEvidenceException;
+import shardproof.certificate.Certificate;
 import shardproof.common.Code;
+import shardproof.common.Json;
 import shardproof.common.Refusal;
 import shardproof.common.Sha256;
 import shardproof.reconcile.Digest;
 import shardproof.row.Column;
+import shardproof.store.Place;
+import shardproof.store.Stores;
+import tools.jackson.databind.JsonNode;
 
 /** Which obligations an operator's act may end. */
 public final class ActRule {
@@ -88,7 +88,9 @@ public final class ActRule {
     public static boolean showsCertifiedFiles(List<Place> places, String path, String certificate) {
         try {
             JsonNode then = Certificate.parse(certificate).terms().path("sourceAt");
-            return places.isEmpty() || then.isMissingNode() ? !Stores.isRemote(path) : then.equals(Json.MAPPER.valueToTree(places));
+            return (places.isEmpty() || then.isMissingNode())
+                    ? !Stores.isRemote(path)
+                    : then.equals(Json.MAPPER.valueToTree(places));
         } catch (BadEvidenceException e) {
             return false;
         }

@@ -237,23 +237,25 @@ public record LastCopyRule(Job job, SideSettings side, SourceTraits traits, Set<
         return !Collections.disjoint(side.namesInFiles(own.name()), names);
     }
 
-    /** Whether a home's files have another owed column under this one's name. */
-    private static boolean namesAnother(SideSettings home, String name, Owed owed) {
-        return Column.names(owed.obligation().terms().columns()).stream()
-                .anyMatch(other -> !other.equals(name)
-                        && home.names().getOrDefault(other, List.of()).contains(name));
+    /** Whether a home's files have another column under this name, be it owed or not. */
+    private static boolean isTaken(String name, Column column, Owed owed) {
+        List<Column> columns = owed.obligation().terms().columns();
+        return owed.homes().stream()
+                .map(Home::settings)
+                .anyMatch(home -> home.uncompared().contains(name)
+                        || columns.stream()
+                                .anyMatch(other -> !other.name().equals(column.name())
+                                        && home.namesInFiles(other.name()).contains(name)));
     }
 
-    /** The names that an owed column has in a home's files and folders, and its own unless a home has given that away. */
+    /** The names that an owed column has in a home's files. Its own and those of its folders count too, unless they are taken. */
     private static Set<String> names(Column column, Owed owed) {
-        Set<String> names = new HashSet<>();
-        if (owed.homes().stream().noneMatch(home -> namesAnother(home.settings(), column.name(), owed))) {
-            names.add(column.name());
-        }
-        for (Home home : owed.homes()) {
-            names.addAll(home.settings().namesInFiles(column.name()));
-            names.addAll(Locations.folderNamesOf(column.name(), home.path()));
-        }
+        Set<String> names = new HashSet<>(Set.of(column.name()));
+        owed.homes().forEach(home -> names.addAll(Locations.folderNamesOf(column.name(), home.path())));
+        Set<String> inFiles = new HashSet<>();
+        owed.homes().forEach(home -> inFiles.addAll(home.settings().namesInFiles(column.name())));
+        names.removeIf(name -> inFiles.contains(name) || isTaken(name, column, owed));
+        names.addAll(inFiles);
         return names;
     }
 }

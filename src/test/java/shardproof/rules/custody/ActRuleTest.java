@@ -1,16 +1,13 @@
 package shardproof.rules.custody;
 
-import shardproof.store.Place;
-import shardproof.common.Json;
-import tools.jackson.databind.JsonNode;
-import com.google.common.io.Resources;
-import java.util.stream.Stream;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
+import com.google.common.io.Resources;
+import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,9 +15,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 import shardproof.certificate.ActRecord;
 import shardproof.certificate.BadEvidenceException;
 import shardproof.common.Code;
+import shardproof.common.Json;
 import shardproof.job.Job;
 import shardproof.rules.custody.Obligation.Kind;
 import shardproof.rules.custody.Obligation.State;
+import shardproof.store.Place;
+import tools.jackson.databind.JsonNode;
 
 class ActRuleTest {
     private static final Job JOB = Owings.job("notes", "");
@@ -66,15 +66,26 @@ class ActRuleTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"s3://b/, amazon, amazon, true", "s3://b/, amazon, https://replica.example, false", "s3://b/, , https://replica.example, false", "s3://b/, amazon, , false", "/data/, , / (ext4), true", "/data/, / (ext4), , true"})
-    void onlyItsOwnStoreShowsThatACertificatesFilesAreThere(String path, @Nullable String then, @Nullable String now, boolean shows) throws IOException {
-        JsonNode envelope = Json.MAPPER.readTree(Resources.toByteArray(Resources.getResource("format-5/certificate.json")));
+    @CsvSource({
+        "s3://b/, amazon, amazon, true",
+        "s3://b/, amazon, https://replica.example, false",
+        "s3://b/, , https://replica.example, false",
+        "s3://b/, amazon, , false",
+        "/data/, , / (ext4), true",
+        "/data/, / (ext4), , true"
+    })
+    void onlyItsOwnStoreShowsThatACertificatesFilesAreThere(
+            String path, @Nullable String then, @Nullable String now, boolean shows) throws IOException {
+        JsonNode envelope =
+                Json.MAPPER.readTree(Resources.toByteArray(Resources.getResource("format-5/certificate.json")));
         JsonNode statement = Json.MAPPER.readTree(envelope.get("payload").binaryValue());
         if (then != null) {
             statement.withArray("/predicate/sourceAt").add(then);
         }
 
-        assertThat(ActRule.showsCertifiedFiles(Stream.ofNullable(now).map(Place::new).toList(), path, statement.toString())).isEqualTo(shows);
+        assertThat(ActRule.showsCertifiedFiles(
+                        Stream.ofNullable(now).map(Place::new).toList(), path, statement.toString()))
+                .isEqualTo(shows);
     }
 
     @Test

@@ -198,6 +198,21 @@ class LastCopyRuleTest {
                 .isEqualTo(excused);
     }
 
+    @ParameterizedTest
+    @CsvSource({"content, false", "other, true"})
+    void aFilesColumnIsNotTheFolderOfItsName(String uncompared, boolean excused) {
+        String archive = "path: '/kept/content={body}/', uncompared: [" + uncompared + "]";
+        Obligation owed = Owings.owed(
+                Owings.job("notes", Owings.COLUMNS, "path: '/export/{shard}/'", archive, ""),
+                Obligation.Kind.RELEASE,
+                0);
+        Job job = job("renamed", "");
+        LastCopyRule rule = LastCopyRule.of(job, job.settingsOf(0)).with(SourceTraits.NONE);
+
+        assertThat(rule.excuses(new Owed(owed, List.of(owed.home()), true, new Lifetime(null))))
+                .isEqualTo(excused);
+    }
+
     @Test
     void aRefusalNamesTheObligationAndTheColumn() {
         Job job = job("fewer", "uncompared: [body]");
