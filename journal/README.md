@@ -76,6 +76,8 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [The seam for inputs](input-seam.md)
 - [Planning Iceberg and Delta tables](table-planners.md)
 - [Reading PostgreSQL and MySQL](reading-databases.md)
+- [A release compares the database](database-release.md)
+- [Change capture and the guarded script](change-capture.md)
 - [Shards as they are really made](shard-rules.md)
 - [The shard map as bytes](shard-map.md)
 - [The Parquet reader](parquet-reader.md)

@@ -13,7 +13,7 @@ was VERIFIED, and the receipt said `database-rows`. `DatabaseContract` now has t
 | Ask for a sum of each column beside the count | The operator's SQL and our reader would have to agree on every type's text, and sums miss swapped values. |
 | Wait until a release reads the database | The wrong license would be signed until then. |
 | Remove `--live-rows` | A wrong count still shows a short export or a late write, and programs use the option. |
-| **License only the export's files** | Chosen. The price is that nothing licenses a `DELETE` until [the readers](reading-databases.md) are wired in. |
+| **License only the export's files** | Chosen. Nothing licensed a `DELETE` until [a release compared the content](database-release.md). |
 
 ## Earlier receipts
 
@@ -25,7 +25,5 @@ A signed receipt cannot be edited, and bundles must keep it, so it still opens a
   needed no new command. It keeps the first receipt too.
 - `inspect-evidence` says of such a receipt that it licenses no `DELETE`. `manifest --out` and `bundle` export the record as it was signed.
 
-When content licenses `database-rows`, that receipt needs a field of its own, and `Receipt.licensedByCounts` must test for its absence.
+A receipt that rests on content has the field `database`, and `Receipt.licensedByCounts` tests for its absence.
 Otherwise the next release would replace a sound receipt.
-
-The walk-through now deletes only the export's files. Its `DELETE` was the very step that this change withdraws, so it comes back with the guarded script.

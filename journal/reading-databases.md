@@ -1,8 +1,8 @@
 # Reading PostgreSQL and MySQL
 
 **Problem.** [Counts license no DELETE](counts-license-no-delete.md), so a release must compare the database's content, and the deletion must
-take only the rows that were compared. `input.database` and `worker.DatabaseCheck` do both. **Nothing calls them yet**: the last section lists the wiring.
-They were tested on PostgreSQL 18.6, MySQL 9.6 and MariaDB 10.11, and on no other version, pooler or hosted service.
+take only the rows that were compared. `input.database` does both, and [a release](database-release.md) calls it.
+The readers were tested on PostgreSQL 18.6, MySQL 9.6 and MariaDB 10.11, and on no other version, pooler or hosted service.
 
 ## One read gives two sums
 
@@ -60,31 +60,12 @@ The script deleted the 3 million rows in 10.9 s, or 15.0 s for the interleaved k
 A million such rows took 2.05 s of the client's CPU and 1.50 s of MySQL's, at a load of 39, and 2.05 s and 1.36 s with MariaDB, at about 60. The client had a heap of 128 MB,
 so the result is streamed. Both servers used a range of the primary key.
 
-## The wiring that remains
+## What the database as the source still needs
 
-1. **The job.** Add `source.database`, `table`, `connections` and `rowsPerSecond`, with waves. Replace `{shard}` before `DatabaseUrl.parse`, and keep the parser of job files from
-   quoting that line, since it may hold a password. Certificates state the settings, and `EditRule` needs a rule for them.
-2. **A task** that calls `DatabaseCheck.compare` with a scanner of the certificate's secret, slots and meanings, and the sum of the shard's buckets. For a drop it also calls
-   `Database.count(selection.wholeTable())`. The check is one pass on one connection, and starts again after a crash. For billions of rows, make a task of each slice.
-3. **The gate** requires that result for a job with `database`, after its other checks, and asks again whether the certificate stands. It must decide what a top-up, an erasure and
-   a half-run script leave to compare: after the first deleted slice, the table differs from the certificate. So keep the `TableContent`, and make a repeat from that. Its bounds quote keys.
-4. **The receipt** gets `database-rows`, the script's SHA-256, the `ServerPosition`, and a field by which `Receipt.licensedByCounts` tells it from an old one.
-5. **`release --sql delete|drop`** saves `GuardScript`'s text as `shard-N.sql`. For MySQL it should refuse before it reads.
-6. **Limits across workers.** A `Database` is one connection and a `Pacer` one process's. The scheduler must hold `connections`, and divide the rate. An interrupt is noticed only
-   between slices, and an abandoned count runs on until the server next writes, for a day at most.
-7. **As the source,** `DatabaseInput` passes `InputContract` on PostgreSQL and MySQL, but:
-   - The ledger must keep the slices and pass them back, and cut one anew that outgrows 4,194,304 rows, which is `file-over-limit` now.
-   - Planning reads a slice for its checksum, and a scan reads it again. `SliceRows.sum` has it after the first scan, which would save that read.
-   - A split's size is its rows, and no worker knows yet that it has no file to fetch. Its name holds the URL's host.
-   - A wrong total is `table-damaged`, with advice about a table's log. It should be `row-count`, as in `DatabaseCheck`.
-   - A server's outage reaches a scan as an `UncheckedIOException`, which workers must take as they take a store's.
-   - Released slices that are empty, a dropped table, keeping every `extra` key, `init` and `plan` are not started.
-8. **The manual:** the types (`PostgresCatalog`, `MysqlCatalog`), the two codes, `EXCHANGE PARTITION` (`MysqlTest` has it), the LGPL jar, and the walk-through's deletion.
-
-## Not guarded
-
-- A publication passes the script's `DELETE` on to its subscribers. If change capture feeds the archive, that can delete the archived rows. Refusing every published table would stop
-  all who have logical replicas, so this needs a decision before the script is offered.
-- An event trigger on `DROP` can do anything, and large objects that an `oid` column names are not compared.
-- A checksum includes the types' OIDs. A script that was made on a logical replica therefore fails on the primary if the table has an enum or a domain. It deletes nothing then.
-- One row must fit the heap about three times, and there is no refusal by name for one that does not.
+`DatabaseInput` passes `InputContract` on PostgreSQL and MySQL, but:
+- The ledger must keep the slices and pass them back, and cut one anew that outgrows 4,194,304 rows, which is `file-over-limit` now.
+- Planning reads a slice for its checksum, and a scan reads it again. `SliceRows.sum` has it after the first scan, which would save that read.
+- A split's size is its rows, and no worker knows yet that it has no file to fetch. Its name holds the URL's host.
+- A wrong total is `table-damaged`, with advice about a table's log. It should be `row-count`, as in `DatabaseCheck`.
+- A server's outage reaches a scan as an `UncheckedIOException`, which workers must take as they take a store's.
+- Released slices that are empty, a dropped table, keeping every `extra` key, `init` and `plan` are not started.

@@ -1,0 +1,26 @@
+# Change capture and the guarded script
+
+**Problem.** Many archives are fed by change capture from the very table that is being emptied. The script's `DELETE` would travel the same way, and a sink that mirrors
+deletions would remove the only other copy. No server knows where its changes go.
+
+| Option | Why not |
+|---|---|
+| Warn in the manual | The loss is silent and final. |
+| Refuse every published table | It stops all who have logical replicas, which should get the deletion. |
+| Have the script turn off `publish = 'delete'` within each block | It needs the publication's owner, changes the operator's settings, and leaves replicas with rows that they should lose. |
+| Mark the transaction with a replication origin | Only subscribers that ask for `origin = none` drop it, and the script cannot see whether they do. |
+| One flag that allows all | A publication that is added later would pass too. |
+| **Refuse each unless it is allowed by name** | Chosen (`SideEffects`). `--sql drop` is the way out that needs no judgement. |
+
+Publications are not enough. `test_decoding`, `wal2json` and other plug-ins decode every table of a database without one, so each logical slot that does not use `pgoutput` counts too.
+A partition is also published through its parent, under whose name alone `pg_publication_tables` may show it. An event trigger is to a `DROP` what these are to a `DELETE`, and has the same rule.
+
+The release asks before it reads, since the answer changes the script, and a second read can take hours. The script asks again before and after each `DELETE`.
+Foreign keys, triggers and rules are tested only by the script, so that an operator need disable them only while it runs.
+
+## Still not guarded
+
+- The primary does not show the slots of a standby. Publications cover those that use `pgoutput`.
+- Large objects that an `oid` column names are not compared. The script does not unlink them, and refuses the trigger that would.
+- A checksum includes the types' OIDs. A script that was made on a logical replica therefore fails on the primary if the table has an enum or a domain. It deletes nothing then.
+- One row must fit the heap about three times. One that does not is refused as `file-stops-workers`, without its key.

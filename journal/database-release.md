@@ -1,0 +1,49 @@
+# A release compares the database
+
+**Problem.** [The readers](reading-databases.md) compared a table in one pass on one connection. A shard has billions of rows, so its read takes hours, outlives
+nodes, and shares its server with other shards. And once the script has deleted its first slice, the table no longer has the certified digest, yet a release must be repeatable.
+
+`control.release.DatabaseStep` runs first in the gate, so that all other facts are fresh when it answers. `TableComparison` has workers count the table, find its bounds, and read each slice
+in a task of its own. `rules.DatabaseRule` decides.
+
+## What a repeat does
+
+| Option | Outcome |
+|---|---|
+| Answer from the kept slices, without a read | This was the first plan. It is safe with a script, but MySQL has none, so `release && DROP TABLE` would pass after a late write. |
+| Demand the certified digest again | A half-run script could never be had again. |
+| **Read again within the kept bounds** | Chosen. Each slice must have its checksum or be empty, and then the script is the same. It costs a read of what is left. |
+
+The slices lie in the work store's evidence and not in the ledger, since bounds quote keys. Any reader may fetch evidence, and digests are secret, so it holds only blinded commitments to them.
+
+## A late row in the way
+
+A late row stops the script at its slice. A top-up certifies that row, but the table also has the rest of the first release. If the top-up's script could delete only later rows,
+each script would refuse the other's rows for ever, and a new export of all that is left is no top-up. Listing the later keys in the script would need their primary keys, which the job's key need not be.
+So the rule accepts the later rows plus any *tail* of an earlier release's slices. Those rows were licensed before, and a VERIFIED has just proved them in the archive.
+A released row that is *changed* after the script has begun has no such way out, and must be changed back.
+
+## Whose slices may be reused
+
+The ledger keeps each slice's result until the gate has answered. The first plan let any later release reuse them. But an operator may interrupt a release, correct a row, and release again, and the count would not show that.
+So a result belongs to one command, whose id survives a change of leader. Only a command with `--sql` takes over another's, since its script would refuse the changed slice.
+A release without a script counts again at the end, which shows a row that arrived behind the read.
+
+A MySQL operator drops the whole table, but a range may have hidden some of its rows from the comparison. Writing the manual showed this. The receipt now states `wholeTable`.
+
+## The database is no part of a verdict
+
+If `source.database` were among a certificate's terms, lowering `rowsPerSecond` or changing the replica would void it. The receipt states what was read instead, and `release --job` may name another table than the kept job.
+
+## Limits across a cluster
+
+| Option | Why not |
+|---|---|
+| Give each worker a share of the rate | With 1,000 workers and 2 connections, the shares are useless. |
+| Advisory locks on the server | They hold across clusters, but a worker needs a connection to learn that it may have none, and a paused worker keeps its lock. |
+| **The scheduler holds tasks back** | Chosen (`ServerLimits`). It copies no straggler. A worker that is cut off can exceed the limit by its one statement. |
+
+Pauses lie between slices, so with a million rows in each, a rate would not slow a smaller table at all. Under a rate, a slice therefore has the rows of one second.
+
+From the release archive, three control nodes and three workers released 3 million rows at 150,000 a second. A worker was killed after 8 s, and the leader after 12 s.
+The command took 24.6 s, where the rate alone needs 19. It counted 20 finished tasks for 20 slices, and counted and cut the table twice. 350 samples of `pg_stat_activity` never showed more than one connection.
