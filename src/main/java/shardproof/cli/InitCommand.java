@@ -14,8 +14,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import shardproof.common.BadInputException;
 import shardproof.common.LostOutputException;
+import shardproof.input.InputException;
 import shardproof.job.Job;
 import shardproof.job.Locations;
+import shardproof.job.TableSettings;
 import shardproof.store.Store;
 import shardproof.store.Stores;
 import shardproof.survey.Drafter;
@@ -45,6 +47,17 @@ final class InitCommand extends Subcommand {
     @Nullable
     String archiveProfile;
 
+    @Option(names = "--catalog", paramLabel = "URL", description = "The archive's own URL in an Iceberg REST catalog.")
+    @Nullable
+    String catalog;
+
+    @Option(
+            names = "--sign-as",
+            paramLabel = "SERVICE",
+            description = "The AWS service that the catalog is, such as glue.")
+    @Nullable
+    String signAs;
+
     @Override
     public Integer call() throws IOException {
         Job.checkName(name);
@@ -60,9 +73,14 @@ final class InitCommand extends Subcommand {
         Map<String, String> profiles = new HashMap<>();
         profiles.compute(sourceFolder, (_, _) -> sourceProfile);
         profiles.compute(archiveFolder, (_, _) -> archiveProfile);
+        TableSettings table = catalog == null && signAs == null
+                ? null
+                : new TableSettings(TableSettings.Format.ICEBERG, catalog, signAs);
         JobDraft draft;
         try (Store store = Stores.open()) {
-            draft = Drafter.draft(sourceFolder, archiveFolder, profiles, store);
+            draft = Drafter.draft(sourceFolder, archiveFolder, table, profiles, store);
+        } catch (InputException e) {
+            throw new BadInputException(e.refusal().reason());
         }
         String text = draft.yaml(name, home, sourceProfile, archiveProfile);
         try {

@@ -128,9 +128,15 @@ public interface RowReader extends AutoCloseable {
     /** Reads every row, one at a time, and returns how many there are. */
     default long readRows(MemorySegment file, ReadOptions options, Map<String, byte[]> pathValues, RowSink sink)
             throws FileFault {
+        return read(FileContent.of(file), options, new PathValues(pathValues, Map.of()), RowGroups.ALL, rowByRow(sink))
+                .rows();
+    }
+
+    /** Takes this reader's batches apart. */
+    default BatchSink rowByRow(RowSink sink) {
         Encoder encoder = new Encoder();
         int columns = columns().size();
-        BatchSink rowByRow = batch -> {
+        return batch -> {
             // All first, so that a row too large for memory is refused before any of it is copied.
             List<ColumnVector> vectors = new ArrayList<>();
             for (int index = 0; index < columns; index++) {
@@ -146,8 +152,6 @@ public interface RowReader extends AutoCloseable {
                 sink.accept(values);
             }
         };
-        return read(FileContent.of(file), options, new PathValues(pathValues, Map.of()), RowGroups.ALL, rowByRow)
-                .rows();
     }
 
     @Override

@@ -10,20 +10,25 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import shardproof.common.BadInputException;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
+import shardproof.input.archive.ArchiveTable;
+import shardproof.input.table.TableProjection;
 import shardproof.job.Layout;
 import shardproof.job.Locations;
 import shardproof.job.ShardSet;
 import shardproof.job.SourcePattern;
 import shardproof.job.Surroundings;
 import shardproof.job.TableFormat;
+import shardproof.job.TableSettings;
 import shardproof.store.Listing;
 import shardproof.store.Store;
 import shardproof.survey.SampledListing.Entry;
@@ -43,8 +48,18 @@ public final class Drafter {
      *
      * @param data those that may hold the table's rows
      * @param skip globs for the hidden names of the others
+     * @param table null for plain folders
      */
-    private record Side(String top, SampledListing listed, List<Entry> data, List<String> skip) {}
+    private record Side(
+            String top,
+            SampledListing listed,
+            List<Entry> data,
+            List<String> skip,
+            @Nullable TableSettings table) {}
+
+    private interface Excerpting {
+        Excerpt of(Sample.Item item) throws FileFault;
+    }
 
     private Drafter(Store store, Map<String, String> profiles) {
         this.store = store.withProfiles(profiles);
@@ -52,21 +67,53 @@ public final class Drafter {
         listing = this.store.listing();
     }
 
-    /** Both locations are top folders, as {@link Locations#folder} spells them, and may have an AWS profile. */
-    public static JobDraft draft(String source, String archive, Map<String, String> profiles, Store store)
+    /**
+     * Both locations are top folders, as {@link Locations#folder} spells them, and may have an AWS profile.
+     *
+     * @param known the archive's settings, if it is known to be a table
+     */
+    public static JobDraft draft(
+            String source, String archive, @Nullable TableSettings known, Map<String, String> profiles, Store store)
             throws IOException {
         if (Locations.overlap(source, archive)) {
             throw new BadInputException(source + " and " + archive + " overlap; neither may lie in the other");
         }
         Drafter drafter = new Drafter(store, profiles);
-        return drafter.guess(drafter.withoutTemporary(drafter.list(source)), drafter.list(archive));
+        Side sourceSide = drafter.withoutTemporary(drafter.list(source));
+        TableSettings settings = known != null ? known : drafter.tableAt(archive);
+        if (settings == null) {
+            Side folders = drafter.list(archive);
+            return drafter.guess(sourceSide, folders, drafter.read(archive, folders.data(), Excerpt::of));
+        }
+        TableSample sample = TableSample.take(
+                new ArchiveTable(settings, TableProjection.whole(archive), drafter.store), drafter.random);
+        List<Entry> data = sample.listing().entries();
+        if (data.isEmpty()) {
+            throw new BadInputException(archive + " is a table without a data file");
+        }
+        return drafter.guess(
+                sourceSide,
+                new Side(archive, sample.listing(), data, List.of(), settings),
+                drafter.read(archive, data, item -> Excerpt.of(item, sample)));
     }
 
-    private JobDraft guess(Side source, Side archive) throws IOException {
-        List<Excerpt> archiveFiles = read(archive.top(), archive.data());
+    private @Nullable TableSettings tableAt(String top) throws IOException {
+        return new Surroundings(store, profiles, top + "data/")
+                .tableFiles().stream()
+                        .map(TableFormat::of)
+                        .filter(Objects::nonNull)
+                        .filter(table -> table.folder().equals(top))
+                        .map(TableFormat::format)
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .map(TableSettings::of)
+                        .orElse(null);
+    }
+
+    private JobDraft guess(Side source, Side archive, List<Excerpt> archiveFiles) throws IOException {
         Optional<RdsTables> rds = RdsTables.find(source.top(), source.listed(), source.data());
         List<Entry> table = rds.isPresent() ? chooseTable(rds.get(), archiveFiles) : source.data();
-        List<Excerpt> sourceFiles = read(source.top(), table);
+        List<Excerpt> sourceFiles = read(source.top(), table, Excerpt::of);
         List<String> folders = table.stream()
                 .map(entry -> entry.file().path())
                 .map(path -> rds.map(tables -> tables.folderOf(path)).orElse(Layout.folderOf(path)))
@@ -111,14 +158,14 @@ public final class Drafter {
 
         // A column that the archive's files lack is in their path or has another name, so each guess needs the other.
         List<TypeGuess> firstTypes = TypeGuess.all(sourceFiles, archiveFiles, originalTypes);
-        List<String> inPath = ArchiveShape.guess(archive.top(), archiveFiles, sourceFiles, firstTypes)
-                .columns();
+        List<String> inPath =
+                shapeOf(archive, archiveFiles, sourceFiles, firstTypes).columns();
         ColumnDifferences differences = ColumnDifferences.of(sourceFiles, archiveFiles, inPath);
         List<Excerpt> renamed = archiveFiles.stream()
                 .map(file -> file.renamed(HashBiMap.create(differences.names()).inverse()))
                 .toList();
         List<TypeGuess> columns = TypeGuess.all(sourceFiles, renamed, originalTypes);
-        ArchiveShape archiveShape = ArchiveShape.guess(archive.top(), renamed, sourceFiles, columns);
+        ArchiveShape archiveShape = shapeOf(archive, renamed, sourceFiles, columns);
 
         List<TypeGuess> candidates = KeyGuess.candidates(columns, sourceFiles);
         List<TypeGuess> pathColumnsFirst = candidates.stream()
@@ -139,6 +186,7 @@ public final class Drafter {
                 KeyGuess.of(candidates, placing, sourceFiles),
                 sharding,
                 archiveShape.pattern(),
+                archive.table(),
                 new JobDraft.Proposals(
                         differences,
                         ofSource,
@@ -147,6 +195,13 @@ public final class Drafter {
                         archive.skip(),
                         StoreAdvice.of(store, source.top(), source.data(), archive.top(), archive.data())),
                 warnings);
+    }
+
+    private static ArchiveShape shapeOf(
+            Side archive, List<Excerpt> files, List<Excerpt> source, List<TypeGuess> types) {
+        return archive.table() != null
+                ? new ArchiveShape(Locations.literal(archive.top()), List.of())
+                : ArchiveShape.guess(archive.top(), files, source, types);
     }
 
     private void warn(Sharding sharding, ColumnDifferences differences, Side source, Side archive, boolean forColumns) {
@@ -201,7 +256,7 @@ public final class Drafter {
     }
 
     private List<Entry> chooseTable(RdsTables tables, List<Excerpt> archive) throws IOException {
-        List<RdsTables.Choice> ranked = tables.rank(archive, files -> excerpts(files, new ArrayList<>()));
+        List<RdsTables.Choice> ranked = tables.rank(archive, files -> excerpts(files, new ArrayList<>(), Excerpt::of));
         if (ranked.size() > 1) {
             warnings.add(
                     "Of %d exported tables, %s is most like the archive, and %s next. The other tables' files are reported as belonging to no shard."
@@ -260,7 +315,7 @@ public final class Drafter {
         if (data.isEmpty()) {
             throw new BadInputException(top + " is absent or holds no data file");
         }
-        return new Side(top, listed, data, skip.stream().limit(MAX_SKIP_GLOBS).toList());
+        return new Side(top, listed, data, skip.stream().limit(MAX_SKIP_GLOBS).toList(), null);
     }
 
     /** In a source, {@code skip} does not excuse that folder. */
@@ -270,12 +325,12 @@ public final class Drafter {
             warnings.add(
                     "The source holds a folder _temporary, so an export never finished. Its shards will be refused.");
         }
-        return new Side(source.top(), source.listed(), source.data(), skip);
+        return new Side(source.top(), source.listed(), source.data(), skip, null);
     }
 
-    private List<Excerpt> read(String top, List<Entry> data) throws IOException {
+    private List<Excerpt> read(String top, List<Entry> data, Excerpting reading) throws IOException {
         List<String> faults = new ArrayList<>();
-        List<Excerpt> files = excerpts(data, faults);
+        List<Excerpt> files = excerpts(data, faults, reading);
         if (files.isEmpty()) {
             throw new IOException(top + ": no sampled file could be read; "
                     + (faults.isEmpty()
@@ -288,14 +343,14 @@ public final class Drafter {
         return files;
     }
 
-    private List<Excerpt> excerpts(List<Entry> data, List<String> faults) throws IOException {
+    private List<Excerpt> excerpts(List<Entry> data, List<String> faults, Excerpting reading) throws IOException {
         List<Excerpt> files = new ArrayList<>();
         try (Arena arena = Arena.ofShared()) {
             Sample sample = Sample.draw(store, data, random, arena);
             faults.addAll(sample.faults());
             for (Sample.Item item : sample.items()) {
                 try {
-                    files.add(Excerpt.of(item));
+                    files.add(reading.of(item));
                 } catch (FileFault e) {
                     if (e.code() == Code.TABLE_FORMAT) {
                         throw new BadInputException(item.file().path() + ": " + e.getMessage());

@@ -9,11 +9,17 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import shardproof.common.Code;
+import shardproof.format.FileContent;
 import shardproof.format.FileDescription;
 import shardproof.format.FileFault;
 import shardproof.format.ReadOptions;
 import shardproof.format.RowReader;
+import shardproof.format.TableField;
 import shardproof.format.parquet.ParquetReader;
+import shardproof.input.RowSource;
+import shardproof.input.folder.FileRows;
+import shardproof.job.FileRole;
+import shardproof.job.SideSettings;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
 import shardproof.row.Encoding;
@@ -55,26 +61,46 @@ record Excerpt(String path, Map<String, ColumnSample> columns, int rows) {
                 inOrder.add(sample);
             }
         }
-        if (inOrder.isEmpty()) {
+        var rows =
+                new FileRows(new FileRole.Data(FileRole.NO_SHARD, -1, Map.of()), () -> FileContent.of(item.content()));
+        return new Excerpt(
+                item.file().path(), samples, fill(inOrder, rows, new ReadOptions(Map.of(), untyped, Set.of(), false)));
+    }
+
+    /** The same for a file as its table shows it. */
+    static Excerpt of(Sample.Item item, TableSample table) throws FileFault {
+        Map<String, ColumnSample> samples = new LinkedHashMap<>();
+        for (TableField field : table.fieldsOf(item)) {
+            String storedAs = field.type() == ColumnType.DECIMAL
+                    ? "DECIMAL(38," + field.width() + ")"
+                    : field.type().text();
+            samples.put(field.name(), new ColumnSample(field.column(), storedAs, new ArrayList<>()));
+        }
+        var options = new ReadOptions(SideSettings.NONE, Set.of(), true);
+        return new Excerpt(
+                item.file().path(), samples, fill(List.copyOf(samples.values()), table.rowsOf(item), options));
+    }
+
+    /** Adds the first rows to the samples, and returns how many they are. */
+    private static int fill(List<ColumnSample> samples, RowSource rows, ReadOptions options) throws FileFault {
+        if (samples.isEmpty()) {
             throw new FileFault(Code.FILE_UNSUPPORTED, "the file has no column of a type that a job can have");
         }
-        var options = new ReadOptions(Map.of(), untyped, Set.of(), false);
-        int limit = Math.min(MAX_ROWS, MAX_VALUES / inOrder.size());
+        int limit = Math.min(MAX_ROWS, MAX_VALUES / samples.size());
         try (RowReader reader =
-                new ParquetReader(inOrder.stream().map(ColumnSample::declared).toList())) {
-            reader.readRows(item.content(), options, Map.of(), values -> {
-                if (inOrder.getFirst().texts().size() == limit) {
+                new ParquetReader(samples.stream().map(ColumnSample::declared).toList())) {
+            rows.read(reader, options, RowReader.RowGroups.ALL, null, reader.rowByRow(values -> {
+                if (samples.getFirst().texts().size() == limit) {
                     throw new Enough();
                 }
                 for (int index = 0; index < values.size(); index++) {
-                    inOrder.get(index).texts().add(text(inOrder.get(index).declared(), values.get(index)));
+                    samples.get(index).texts().add(text(samples.get(index).declared(), values.get(index)));
                 }
-            });
+            }));
         } catch (Enough _) {
             // The reader has no other way to stop early.
         }
-        return new Excerpt(
-                item.file().path(), samples, inOrder.getFirst().texts().size());
+        return samples.getFirst().texts().size();
     }
 
     /** The columns that any of the files holds, in the order of the first. */

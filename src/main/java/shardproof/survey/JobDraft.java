@@ -10,6 +10,7 @@ import shardproof.job.Assumption;
 import shardproof.job.Job;
 import shardproof.job.Locations;
 import shardproof.job.ShardSet;
+import shardproof.job.TableSettings;
 
 /** A guessed job, to be written out and reviewed. */
 public final class JobDraft {
@@ -26,6 +27,7 @@ public final class JobDraft {
     private final KeyGuess key;
     private final Sharding sharding;
     private final String archivePattern;
+    private final @Nullable TableSettings table;
     private final Proposals proposals;
     private final List<String> warnings;
 
@@ -43,12 +45,14 @@ public final class JobDraft {
             KeyGuess key,
             Sharding sharding,
             String archivePattern,
+            @Nullable TableSettings table,
             Proposals proposals,
             List<String> warnings) {
         this.columns = columns;
         this.key = key;
         this.sharding = sharding;
         this.archivePattern = archivePattern;
+        this.table = table;
         this.proposals = proposals;
         this.warnings = List.copyOf(warnings);
     }
@@ -125,7 +129,7 @@ public final class JobDraft {
             line(text, "    " + ShardSet.format(exported) + ":", "");
             line(text, "      path: " + path(sourcePattern, home), "");
         }
-        profile(text, sourceProfile);
+        setting(text, "profile", sourceProfile);
         propose(text, proposals.source());
         propose(text, "  ", "skip", proposals.sourceSkip(), "hidden names; none may hold rows");
         line(text, "  # snapshot: NAME", "copied into certificates");
@@ -138,7 +142,12 @@ public final class JobDraft {
                 "without rows, once you know that this store hides no file");
         line(text, "archive:", "");
         line(text, "  path: " + path(archivePattern, home), "");
-        profile(text, archiveProfile);
+        if (table != null) {
+            line(text, "  format: " + table.format(), "");
+            setting(text, "catalog", table.catalog());
+            setting(text, "signAs", table.signAs());
+        }
+        setting(text, "profile", archiveProfile);
         propose(text, proposals.archive());
         propose(text, "  ", "uncompared", differences.uncompared(), "columns that the source lacks");
         propose(text, "  ", "skip", proposals.archiveSkip(), "names that query engines pass over");
@@ -152,9 +161,9 @@ public final class JobDraft {
         return text.toString();
     }
 
-    private static void profile(StringBuilder text, @Nullable String profile) {
-        if (profile != null) {
-            line(text, "  profile: " + name(profile), "");
+    private static void setting(StringBuilder text, String key, @Nullable String value) {
+        if (value != null) {
+            line(text, "  " + key + ": " + name(value), "");
         }
     }
 

@@ -25,6 +25,8 @@ import shardproof.common.Code;
 import shardproof.common.Parallel;
 import shardproof.format.FileDescription.FileColumn;
 import shardproof.format.FileFault;
+import shardproof.input.InputException;
+import shardproof.input.archive.ArchiveTable;
 import shardproof.job.Assumption;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
@@ -53,7 +55,7 @@ public final class Planner {
 
     private final Job job;
     private final Layout layout;
-    private final TrialScan trialScan;
+    private final TrialScan folderScan;
     private final Store store;
     private final Listing listing;
     private final Random random = Folders.repeatableRandom();
@@ -67,7 +69,7 @@ public final class Planner {
         this.released = released;
         job = file.job();
         layout = new Layout(job);
-        trialScan = new TrialScan(job, layout, ShardRule.of(job, file.map()));
+        folderScan = new TrialScan(job, layout, ShardRule.of(job, file.map()));
         this.store = store.withProfiles(job.profiles());
         listing = this.store.listing();
     }
@@ -156,7 +158,7 @@ public final class Planner {
                             .formatted(ShardSet.format(absent), layout.sourceFolder(absent.getFirst())));
         }
         return withCounts(
-                measure("source", tops, listed, Set.copyOf(shards)::contains),
+                measure("source", tops, listed, Set.copyOf(shards)::contains, folderScan),
                 shards.stream().filter(shard -> !deleted.contains(shard)).toList());
     }
 
@@ -220,15 +222,30 @@ public final class Planner {
     }
 
     private Plan.Side archive() throws IOException {
-        SampledListing listed = SampledListing.take(listing, List.of(layout.archiveRoot()), random);
-        Plan.Side side = measure("archive", List.of(layout.archiveRoot()), listed, owner -> owner == FileRole.ARCHIVE);
+        ArchiveTable table = ArchiveTable.of(job, store).orElse(null);
+        if (table == null) {
+            return archive(SampledListing.take(listing, List.of(layout.archiveRoot()), random), folderScan);
+        }
+        try {
+            TableSample sample = TableSample.take(table, random);
+            return archive(sample.listing(), folderScan.of(sample));
+        } catch (InputException e) {
+            problems.add(e.refusal().code(), e.refusal().reason());
+            return measure("archive", List.of(), new SampledListing(List.of(), false), _ -> false, folderScan);
+        }
+    }
+
+    private Plan.Side archive(SampledListing listed, TrialScan trialScan) throws IOException {
+        Plan.Side side = measure(
+                "archive", List.of(layout.archiveRoot()), listed, owner -> owner == FileRole.ARCHIVE, trialScan);
         if (side.files().value() == 0) {
             problems.add(Code.ARCHIVE_ABSENT, "The archive has no data file that matches " + job.archivePath());
         }
         return side;
     }
 
-    private Plan.Side measure(String name, List<String> tops, SampledListing listed, IntPredicate wanted)
+    private Plan.Side measure(
+            String name, List<String> tops, SampledListing listed, IntPredicate wanted, TrialScan trialScan)
             throws IOException {
         checkListing(tops, listed, wanted);
         List<SampledListing.Entry> data = dataFiles(listed, wanted);
@@ -260,7 +277,7 @@ public final class Planner {
                                 .formatted(name, Sample.LONE_FILE_BYTES >> 30));
             }
             List<Outcome> outcomes = trialScan.run(sample.items());
-            outcomes.forEach(this::noteFaults);
+            outcomes.forEach(outcome -> noteFaults(outcome, trialScan));
             List<Outcome> read =
                     outcomes.stream().filter(outcome -> outcome.fault() == null).toList();
             long rows = read.stream().mapToLong(Outcome::rows).sum();
@@ -269,7 +286,7 @@ public final class Planner {
             if (rows == 0 && outside > 0) {
                 notes.add("No sampled %s row lies inside the range: check its bounds.".formatted(name));
             }
-            if (wanted.test(FileRole.ARCHIVE)) {
+            if (wanted.test(FileRole.ARCHIVE) && job.archiveSettings().table() == null) {
                 compareStoredTypes(read);
             }
             boolean readAll = listed.exact() && sample.complete() && read.size() == outcomes.size();
@@ -285,7 +302,7 @@ public final class Planner {
         }
     }
 
-    private void noteFaults(Outcome outcome) {
+    private void noteFaults(Outcome outcome, TrialScan trialScan) {
         if (outcome.fault() != null) {
             for (FileFault fault : trialScan.faults(outcome.item(), outcome.fault())) {
                 problems.addFile(

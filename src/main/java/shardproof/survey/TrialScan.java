@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.BadInputException;
 import shardproof.common.Code;
@@ -17,6 +18,8 @@ import shardproof.format.FileDescription.FileColumn;
 import shardproof.format.FileFault;
 import shardproof.format.RowReader;
 import shardproof.format.parquet.ParquetReader;
+import shardproof.input.RowSource;
+import shardproof.input.folder.FileRows;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.job.Layout;
@@ -39,6 +42,7 @@ final class TrialScan {
     private final Job job;
     private final Layout layout;
     private final ShardRule rule;
+    private final Function<Sample.Item, RowSource> rows;
 
     /** {@code rows} lie inside the range. */
     record Outcome(
@@ -51,9 +55,23 @@ final class TrialScan {
             @Nullable FileFault fault) {}
 
     TrialScan(Job job, Layout layout, ShardRule rule) {
+        this(
+                job,
+                layout,
+                rule,
+                item -> new FileRows(
+                        (FileRole.Data) layout.classify(item.file()), () -> FileContent.of(item.content())));
+    }
+
+    private TrialScan(Job job, Layout layout, ShardRule rule, Function<Sample.Item, RowSource> rows) {
+        this.rows = rows;
         this.job = job;
         this.layout = layout;
         this.rule = rule;
+    }
+
+    TrialScan of(TableSample table) {
+        return new TrialScan(job, layout, rule, table::rowsOf);
     }
 
     List<Outcome> run(List<Sample.Item> items) throws IOException {
@@ -72,8 +90,7 @@ final class TrialScan {
         for (Job rest = without(job, role, first); rest != null; rest = without(rest, role, faults.getLast())) {
             try (RowScanner scanner = new RowScanner(rest, rule, HASH_KEY)) {
                 scanner.ignoreOtherColumns();
-                FileFault deferred = scanner.scan(
-                                FileContent.of(item.content()), role, RowReader.RowGroups.ALL, null, _ -> {})
+                FileFault deferred = scanner.scan(rows.apply(item), role, RowReader.RowGroups.ALL, null, _ -> {})
                         .deferredFault();
                 if (deferred == null) {
                     break;
@@ -129,12 +146,11 @@ final class TrialScan {
             long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
             Sha256.hex(item.content());
             FileRole.Data role = (FileRole.Data) layout.classify(item.file());
-            RowScanner.Result result =
-                    scanner.scan(FileContent.of(item.content()), role, RowReader.RowGroups.ALL, null, batch -> {
-                        for (int row = 0; batch.anyMisplaced() && row < batch.size(); row++) {
-                            misplaced.add(batch.misplaced(row) ? 1 : 0);
-                        }
-                    });
+            RowScanner.Result result = scanner.scan(rows.apply(item), role, RowReader.RowGroups.ALL, null, batch -> {
+                for (int row = 0; batch.anyMisplaced() && row < batch.size(); row++) {
+                    misplaced.add(batch.misplaced(row) ? 1 : 0);
+                }
+            });
             long spent = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start;
             if (result.deferredFault() != null) {
                 throw result.deferredFault();

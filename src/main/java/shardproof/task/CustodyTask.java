@@ -89,16 +89,7 @@ public sealed interface CustodyTask<R extends Result> extends Task<R> {
             Map<String, String> profiles,
             @Nullable Job archive,
             List<Place> places)
-            implements CustodyTask<CustodyResult.Recognized> {
-        public Remains(
-                SortedMap<String, List<Integer>> shardsByNode,
-                List<String> folders,
-                Map<String, String> profiles,
-                boolean ofSource,
-                List<Place> places) {
-            this(shardsByNode, folders.getFirst(), profiles, null, places);
-        }
-    }
+            implements CustodyTask<CustodyResult.Recognized> {}
 
     /**
      * Finds whether a listing differs from an archive's node only in hard links of {@code released} files.

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,7 +28,12 @@ class ReleaseArchiveTest {
                 .expect(0);
         assertThat(home.resolve("docs/commands.md")).exists();
         assertThat(home.resolve("pom.xml")).doesNotExist();
-        for (String page : List.of("docs/walk-through.md", "docs/stores.md")) {
+        assertThat(home.resolve("lib")).isDirectoryRecursivelyContaining("glob:**/iceberg-core*.jar");
+        try (Stream<Path> files = Files.walk(home.resolve("lib"))) {
+            assertThat(files.map(file -> file.getFileName().toString()))
+                    .noneMatch(name -> name.startsWith("hadoop") || name.contains("spark"));
+        }
+        for (String page : List.of("docs/walk-through.md", "docs/stores.md", "docs/tables.md")) {
             assertThat(TOOL.matcher(Files.readString(home.resolve(page)))
                             .results()
                             .map(MatchResult::group))

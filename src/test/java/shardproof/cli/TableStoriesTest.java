@@ -84,6 +84,21 @@ class TableStoriesTest {
     }
 
     @Test
+    void initAndPlanSeeOnlyTheTablesRows() throws IOException {
+        table.append(List.of(9L));
+        table.compact();
+        table.delete(9);
+        Files.delete(site.job());
+
+        Result.run("init", site.data().resolve("source"), site.data().resolve("table"), "--out", site.job())
+                .expect(0);
+
+        assertThat(site.job()).content().contains("format: " + format);
+        assertThat(Result.run("plan", site.job()).expect(0).out()).containsPattern("Rows +8 +8");
+        verify(0);
+    }
+
+    @Test
     void aDeleteThatChangesNoDataFileVoidsTheVerdictAndNamesItsKey() throws IOException {
         verify(0);
         table.delete(5);

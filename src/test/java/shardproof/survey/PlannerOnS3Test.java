@@ -91,7 +91,7 @@ class PlannerOnS3Test {
     void aDraftProposesThoseLinesAndAssumesNothingByItself(@TempDir Path folder) throws IOException {
         String draft;
         try (Store store = Stores.open(server.environment("http://127.0.0.1"))) {
-            draft = Drafter.draft("s3://bucket/export/", "s3://bucket/lake/data/", Map.of(), store)
+            draft = Drafter.draft("s3://bucket/export/", "s3://bucket/lake/data/", null, Map.of(), store)
                     .yaml("j", "/", null, null);
         }
         job = JobFile.load(Files.writeString(folder.resolve("draft.yaml"), draft));

@@ -90,7 +90,7 @@ public final class Forgetting {
             shardsByManifest.put(cover.manifest(), List.of(owed.shard()));
             Stream.ofNullable(cover.export().settings().profile()).forEach(profile -> profiles.put(folder, profile));
         }
-        var task = new CustodyTask.Remains(shardsByManifest, List.of(folder), profiles, true, List.of());
+        var task = new CustodyTask.Remains(shardsByManifest, folder, profiles, null, List.of());
         return TaskFailures.ignore(session.run(task).thenApply(CustodyResult.Recognized::all), false);
     }
 

@@ -59,6 +59,8 @@ final class VersionHint {
 
     private static InputException needsCatalog(String path, String cause) {
         return TableFaults.unsupported(
-                path, cause + ". Only the table's catalog knows its state; name it under `catalog`");
+                path,
+                cause
+                        + ". Only the catalog of this Iceberg table knows its state; name it under `catalog`, or give init --catalog");
     }
 }

@@ -10,6 +10,7 @@ import shardproof.row.Column;
  * The columns in which a table is read.
  *
  * @param folder the table's, ending in a slash
+ * @param columns none to read every column that can be read, under its own name and type
  * @param optional the columns that the table may lack
  * @param side gives each column's name in the table
  * @param listsAll whether any other column is refused, unless {@code side} leaves it uncompared
@@ -29,5 +30,9 @@ public record TableProjection(
     /** For a search for owed rows, which other columns do not concern. */
     public static TableProjection ignoringOthers(String folder, Job terms) {
         return new TableProjection(folder, terms.columns(), terms.optional(), terms.archiveSettings(), false);
+    }
+
+    public static TableProjection whole(String folder) {
+        return new TableProjection(folder, List.of(), List.of(), SideSettings.NONE, false);
     }
 }

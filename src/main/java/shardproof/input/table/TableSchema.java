@@ -41,7 +41,7 @@ public abstract class TableSchema<F> {
         SideSettings side = projection.side();
         List<String> unlisted = new ArrayList<>(fields.stream().map(this::name).toList());
         List<TableField> bound = new ArrayList<>();
-        for (Column column : projection.columns()) {
+        for (Column column : projection.columns().isEmpty() ? readable(fields) : projection.columns()) {
             List<String> names = side.namesInFiles(column.name());
             unlisted.removeAll(names);
             F field = find(fields, names);
@@ -56,6 +56,20 @@ public abstract class TableSchema<F> {
         unlisted.removeAll(side.uncompared());
         requireListed(projection, unlisted, "the table");
         return bound;
+    }
+
+    /** Those of some fields whose types can be read at every depth. */
+    private List<Column> readable(List<F> fields) {
+        List<Column> columns = new ArrayList<>();
+        for (F field : fields) {
+            TableField own = describe(field, name(field));
+            List<F> parts = own != null && own.type().isNested() ? children(field) : List.of();
+            List<Column> children = readable(parts);
+            if (own != null && children.size() == parts.size()) {
+                columns.add(new Column(own.name(), own.type(), children));
+            }
+        }
+        return columns;
     }
 
     private TableField bind(TableProjection projection, Column column, F field) throws InputException {
