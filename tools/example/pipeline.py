@@ -96,6 +96,15 @@ class Pipeline:
             )
             self.archive(table, options.year, "backfill")
 
+    def late(self, options: argparse.Namespace) -> None:
+        """Adds backdated rows to the databases and the archive, exports only those, and prints their counts."""
+        print("shard,rows", flush=True)
+        for shard in SHARDS:
+            table = insert(shard, f"{options.year}-12-30", 1)
+            self.archive(table, options.year, "late")
+            self.write(table, f"export/{options.year}/shard={shard}/late")
+            print(f"{shard},{len(table)}", flush=True)
+
     def stream(self, options: argparse.Namespace) -> None:
         """Keeps adding rows of a year to both the databases and the archive."""
         for shard in itertools.cycle(SHARDS):
@@ -105,7 +114,7 @@ class Pipeline:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("step", choices=["create", "export", "backfill", "stream"])
+    parser.add_argument("step", choices=["create", "export", "backfill", "late", "stream"])
     parser.add_argument("year", nargs="?", type=int)
     parser.add_argument("--faulty", action="store_true", help="have the backfill lose one row and cut another short")
     options = parser.parse_args()

@@ -1,5 +1,6 @@
 package shardproof.api;
 
+import shardproof.certificate.StatedTopUp;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -13,6 +14,7 @@ import shardproof.reconcile.Verdict;
  * A shard as {@code status --json} prints it.
  *
  * @param generation rises with every change seen in the shard's input
+ * @param topUp set if {@code sourceRows} counts only the later rows
  * @param totals offending keys by kind
  * @param totalsExact false if the totals are only lower bounds
  * @param totalsByColumn for each column, how many of the listed altered keys differ in it
@@ -30,7 +32,7 @@ public record ShardStatus(
         int shard,
         Verdict verdict,
         @Nullable Long sourceRows,
-        @Nullable Long archiveRows,
+        @Nullable Long archiveRows, @Nullable StatedTopUp topUp,
         @Nullable String manifest,
         @Nullable Boolean truncated,
         @Nullable List<Offender> offenders,
@@ -71,9 +73,7 @@ public record ShardStatus(
         return new ShardStatus(
                 shard,
                 verdict,
-                sourceRows,
-                archiveRows,
-                manifest,
+                sourceRows, archiveRows, topUp, manifest,
                 truncated,
                 offenders,
                 totals,
@@ -101,8 +101,7 @@ public record ShardStatus(
                 shard,
                 found,
                 owedRows,
-                foundRows,
-                manifest,
+                foundRows, null, manifest,
                 truncated,
                 offenders,
                 totals,
@@ -123,9 +122,7 @@ public record ShardStatus(
     /** This shard with no more of its verdict than its name. */
     public ShardStatus withoutFindings() {
         return new ShardStatus(
-                shard,
-                verdict,
-                null,
+                shard, verdict, null, null,
                 null,
                 null,
                 null,

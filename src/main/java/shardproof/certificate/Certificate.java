@@ -12,6 +12,7 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param generation of the shard's input; any later change raises it, and so ends this certificate for good
  * @param manifestSha256 the manifest's root, in hex
+ * @param topUp if set, {@code sourceRows} counts only the later rows
  * @param digestCommitment binds the bucket digests without showing them
  * @param verifiedAt in ISO 8601
  * @param terms what was compared, as the job file says it; empty in a certificate of 0.3.0 or earlier
@@ -27,7 +28,7 @@ public record Certificate(
         @Nullable String snapshot,
         String manifestSha256,
         long sourceRows,
-        long archiveRows,
+        long archiveRows, @Nullable StatedTopUp topUp,
         Map<String, String> algorithms,
         String digestCommitment,
         String verifiedAt,
@@ -79,8 +80,9 @@ public record Certificate(
     private String meaning() {
         String condition = condition();
         return (condition == null ? "Every key" : "Of the rows with " + condition + ", every key")
-                + " in the manifest's source files appears exactly once in its archive files, with equal content,"
-                + " and they hold no other key of this shard."
+                + " in the manifest's source files" + (topUp == null ? "" : " that no earlier release covers")
++ " appears exactly once in its archive files, with equal content, and they hold no other key of this shard"
++ (topUp == null ? "." : " but those of " + topUp.baseRows() + " rows that the archive already owed.")
                 + (condition == null ? "" : " This claims nothing about other rows, a copy of a compared key included.")
                 + describeGivenUp()
                 + " This covers the export, not rows that the database took after it."

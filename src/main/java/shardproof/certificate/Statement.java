@@ -1,5 +1,6 @@
 package shardproof.certificate;
 
+import java.util.stream.IntStream;
 import java.util.List;
 import shardproof.common.Json;
 import tools.jackson.core.JacksonException;
@@ -12,7 +13,8 @@ import tools.jackson.databind.node.ObjectNode;
  */
 final class Statement<T> {
     private static final String TYPE = "https://in-toto.io/Statement/v1";
-    private static final String TERMS = "terms";
+    private static final int LATEST_VERSION = 3;
+private static final String TERMS = "terms";
     private static final List<String> TERM_KEYS = List.of(
             "columns", "key", "shards", "optional", "defaults", "range", "source", "archive", "sourceAt", "archiveAt");
 
@@ -35,7 +37,7 @@ final class Statement<T> {
                 .put("name", job + "/shard-" + shard + "/manifest")
                 .putObject("digest")
                 .put("sha256", manifestSha256);
-        statement.put("predicateType", predicateType(fields.has("range")));
+        statement.put("predicateType", predicateType(fields.has("topUp") ? LATEST_VERSION : fields.has("range") ? 2 : 1));
         statement.set("predicate", fields.put("meaning", meaning));
         return Json.MAPPER.writeValueAsString(statement);
     }
@@ -49,7 +51,7 @@ final class Statement<T> {
                 .put("name", job + "/" + noun + "-" + id)
                 .putObject("digest")
                 .put("sha256", Json.sha256(predicate));
-        statement.put("predicateType", predicateType(false));
+        statement.put("predicateType", predicateType(1));
         return Json.MAPPER.writeValueAsString(statement.set("predicate", Json.MAPPER.valueToTree(predicate)));
     }
 
@@ -79,11 +81,11 @@ final class Statement<T> {
     }
 
     private boolean isKnown(String type) {
-        return type.equals(predicateType(false)) || type.equals(predicateType(true));
+        return IntStream.rangeClosed(1, predicateClass == Certificate.class ? LATEST_VERSION : 2).mapToObj(this::predicateType).anyMatch(type::equals);
     }
 
-    /** A range narrows the claim, so a verifier that knows only version 1 must not accept a statement that has one. */
-    private String predicateType(boolean hasRange) {
-        return "urn:shardproof:" + noun + (hasRange ? ":v2" : ":v1");
-    }
+    /** A range and a top-up each change the claim, so a verifier that does not know them must not accept the statement. */
+private String predicateType(int version) {
+return "urn:shardproof:" + noun + ":v" + version;
+}
 }

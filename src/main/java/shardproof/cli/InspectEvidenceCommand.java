@@ -163,7 +163,10 @@ final class InspectEvidenceCommand extends Subcommand {
                         certificate.job(),
                         certificate.verifiedAt(),
                         Text.count(certificate.sourceRows())));
-        say("  source    " + certificate.sourcePath()
+        if (certificate.topUp() != null) {
+say("  top-up    of %s rows that the archive already owed".formatted(Text.count(certificate.topUp().baseRows())));
+}
+say("  source    " + certificate.sourcePath()
                 + (certificate.snapshot() == null ? "" : " (snapshot " + certificate.snapshot() + ")"));
         say("  archive   " + certificate.archivePath());
         certificate.terms().forEachEntry((name, value) -> say("  terms     " + name + ": " + value));

@@ -139,7 +139,7 @@ final class Verdicts {
                             basis.source().rows(),
                             version >= Entry.ERASABLE
                                     ? VanishedSourceRule.earlierEndings(
-                                            obligations, basis.source().rows())
+                                            obligations, basis.rows())
                                     : 0)
                     : state;
         }

@@ -1,5 +1,6 @@
 package shardproof.reconcile;
 
+import java.util.stream.IntStream;
 import static shardproof.scan.RowBatch.BUCKETS;
 
 import java.io.IOException;
@@ -294,7 +295,11 @@ public final class Summary {
         }
     }
 
-    public long rows() {
+    public Digest digestOf(int shard) {
+return IntStream.range(shard * BUCKETS, (shard + 1) * BUCKETS).mapToObj(digests()::digest).reduce(Digest.EMPTY, Digest::plus);
+}
+
+public long rows() {
         return digests.rows();
     }
 

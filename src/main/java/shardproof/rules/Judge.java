@@ -29,7 +29,8 @@ public final class Judge {
      * @param objections why its archive files are unfit to keep, although their rows could be compared
      * @param released the source's digest as kept at release, if that stands in for the source
      * @param remaining null unless files of a release are gone or overwritten, and the source is read as it is
-     * @param owed what became of the shard's open obligations; null if it has none, or if its sides differ
+     * @param owed what became of the shard's open obligations; null if it has none, or if its sides differ and it is no top-up
+     * @param topUp set once the later rows and a base have given the archive's digest, and no key repeats there
      */
     public record Facts(
             List<Refusal> faults,
@@ -38,11 +39,25 @@ public final class Judge {
             Comparison comparison,
             @Nullable Digest released,
             @Nullable RemainingSource remaining,
-            @Nullable OwedRows owed) {
+            @Nullable OwedRows owed, @Nullable TopUp topUp) {
 
         public Facts with(OwedRows found) {
-            return new Facts(faults, objections, coverage, comparison, released, remaining, found);
-        }
+            return new Facts(faults, objections, coverage, comparison, released, remaining, found, topUp);
+}
+
+public Facts with(RemainingSource other) {
+return new Facts(faults, objections, coverage, comparison, released, other, owed, topUp);
+}
+
+/** A top-up does not need the released files. */
+public Facts asTopUp(TopUp parts, List<Refusal> ofLaterRows) {
+return new Facts(ofLaterRows, objections, coverage, comparison, released, null, owed, parts);
+}
+
+/** Whether nothing but the sides' digests stands against a VERIFIED. */
+public boolean mayBeTopUp() {
+return released == null && objections.isEmpty() && comparison.misplacedRows() == 0 && differs();
+}
 
         /** Whether the digests alone show that the archive is not the source. */
         public boolean differs() {
@@ -53,8 +68,7 @@ public final class Judge {
         public boolean needsJoin() {
             return faults.isEmpty()
                     && objections.isEmpty()
-                    && released == null
-                    && (remaining == null || !remaining.lacksRows())
+                    && released == null && topUp == null && (remaining == null || !remaining.lacksRows())
                     && comparison.needsJoin();
         }
     }
@@ -131,7 +145,7 @@ public final class Judge {
         if (objection != null) {
             return Ruling.of(Verdict.REFUSED, objection);
         }
-        Ruling ruling = review(facts, compare(facts, drilled), offences);
+        Ruling ruling = facts.topUp() == null ? review(facts, compare(facts, drilled), offences) : topUp(facts, facts.topUp());
         Obligation lost = owed == null ? null : owed.lostRelease();
         if (lost != null && ruling.verdict() == Verdict.VERIFIED) {
             ruling = Ruling.of(Verdict.REFUSED, AuditRule.withoutRelease(lost));
@@ -185,7 +199,12 @@ public final class Judge {
         return Ruling.of(Verdict.VERIFIED, null);
     }
 
-    private static Ruling inconsistent(String reason) {
+    private static Ruling topUp(Facts facts, TopUp parts) {
+return facts.mayBeTopUp() && facts.owed() != null && parts.whole().equals(facts.comparison().archive())
+ ? Ruling.of(Verdict.VERIFIED, null) : inconsistent("the parts of a top-up do not make up the archive");
+}
+
+private static Ruling inconsistent(String reason) {
         return new Ruling(Verdict.REFUSED, Code.RESULTS_INCONSISTENT, reason);
     }
 }

@@ -14,7 +14,7 @@ import shardproof.certificate.Certificate;
  */
 public final class ReleaseOrder {
     private static final Comparator<Release> BY_ROWS_AND_TIME = Comparator.<Release>comparingLong(
-                    release -> release.source().rows().count())
+                    release -> release.basis().rows().count())
             .thenComparing(Release::releasedAt);
 
     private ReleaseOrder() {}
@@ -78,7 +78,7 @@ public final class ReleaseOrder {
     private static boolean includes(List<Release> list, Release other) {
         return list.stream()
                         .anyMatch(release ->
-                                release.source().rows().equals(other.source().rows()))
+                                release.basis().rows().equals(other.basis().rows()))
                 || replaced(list.getFirst(), other);
     }
 

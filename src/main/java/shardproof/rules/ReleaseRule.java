@@ -98,7 +98,7 @@ public final class ReleaseRule {
         if (decision.code() != null) {
             return new Refusal(decision.code(), Objects.requireNonNull(decision.reason()));
         }
-        long exported = source.rows().count();
+        long exported = source.exportedRows().count();
         if (facts.liveRows() != null && facts.liveRows() != exported) {
             return new Refusal(
                     Code.ROW_COUNT, "the database has " + facts.liveRows() + " rows, but the export has " + exported);

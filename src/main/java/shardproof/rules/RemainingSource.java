@@ -6,13 +6,17 @@ import shardproof.rules.custody.AdviceRule;
 
 /**
  * The source of a released shard, of whose released files some are gone or overwritten, or may be. What is left of it
- * is no export of the shard unless it has at least the released number of rows.
+ * is no export of the shard unless it has at least the released number of rows, or is a top-up.
  *
  * @param filesGone false if every released path is known to be still there
  * @param losses what became of the released files, in words
  */
 public record RemainingSource(int shard, long releasedRows, long rows, boolean filesGone, String losses) {
-    /** Whether the shard is refused whatever the archive holds. */
+    public RemainingSource noting(String finding) {
+return new RemainingSource(shard, releasedRows, rows, filesGone, losses + "; " + finding);
+}
+
+/** Whether the shard is refused whatever the archive holds. */
     boolean lacksRows() {
         return rows < releasedRows;
     }

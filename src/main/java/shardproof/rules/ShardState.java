@@ -198,6 +198,6 @@ public record ShardState(
     boolean hasVerifiedOnlyReleasedRows() {
         Release last = release();
         return last != null
-                && last.source().rows().equals(Objects.requireNonNull(verified).rows());
+                && last.basis().rows().equals(Objects.requireNonNull(verified).rows());
     }
 }

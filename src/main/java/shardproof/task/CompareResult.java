@@ -57,7 +57,17 @@ public sealed interface CompareResult extends Result {
         }
     }
 
-    @JsonTypeName("collected")
+    /** The digest of some source rows, and the runs of the index of their keys. */
+@JsonTypeName("later")
+record Later(Digest rows, List<Ref> index) implements CompareResult {
+public static final Later NONE = new Later(Digest.EMPTY, List.of());
+
+public Later plus(Later other) {
+return new Later(rows.plus(other.rows), Stream.concat(index.stream(), other.index.stream()).toList());
+}
+}
+
+@JsonTypeName("collected")
     record Collected(Ref leads) implements CompareResult {}
 
     @JsonTypeName("extracted")

@@ -1,5 +1,8 @@
 package shardproof.task;
 
+import shardproof.reconcile.SourceKeys;
+import org.jspecify.annotations.Nullable;
+import shardproof.manifest.Page;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
 import shardproof.reconcile.Join.Input;
@@ -29,7 +32,19 @@ public sealed interface CompareTask<R extends Result> extends Task<R> {
     record Compare(int shard, List<Ref> source, List<Ref> archive, long repeats, List<Ref> repeated, int cap)
             implements CompareTask<CompareResult.Compared>, Kept<CompareResult.Compared> {}
 
-    /** Puts the leads of ascending shards into one object, so that the archive is searched once for all. */
+    /**
+     * Adds up the rows of those scanned source files that the {@code released} pages do not list as they are now.
+     *
+     * @param unread columns that no release has compared in folder names, so that a file which has one there counts too
+     */
+@JsonTypeName("sum-later")
+record SumLater(int shard, List<Stored> scans, List<Page> released, List<String> unread) implements CompareTask<CompareResult.Later> {}
+
+/** Stores the leads that ask for these keys, or for all of the shard's if they are null. */
+@JsonTypeName("name-keys")
+record NameKeys(int shard, @Nullable SourceKeys keys) implements CompareTask<CompareResult.NewLeads> {}
+
+/** Puts the leads of ascending shards into one object, so that the archive is searched once for all. */
     @JsonTypeName("collect")
     record Collect(List<Ref> leads) implements CompareTask<CompareResult.Collected> {}
 

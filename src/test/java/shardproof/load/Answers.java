@@ -106,9 +106,9 @@ record Answers(Estate estate, Set<Integer> damaged, Map<String, List<Page>> page
             case CompareTask.Compare task -> compared(task);
             case CompareTask.Collect task ->
                 new CompareResult.Collected(ref(task, 0, task.leads().size()));
-            case ProofTask _, ScanTask.Reread _, ManifestTask.WritePages _, CompareTask.Decode _ ->
+            case ProofTask _, ScanTask.Reread _, ManifestTask.WritePages _, CompareTask.Decode _, CompareTask.SumLater _, CompareTask.NameKeys _ ->
                 throw new UnsupportedOperationException(
-                        "the load's archive is neither live nor audited, and its tables clear");
+                        "the load's archive is not live, audited or topped up, and its tables clear");
             case ListingTask.ResolveTable _, ListingTask.PlanTable _ ->
                 throw new UnsupportedOperationException("the load's archive is no table");
             case CompareTask.Extract task -> extracted(task);

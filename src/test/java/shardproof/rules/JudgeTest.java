@@ -217,8 +217,7 @@ class JudgeTest {
                 new Judge.Coverage(FILES, scanned, scannedSourceRows, fingerprints, 30, mergedArchiveRows),
                 Comparison.summary(source, archive, misplacedRows, unequal, repeats),
                 released,
-                remaining,
-                owed);
+                remaining, owed, null);
     }
 
     private Judge.Ruling decide() {

@@ -128,9 +128,7 @@ class ReleaseOrderTest {
                         "/archive/",
                         null,
                         root,
-                        rows.count(),
-                        rows.count(),
-                        Map.of(),
+                        rows.count(), rows.count(), null, Map.of(),
                         root,
                         at,
                         stated)

@@ -237,8 +237,7 @@ public record JobExport(
                                 .digestCommitment()
                                 .equals(Certificates.commitment(
                                         context.hashKey(),
-                                        shard,
-                                        release.source().rows())),
+                                        shard, release.basis().rows())),
                 "its digests are not those that its certificate commits to");
         Terms terms = release.terms();
         require(

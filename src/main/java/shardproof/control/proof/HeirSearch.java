@@ -1,5 +1,8 @@
 package shardproof.control.proof;
 
+import shardproof.reconcile.Digest;
+import java.util.function.Function;
+import shardproof.rules.TopUp;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -46,12 +49,16 @@ public final class HeirSearch {
     private final Map<Placing, Set<Integer>> losing = new HashMap<>();
 
     /**
-     * A shard whose sides have one digest.
+     * A shard whose sides have one digest, or would have with the base of a top-up.
      *
      * @param kept the source of its last release, if each file of that is still in place
      */
     public record EqualSides(
-            ScanStage.Scans source, Comparison comparison, String archiveNode, Decision.@Nullable Source kept) {}
+            ScanStage.Scans source, Comparison comparison, String archiveNode, Decision.@Nullable Source kept, @Nullable TopUp topUp) {
+Digest rest() {
+return topUp == null ? Digest.EMPTY : topUp.whole().minus(comparison.source());
+}
+}
 
     /**
      * One shard's result.
@@ -79,9 +86,10 @@ public final class HeirSearch {
         var known = new ScannedSums(state, readings, Maps.transformValues(shards, EqualSides::comparison));
         var sources = new ScannedFiles(sides, Maps.transformValues(shards, EqualSides::source));
         var archived = ScannedFiles.ofArchive(sides, archive);
-        prover.byDigest(record -> known.gives(record) || isKept(record, requireNonNull(shards.get(record.shard()))));
-        Map<Integer, Found> found = new HashMap<>();
-        return prover.byUnchangedFiles(sources, record -> SourceProofs.isReadAsThen(job, record))
+        Function<Provable, EqualSides> sidesOf = record -> requireNonNull(shards.get(record.shard()));
+prover.byDigest(record -> known.gives(record) || isKept(record, sidesOf.apply(record)) || isBase(record, sidesOf.apply(record).topUp()));
+Map<Integer, Found> found = new HashMap<>();
+return prover.byUnchangedFiles(sources, record -> SourceProofs.isReadAsThen(job, record) && ProofRule.hasRest(record, sidesOf.apply(record).rest()))
                 .thenCompose(tried -> compareRules(prover.missing()))
                 .thenCompose(compared -> prover.byUnchangedFiles(
                         archived, record -> isWithin(record) && ProofRule.readsAsHome(job, record)))
@@ -89,8 +97,8 @@ public final class HeirSearch {
                 .thenCompose(read -> prover.byReading(
                         sources,
                         Prover.Picks.EARLIER_FILES,
-                        record -> SourceProofs.readings(readings, job, record),
-                        known.sums()))
+                        // The released files beside a top-up were not compared.
+record -> sidesOf.apply(record).topUp() == null ? SourceProofs.readings(readings, job, record) : List.of(), known.sums()))
                 .thenCompose(read -> Futures.each(
                         shards.entrySet(),
                         each -> withOutlyingReleases(found(each.getKey(), each.getValue(), prover), others)
@@ -141,13 +149,17 @@ public final class HeirSearch {
         });
     }
 
-    /** The files' fingerprints tell that much even if the release's manifest is lost. */
+    private boolean isBase(Provable record, @Nullable TopUp topUp) {
+return topUp != null && ProofRule.gives(record, state.terms(), state.context().hashKey(), topUp.base());
+}
+
+/** The files' fingerprints tell that much even if the release's manifest is lost. */
     private boolean isKept(Provable record, EqualSides equal) {
         Decision.Source kept = equal.kept();
         Decision.Basis basis = record.basis();
         return kept != null
                 && basis != null
-                && basis.source().files().equals(kept.files())
+                && basis.source().files().equals(kept.files()) && ProofRule.hasRest(record, equal.rest())
                 && SourceProofs.isReadAsThen(job, record);
     }
 

@@ -1,5 +1,6 @@
 package shardproof.control.proof;
 
+import shardproof.reconcile.Digest;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,7 +27,7 @@ public final class SourceProofs {
         var prover = new Prover(open.stream().map(custody::lineage).toList());
         var files = new ScannedFiles(sides, Map.of(shard, source));
         var readings = new Readings(job);
-        return prover.byUnchangedFiles(files, record -> isReadAsThen(job, record))
+        return prover.byUnchangedFiles(files, record -> isReadAsThen(job, record) && ProofRule.hasRest(record, Digest.EMPTY))
                 .thenCompose(tried ->
                         prover.byReading(files, Prover.Picks.BOTH, record -> readings(readings, job, record), Map.of()))
                 .thenApply(read -> open.stream()

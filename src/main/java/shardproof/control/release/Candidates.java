@@ -88,20 +88,10 @@ final class Candidates {
     /** Lets the pages of the files that are left stand in for a half-deleted source's lost ones. */
     void replacePages(int shard, List<Page> pages) {
         Decision.Basis basis = basis(shard);
-        Decision.Source all = basis.source();
-        bases.put(
-                shard,
-                new Decision.Basis(
-                        basis.manifest(),
-                        basis.archiveNode(),
-                        basis.archivePages(),
-                        basis.archiveRows(),
-                        new Decision.Source(
-                                all.export(), pages, all.files(), all.rows(), all.encoding(), all.outsideRows()),
-                        basis.archiveFiles()));
-    }
+        bases.put(shard, basis.withSource(basis.manifest(), basis.source().withPages(pages)));
+}
 
-    boolean hasReplacedPages(int shard) {
+boolean hasReplacedPages(int shard) {
         return !basis(shard).equals(standing(shard));
     }
 

@@ -159,9 +159,8 @@ public final class ReleasedShard {
     public CompletableFuture<Optional<RemainingSource>> remainingSource(ScanStage.Scans source) {
         return losses(source)
                 .thenApply(losses -> Optional.ofNullable(losses)
-                        .map(lost -> new RemainingSource(
-                                shard,
-                                released.rows().count(),
+.or(() -> Optional.ofNullable(released.topUp()).map(_ -> new Losses(true, "its last release was a top-up")))
+.map(lost -> new RemainingSource(shard, released.shardRows().count(),
                                 source.sum(ScanResult.Scanned::rows),
                                 lost.filesGone(),
                                 lost.words())));
@@ -213,7 +212,7 @@ public final class ReleasedShard {
         if (SnapshotLabel.namesAnother(asked.snapshot(), source.export().snapshot())) {
             return "another snapshot";
         }
-        return asked.rows() != null && asked.rows() != source.rows().count() ? "another count of rows" : null;
+        return asked.rows() != null && asked.rows() != source.exportedRows().count() ? "another count of rows" : null;
     }
 
     /** A pattern may be spelt anew, so the files decide. An export without files is known by its path or its count. */

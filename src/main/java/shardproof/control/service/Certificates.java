@@ -57,10 +57,9 @@ public final class Certificates {
                         terms.archivePath(),
                         source.export().snapshot(),
                         basis.manifest(),
-                        source.rows().count(),
-                        basis.archiveRows(),
+                        source.exportedRows().count(), basis.archiveRows(), source.topUp() == null ? null : source.topUp().stated(),
                         algorithms,
-                        commitment(context.hashKey(), shard, source.rows()),
+                        commitment(context.hashKey(), shard, basis.rows()),
                         at,
                         stated)
                 .statement();

@@ -1,5 +1,6 @@
 package shardproof.control.service;
 
+import shardproof.rules.TopUp;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -87,13 +88,13 @@ public final class ShardViews {
         Decision.Offences offences = decision == null ? null : decision.offences();
         List<Offender> listed =
                 offences == null || limit == null ? null : offences.listed().read(limit.offenders(), limit.bytes());
-        // A restored release covers the source until a listing shows otherwise.
+        TopUp topUp = basis == null ? null : basis.source().topUp();
+// A restored release covers the source until a listing shows otherwise.
         boolean released = state.sourceIsReleased() || (state.release() != null && state.sourceFiles() == null);
         return new ShardStatus(
                 shard,
                 verdict,
-                basis == null ? null : basis.source().rows().count(),
-                basis == null ? null : basis.archiveRows(),
+                basis == null ? null : basis.source().exportedRows().count(), basis == null ? null : basis.archiveRows(), topUp == null ? null : topUp.stated(),
                 basis == null ? null : Manifest.PREFIX + basis.manifest(),
                 offences == null
                         ? null

@@ -1,5 +1,6 @@
 package shardproof.control.verify;
 
+import shardproof.rules.TopUp;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Streams;
 import java.util.List;
@@ -140,16 +141,18 @@ final class CompareStage {
                         found.shard(),
                         found.source(),
                         found.facts(),
-                        new Decision.Basis(
-                                root,
-                                basis.archiveNode(),
-                                basis.archivePages(),
-                                basis.archiveRows(),
-                                source,
-                                basis.archiveFiles())));
-    }
+                        basis.withSource(root, source)));
+}
 
-    /** An archive that is not there is more likely mistyped or not mounted than short of every row. */
+/** The same comparison, as that of a top-up. The job's count of rows is then about the later ones. */
+ShardComparison asTopUp(ShardComparison found, TopUp topUp) {
+Decision.Basis basis = found.basis();
+Refusal fault = sourceFault(found.shard(), found.source().scans(), topUp.later().count());
+return new ShardComparison(found.shard(), found.source(), found.facts().asTopUp(topUp, Stream.ofNullable(fault).toList()),
+ basis.withSource(basis.manifest(), basis.source().with(topUp)));
+}
+
+/** An archive that is not there is more likely mistyped or not mounted than short of every row. */
     private CompletableFuture<Void> requireFolder() {
         String root = layout.archiveRoot();
         CompletableFuture<Boolean> absent =
@@ -186,9 +189,7 @@ final class CompareStage {
                                 sides.coverage(
                                         archived, released == null ? listing.digest(shard) : Digest.EMPTY, source),
                                 comparison,
-                                released == null ? null : released.rows(),
-                                remaining.orElse(null),
-                                null)));
+                                released == null ? null : released.shardRows(), remaining.orElse(null), null, null)));
         return facts.thenCombine(manifest, (found, root) -> {
             Decision.Source kept = released != null
                     ? released
@@ -236,11 +237,14 @@ final class CompareStage {
     }
 
     private @Nullable Refusal sourceFault(int shard, ScanStage.Scans scans) {
+return sourceFault(shard, scans, scans.sum(ScanResult.Scanned::rows));
+}
+
+private @Nullable Refusal sourceFault(int shard, ScanStage.Scans scans, long rows) {
         return Judge.sourceFault(
                 String.valueOf(layout.sourceFolder(shard)),
                 session.job.sources().get(shard).rows(),
-                scans.sum(ScanResult.Scanned::dataFiles),
-                scans.sum(ScanResult.Scanned::rows));
+                scans.sum(ScanResult.Scanned::dataFiles), rows);
     }
 
     private Node root(int shard, String archiveNode, List<Page> pages) {

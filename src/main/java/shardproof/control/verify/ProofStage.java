@@ -29,7 +29,7 @@ import shardproof.task.Result;
 
 /**
  * Tests the obligations of a round's shards, once their sides have been compared. A shard whose source is released or gone
- * is held against them as in an audit, and one whose sides are equal looks for them among its rows.
+ * is held against them as in an audit, and one that is about to pass looks for them among its rows.
  */
 final class ProofStage {
     private final ScanStage sides;
@@ -67,7 +67,7 @@ final class ProofStage {
                     : found.join().facts().released() != null) {
                 withoutSource.add(shard);
             } else if (!found.isCompletedExceptionally()
-                    && !found.join().facts().differs()) {
+                    && (!found.join().facts().differs() || found.join().facts().topUp() != null)) {
                 equal.put(shard, equalSides(found.join()));
             }
         }
@@ -125,7 +125,7 @@ final class ProofStage {
         Provable whole = found.rows().whole();
         Decision.Basis later = whole == null ? null : whole.basis();
         return later == null
-                        || later.source().rows().equals(released.facts().released())
+                        || later.rows().equals(released.facts().released())
                         || !requireNonNull(whole)
                                 .isReadAs(job.terms(), job.context().hashKey())
                 ? completedFuture(released)
@@ -139,7 +139,7 @@ final class ProofStage {
                 found.source().scans(),
                 comparison,
                 found.basis().archiveNode(),
-                last != null && found.facts().remaining() == null ? last.source() : null);
+                last != null && found.facts().remaining() == null && found.facts().topUp() == null ? last.source() : null, found.facts().topUp());
     }
 
     /** The refusal of a shard whose source is not there; null for any other end. */

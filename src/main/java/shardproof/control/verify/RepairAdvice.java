@@ -137,7 +137,7 @@ final class RepairAdvice {
         if (near.safety() == Safety.APART
                 || owed.kind() != Obligation.Kind.RELEASE
                 || owed.job().equals(session.job.name())
-                || basis == null) {
+                || basis == null || basis.source().topUp() != null) {
             return completedFuture(near);
         }
         var task = new CustodyTask.Recognize(

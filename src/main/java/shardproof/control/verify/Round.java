@@ -102,10 +102,12 @@ final class Round {
         phase("comparing", shards.size());
         Map<Integer, CompletableFuture<ShardComparison>> opened = new TreeMap<>();
         shards.forEach(shard -> opened.put(shard, stage.open(shard)));
-        return ended(needsArchive ? List.of(stage.archive()) : List.of())
+        List<Integer> judged = shards.stream().filter(this::isJudged).toList();
+return ended(needsArchive ? List.of(stage.archive()) : List.of())
                 .thenCompose(read -> ended(opened.values()))
-                .thenCompose(compared -> {
-                    proofs.apply(opened, shards.stream().filter(this::isJudged).toList());
+                .thenCompose(compared -> new TopUpStage(sides, stage).apply(opened, judged))
+.thenCompose(compared -> {
+proofs.apply(opened, judged);
                     return ended(opened.values());
                 })
                 .thenCompose(compared -> OtherJobs.crossCheck(session))

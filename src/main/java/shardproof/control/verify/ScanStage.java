@@ -94,7 +94,12 @@ public record ScanStage(
             return all.stream().map(ScanResult.Scanned::summary).toList();
         }
 
-        public List<Task.Stored> stored() {
+        /** The runs of the index of their keys. */
+List<Ref> index() {
+return all.stream().flatMap(scan -> scan.index().stream()).toList();
+}
+
+public List<Task.Stored> stored() {
             return all.stream().map(ScanResult.Scanned::stored).toList();
         }
 
@@ -203,7 +208,7 @@ public record ScanStage(
         return scan(shard).thenCompose(scans -> {
             long rows = scans.sum(ScanResult.Scanned::rows);
             List<Ref> runs =
-                    scans.all().stream().flatMap(scan -> scan.index().stream()).toList();
+                    scans.index();
             int cap = session.job.offenderCap();
             String runsId = Json.sha256(shard, rows, runs, cap);
             List<Slice> slices = Uniqueness.slices(rows, Math.clamp(rows / CHECKS, LEAST_CHECK_ROWS, MOST_CHECK_ROWS));

@@ -7,6 +7,10 @@ import shardproof.rules.custody.OwedRows;
 /** A shard whose sides have been compared, and whose manifest is stored. */
 record ShardComparison(int shard, ScanStage.Source source, Judge.Facts facts, Decision.Basis basis) {
     ShardComparison with(OwedRows owed) {
-        return new ShardComparison(shard, source, facts.with(owed), basis);
-    }
+        return with(facts.with(owed));
+}
+
+ShardComparison with(Judge.Facts other) {
+return new ShardComparison(shard, source, other, basis);
+}
 }

@@ -1,5 +1,6 @@
 package shardproof.rules.custody;
 
+import shardproof.rules.TopUp;
 import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.Objects;
@@ -73,7 +74,16 @@ public final class ProofRule {
         return own != null && readAlike(record.home(), found) ? found.withNode(own) : found;
     }
 
-    /** The files of the record's source; null if they are not known. */
+    /**
+     * Whether the record's digest exceeds that of its source files by just {@code rest}, which is empty unless a top-up is
+     * concerned. Only then do its unchanged source files show that a verdict with the same rest holds all its rows.
+     */
+public static boolean hasRest(Provable record, Digest rest) {
+Decision.Basis basis = record.basis();
+return rest.equals(basis == null ? Digest.EMPTY : basis.rows().minus(basis.source().rows()));
+}
+
+/** The files of the record's source; null if they are not known. */
     public static Obligation.@Nullable Cover coverOf(Provable record) {
         Decision.Basis basis = record.basis();
         return switch (record) {

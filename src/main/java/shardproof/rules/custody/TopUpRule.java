@@ -1,0 +1,52 @@
+package shardproof.rules.custody;
+
+import java.util.List;
+import java.util.Map;
+import shardproof.rules.Release;
+import java.util.Set;
+import shardproof.reconcile.Digest;
+import shardproof.reconcile.Offender;
+import shardproof.rules.ShardState;
+import shardproof.rules.Terms;
+/**
+ * When a source that differs from the archive is a top-up. The archive's digest must equal that of the later rows plus
+ * a base, and no key may repeat in the archive. Otherwise a full export would pass beside an archive that holds the
+ * released rows twice.
+ *
+ * @param terms those of the job, like {@code hashKey}
+ */
+public record TopUpRule(Custody custody, Terms terms, String hashKey) {
+
+    /** The releases whose files hold no later rows. Files that have contradicted their release may hold an only copy. */
+    public static List<Release> covering(ShardState state) {
+        return state.releases().stream().filter(release -> !Boolean.FALSE.equals(release.borneOut())).toList();
+    }
+
+    /**
+     * Whether the files that were passed over are all those of the last release, and now give other rows.
+     *
+     * @param whole whether every file of that release is still there
+     */
+    public static boolean contradicts(Release last, boolean whole, Digest passedOver) {
+        Digest released = last.source().rows();
+        return whole && passedOver.count() == released.count() && !passedOver.equals(released);
+    }
+
+    /** The shard's open obligations and heirs whose rows, with the later ones, are the archive's. */
+    public List<Provable> bases(int shard, Digest archive, Digest later) {
+        return later.count() == 0 ? List.of() : custody.open(shard).stream()
+                .flatMap(owed -> custody.lineage(owed).stream())
+                .filter(record -> ProofRule.gives(record, terms, hashKey, archive.minus(later)) && record.terms().key().equals(terms.key()))
+                .toList();
+    }
+
+    /** Whether a verdict has shown that no key repeats in the base, so that only the later keys can repeat. */
+    public static boolean hasUniqueKeys(List<Provable> bases) {
+        return bases.stream().anyMatch(base -> base.basis() != null);
+    }
+
+    /** Whether a join of the archive alone has found at least the {@code sought} number of keys, and each of them once. */
+    public static boolean foundEachOnce(Map<Offender.Kind, Long> totals, long sought) {
+        return totals.keySet().equals(Set.of(Offender.Kind.EXTRA)) && totals.getOrDefault(Offender.Kind.EXTRA, 0L) >= sought;
+    }
+}
