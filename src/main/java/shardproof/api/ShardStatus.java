@@ -1,10 +1,10 @@
 package shardproof.api;
 
-import shardproof.certificate.StatedTopUp;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import shardproof.certificate.StatedTopUp;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.reconcile.Offender;
@@ -32,7 +32,8 @@ public record ShardStatus(
         int shard,
         Verdict verdict,
         @Nullable Long sourceRows,
-        @Nullable Long archiveRows, @Nullable StatedTopUp topUp,
+        @Nullable Long archiveRows,
+        @Nullable StatedTopUp topUp,
         @Nullable String manifest,
         @Nullable Boolean truncated,
         @Nullable List<Offender> offenders,
@@ -73,7 +74,10 @@ public record ShardStatus(
         return new ShardStatus(
                 shard,
                 verdict,
-                sourceRows, archiveRows, topUp, manifest,
+                sourceRows,
+                archiveRows,
+                topUp,
+                manifest,
                 truncated,
                 offenders,
                 totals,
@@ -101,7 +105,9 @@ public record ShardStatus(
                 shard,
                 found,
                 owedRows,
-                foundRows, null, manifest,
+                foundRows,
+                null,
+                manifest,
                 truncated,
                 offenders,
                 totals,
@@ -122,7 +128,10 @@ public record ShardStatus(
     /** This shard with no more of its verdict than its name. */
     public ShardStatus withoutFindings() {
         return new ShardStatus(
-                shard, verdict, null, null,
+                shard,
+                verdict,
+                null,
+                null,
                 null,
                 null,
                 null,

@@ -28,7 +28,8 @@ public record Certificate(
         @Nullable String snapshot,
         String manifestSha256,
         long sourceRows,
-        long archiveRows, @Nullable StatedTopUp topUp,
+        long archiveRows,
+        @Nullable StatedTopUp topUp,
         Map<String, String> algorithms,
         String digestCommitment,
         String verifiedAt,
@@ -81,8 +82,8 @@ public record Certificate(
         String condition = condition();
         return (condition == null ? "Every key" : "Of the rows with " + condition + ", every key")
                 + " in the manifest's source files" + (topUp == null ? "" : " that no earlier release covers")
-+ " appears exactly once in its archive files, with equal content, and they hold no other key of this shard"
-+ (topUp == null ? "." : " but those of " + topUp.baseRows() + " rows that the archive already owed.")
+                + " appears exactly once in its archive files, with equal content, and they hold no other key of this shard"
+                + (topUp == null ? "." : " but those of " + topUp.baseRows() + " rows that the archive already owed.")
                 + (condition == null ? "" : " This claims nothing about other rows, a copy of a compared key included.")
                 + describeGivenUp()
                 + " This covers the export, not rows that the database took after it."

@@ -1,7 +1,7 @@
 package shardproof.certificate;
 
-import java.util.stream.IntStream;
 import java.util.List;
+import java.util.stream.IntStream;
 import shardproof.common.Json;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -14,7 +14,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class Statement<T> {
     private static final String TYPE = "https://in-toto.io/Statement/v1";
     private static final int LATEST_VERSION = 3;
-private static final String TERMS = "terms";
+    private static final String TERMS = "terms";
     private static final List<String> TERM_KEYS = List.of(
             "columns", "key", "shards", "optional", "defaults", "range", "source", "archive", "sourceAt", "archiveAt");
 
@@ -37,7 +37,8 @@ private static final String TERMS = "terms";
                 .put("name", job + "/shard-" + shard + "/manifest")
                 .putObject("digest")
                 .put("sha256", manifestSha256);
-        statement.put("predicateType", predicateType(fields.has("topUp") ? LATEST_VERSION : fields.has("range") ? 2 : 1));
+        statement.put(
+                "predicateType", predicateType(fields.has("topUp") ? LATEST_VERSION : fields.has("range") ? 2 : 1));
         statement.set("predicate", fields.put("meaning", meaning));
         return Json.MAPPER.writeValueAsString(statement);
     }
@@ -81,11 +82,13 @@ private static final String TERMS = "terms";
     }
 
     private boolean isKnown(String type) {
-        return IntStream.rangeClosed(1, predicateClass == Certificate.class ? LATEST_VERSION : 2).mapToObj(this::predicateType).anyMatch(type::equals);
+        return IntStream.rangeClosed(1, predicateClass == Certificate.class ? LATEST_VERSION : 2)
+                .mapToObj(this::predicateType)
+                .anyMatch(type::equals);
     }
 
     /** A range and a top-up each change the claim, so a verifier that does not know them must not accept the statement. */
-private String predicateType(int version) {
-return "urn:shardproof:" + noun + ":v" + version;
-}
+    private String predicateType(int version) {
+        return "urn:shardproof:" + noun + ":v" + version;
+    }
 }

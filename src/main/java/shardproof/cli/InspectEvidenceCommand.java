@@ -164,9 +164,10 @@ final class InspectEvidenceCommand extends Subcommand {
                         certificate.verifiedAt(),
                         Text.count(certificate.sourceRows())));
         if (certificate.topUp() != null) {
-say("  top-up    of %s rows that the archive already owed".formatted(Text.count(certificate.topUp().baseRows())));
-}
-say("  source    " + certificate.sourcePath()
+            say("  top-up    of %s rows that the archive already owed"
+                    .formatted(Text.count(certificate.topUp().baseRows())));
+        }
+        say("  source    " + certificate.sourcePath()
                 + (certificate.snapshot() == null ? "" : " (snapshot " + certificate.snapshot() + ")"));
         say("  archive   " + certificate.archivePath());
         certificate.terms().forEachEntry((name, value) -> say("  terms     " + name + ": " + value));

@@ -138,8 +138,7 @@ final class Verdicts {
                             basis.manifest(),
                             basis.source().rows(),
                             version >= Entry.ERASABLE
-                                    ? VanishedSourceRule.earlierEndings(
-                                            obligations, basis.rows())
+                                    ? VanishedSourceRule.earlierEndings(obligations, basis.rows())
                                     : 0)
                     : state;
         }

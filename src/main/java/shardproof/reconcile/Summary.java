@@ -1,6 +1,5 @@
 package shardproof.reconcile;
 
-import java.util.stream.IntStream;
 import static shardproof.scan.RowBatch.BUCKETS;
 
 import java.io.IOException;
@@ -15,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Refusal;
 import shardproof.job.Job;
@@ -296,10 +296,12 @@ public final class Summary {
     }
 
     public Digest digestOf(int shard) {
-return IntStream.range(shard * BUCKETS, (shard + 1) * BUCKETS).mapToObj(digests()::digest).reduce(Digest.EMPTY, Digest::plus);
-}
+        return IntStream.range(shard * BUCKETS, (shard + 1) * BUCKETS)
+                .mapToObj(digests()::digest)
+                .reduce(Digest.EMPTY, Digest::plus);
+    }
 
-public long rows() {
+    public long rows() {
         return digests.rows();
     }
 

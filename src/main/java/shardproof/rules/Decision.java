@@ -138,11 +138,11 @@ public record Decision(
         /** The digest that a VERIFIED gives the shard's archive rows, and that its obligations owe. */
         public Digest rows() {
             return source.shardRows();
-}
+        }
 
-public Basis withSource(String root, Source other) {
-return new Basis(root, archiveNode, archivePages, archiveRows, other, archiveFiles);
-}
+        public Basis withSource(String root, Source other) {
+            return new Basis(root, archiveNode, archivePages, archiveRows, other, archiveFiles);
+        }
     }
 
     /**
@@ -155,36 +155,43 @@ return new Basis(root, archiveNode, archivePages, archiveRows, other, archiveFil
      * @param topUp null if the source has all of its shard's rows
      */
     public record Source(
-            Job.Source export, List<Page> pages, Digest files, Digest rows, String encoding, long outsideRows, @Nullable TopUp topUp) {
+            Job.Source export,
+            List<Page> pages,
+            Digest files,
+            Digest rows,
+            String encoding,
+            long outsideRows,
+            @Nullable TopUp topUp) {
         public Source {
             requireNonNull(export);
             pages = List.copyOf(pages);
             requireNonNull(files);
             requireNonNull(rows);
             requireNonNull(encoding);
-}
+        }
 
-public Source(Job.Source export, List<Page> pages, Digest files, Digest rows, String encoding, long outsideRows) {
-this(export, pages, files, rows, encoding, outsideRows, null);
-}
+        public Source(
+                Job.Source export, List<Page> pages, Digest files, Digest rows, String encoding, long outsideRows) {
+            this(export, pages, files, rows, encoding, outsideRows, null);
+        }
 
-/** The rows that the database has, which for a top-up are the later ones. */
-public Digest exportedRows() {
-return topUp == null ? rows : topUp.later();
-}
+        /** The rows that the database has, which for a top-up are the later ones. */
+        public Digest exportedRows() {
+            return topUp == null ? rows : topUp.later();
+        }
 
-/** All rows of the shard, with those of a top-up's base. */
-public Digest shardRows() {
-return topUp == null ? rows : topUp.whole();
-}
+        /** All rows of the shard, with those of a top-up's base. */
+        public Digest shardRows() {
+            return topUp == null ? rows : topUp.whole();
+        }
 
-public Source with(TopUp parts) {
-return new Source(export, pages, files, rows, encoding, outsideRows, parts);
-}
+        public Source with(TopUp parts) {
+            return new Source(export, pages, files, rows, encoding, outsideRows, parts);
+        }
 
-public Source withPages(List<Page> others) {
-return new Source(export, others, files, rows, encoding, outsideRows, topUp);
-}
+        public Source withPages(List<Page> others) {
+            return new Source(export, others, files, rows, encoding, outsideRows, topUp);
+        }
     }
 
     /**

@@ -39,25 +39,26 @@ public final class Judge {
             Comparison comparison,
             @Nullable Digest released,
             @Nullable RemainingSource remaining,
-            @Nullable OwedRows owed, @Nullable TopUp topUp) {
+            @Nullable OwedRows owed,
+            @Nullable TopUp topUp) {
 
         public Facts with(OwedRows found) {
             return new Facts(faults, objections, coverage, comparison, released, remaining, found, topUp);
-}
+        }
 
-public Facts with(RemainingSource other) {
-return new Facts(faults, objections, coverage, comparison, released, other, owed, topUp);
-}
+        public Facts with(RemainingSource other) {
+            return new Facts(faults, objections, coverage, comparison, released, other, owed, topUp);
+        }
 
-/** A top-up does not need the released files. */
-public Facts asTopUp(TopUp parts, List<Refusal> ofLaterRows) {
-return new Facts(ofLaterRows, objections, coverage, comparison, released, null, owed, parts);
-}
+        /** A top-up does not need the released files. */
+        public Facts asTopUp(TopUp parts, List<Refusal> ofLaterRows) {
+            return new Facts(ofLaterRows, objections, coverage, comparison, released, null, owed, parts);
+        }
 
-/** Whether nothing but the sides' digests stands against a VERIFIED. */
-public boolean mayBeTopUp() {
-return released == null && objections.isEmpty() && comparison.misplacedRows() == 0 && differs();
-}
+        /** Whether nothing but the sides' digests stands against a VERIFIED. */
+        public boolean mayBeTopUp() {
+            return released == null && objections.isEmpty() && comparison.misplacedRows() == 0 && differs();
+        }
 
         /** Whether the digests alone show that the archive is not the source. */
         public boolean differs() {
@@ -68,7 +69,9 @@ return released == null && objections.isEmpty() && comparison.misplacedRows() ==
         public boolean needsJoin() {
             return faults.isEmpty()
                     && objections.isEmpty()
-                    && released == null && topUp == null && (remaining == null || !remaining.lacksRows())
+                    && released == null
+                    && topUp == null
+                    && (remaining == null || !remaining.lacksRows())
                     && comparison.needsJoin();
         }
     }
@@ -145,7 +148,8 @@ return released == null && objections.isEmpty() && comparison.misplacedRows() ==
         if (objection != null) {
             return Ruling.of(Verdict.REFUSED, objection);
         }
-        Ruling ruling = facts.topUp() == null ? review(facts, compare(facts, drilled), offences) : topUp(facts, facts.topUp());
+        Ruling ruling =
+                facts.topUp() == null ? review(facts, compare(facts, drilled), offences) : topUp(facts, facts.topUp());
         Obligation lost = owed == null ? null : owed.lostRelease();
         if (lost != null && ruling.verdict() == Verdict.VERIFIED) {
             ruling = Ruling.of(Verdict.REFUSED, AuditRule.withoutRelease(lost));
@@ -200,11 +204,14 @@ return released == null && objections.isEmpty() && comparison.misplacedRows() ==
     }
 
     private static Ruling topUp(Facts facts, TopUp parts) {
-return facts.mayBeTopUp() && facts.owed() != null && parts.whole().equals(facts.comparison().archive())
- ? Ruling.of(Verdict.VERIFIED, null) : inconsistent("the parts of a top-up do not make up the archive");
-}
+        return facts.mayBeTopUp()
+                        && facts.owed() != null
+                        && parts.whole().equals(facts.comparison().archive())
+                ? Ruling.of(Verdict.VERIFIED, null)
+                : inconsistent("the parts of a top-up do not make up the archive");
+    }
 
-private static Ruling inconsistent(String reason) {
+    private static Ruling inconsistent(String reason) {
         return new Ruling(Verdict.REFUSED, Code.RESULTS_INCONSISTENT, reason);
     }
 }

@@ -13,10 +13,10 @@ import shardproof.rules.custody.AdviceRule;
  */
 public record RemainingSource(int shard, long releasedRows, long rows, boolean filesGone, String losses) {
     public RemainingSource noting(String finding) {
-return new RemainingSource(shard, releasedRows, rows, filesGone, losses + "; " + finding);
-}
+        return new RemainingSource(shard, releasedRows, rows, filesGone, losses + "; " + finding);
+    }
 
-/** Whether the shard is refused whatever the archive holds. */
+    /** Whether the shard is refused whatever the archive holds. */
     boolean lacksRows() {
         return rows < releasedRows;
     }

@@ -1,8 +1,10 @@
 package shardproof.rules;
 
-import shardproof.reconcile.Digest;
-import shardproof.certificate.StatedTopUp;
 import static java.util.Objects.requireNonNull;
+
+import shardproof.certificate.StatedTopUp;
+import shardproof.reconcile.Digest;
+
 /**
  * The two parts of a shard whose source holds only its later rows.
  *
@@ -16,10 +18,10 @@ public record TopUp(Digest base, Digest later) {
     }
 
     public StatedTopUp stated() {
-return new StatedTopUp(base.count());
-}
+        return new StatedTopUp(base.count());
+    }
 
-public Digest whole() {
+    public Digest whole() {
         return base.plus(later);
     }
 }

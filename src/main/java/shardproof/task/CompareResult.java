@@ -58,16 +58,18 @@ public sealed interface CompareResult extends Result {
     }
 
     /** The digest of some source rows, and the runs of the index of their keys. */
-@JsonTypeName("later")
-record Later(Digest rows, List<Ref> index) implements CompareResult {
-public static final Later NONE = new Later(Digest.EMPTY, List.of());
+    @JsonTypeName("later")
+    record Later(Digest rows, List<Ref> index) implements CompareResult {
+        public static final Later NONE = new Later(Digest.EMPTY, List.of());
 
-public Later plus(Later other) {
-return new Later(rows.plus(other.rows), Stream.concat(index.stream(), other.index.stream()).toList());
-}
-}
+        public Later plus(Later other) {
+            return new Later(
+                    rows.plus(other.rows),
+                    Stream.concat(index.stream(), other.index.stream()).toList());
+        }
+    }
 
-@JsonTypeName("collected")
+    @JsonTypeName("collected")
     record Collected(Ref leads) implements CompareResult {}
 
     @JsonTypeName("extracted")

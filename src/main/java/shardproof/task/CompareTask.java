@@ -1,13 +1,13 @@
 package shardproof.task;
 
-import shardproof.reconcile.SourceKeys;
-import org.jspecify.annotations.Nullable;
-import shardproof.manifest.Page;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import shardproof.manifest.Page;
 import shardproof.reconcile.Join.Input;
 import shardproof.reconcile.Side;
 import shardproof.reconcile.Slice;
+import shardproof.reconcile.SourceKeys;
 import shardproof.workstore.Ref;
 
 /** Compares the scanned sides, and names the keys on which they differ. */
@@ -37,14 +37,15 @@ public sealed interface CompareTask<R extends Result> extends Task<R> {
      *
      * @param unread columns that no release has compared in folder names, so that a file which has one there counts too
      */
-@JsonTypeName("sum-later")
-record SumLater(int shard, List<Stored> scans, List<Page> released, List<String> unread) implements CompareTask<CompareResult.Later> {}
+    @JsonTypeName("sum-later")
+    record SumLater(int shard, List<Stored> scans, List<Page> released, List<String> unread)
+            implements CompareTask<CompareResult.Later> {}
 
-/** Stores the leads that ask for these keys, or for all of the shard's if they are null. */
-@JsonTypeName("name-keys")
-record NameKeys(int shard, @Nullable SourceKeys keys) implements CompareTask<CompareResult.NewLeads> {}
+    /** Stores the leads that ask for these keys, or for all of the shard's if they are null. */
+    @JsonTypeName("name-keys")
+    record NameKeys(int shard, @Nullable SourceKeys keys) implements CompareTask<CompareResult.NewLeads> {}
 
-/** Puts the leads of ascending shards into one object, so that the archive is searched once for all. */
+    /** Puts the leads of ascending shards into one object, so that the archive is searched once for all. */
     @JsonTypeName("collect")
     record Collect(List<Ref> leads) implements CompareTask<CompareResult.Collected> {}
 

@@ -1,24 +1,25 @@
 package shardproof.worker;
 
-import shardproof.reconcile.SourceIndex;
-import com.google.common.collect.Lists;
-import java.util.Set;
-import shardproof.task.Task;
-import shardproof.reconcile.Digest;
-import shardproof.task.CompareResult;
-import shardproof.manifest.FileEntry;
-import shardproof.scan.RowBatch;
-import shardproof.manifest.Page;
 import com.google.common.collect.ContiguousSet;
-import shardproof.task.CompareTask;
-import shardproof.reconcile.Summary;
+import com.google.common.collect.Lists;
 import java.io.IOException;
-import shardproof.reconcile.Leads;
-import shardproof.manifest.Span;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import shardproof.job.FileRole;
+import shardproof.manifest.FileEntry;
+import shardproof.manifest.Page;
+import shardproof.manifest.Span;
+import shardproof.reconcile.Digest;
+import shardproof.reconcile.Leads;
+import shardproof.reconcile.SourceIndex;
+import shardproof.reconcile.Summary;
+import shardproof.scan.RowBatch;
+import shardproof.task.CompareResult;
+import shardproof.task.CompareTask;
+import shardproof.task.Task;
+
 /** The tasks of a top-up, which are about the source rows that no release covers. */
 record LaterRows(TaskContext context, TaskStores stores, InputReader reader) {
 
@@ -27,10 +28,13 @@ record LaterRows(TaskContext context, TaskStores stores, InputReader reader) {
         CompareResult.Later sum = CompareResult.Later.NONE;
         for (Task.Stored scan : task.scans()) {
             List<Target> all = Target.all(context, stores, List.of(scan), null).stream()
-                    .filter(target -> target.scanned().entry().rows() > 0).toList();
+                    .filter(target -> target.scanned().entry().rows() > 0)
+                    .toList();
             Set<FileEntry> released = releasedAmong(all, task.released());
             List<Target> later = all.stream()
-                    .filter(target -> !released.contains(target.scanned().entry()) || hasInFolders(target, task.unread())).toList();
+                    .filter(target ->
+                            !released.contains(target.scanned().entry()) || hasInFolders(target, task.unread()))
+                    .toList();
             if (!later.isEmpty()) {
                 sum = sum.plus(later.size() == all.size() ? asScanned(scan, task.shard()) : read(later));
             }
@@ -40,7 +44,11 @@ record LaterRows(TaskContext context, TaskStores stores, InputReader reader) {
 
     CompareResult.NewLeads name(CompareTask.NameKeys task) throws IOException {
         Leads leads = task.keys() == null
-                ? new Leads(task.shard(), List.of(), ContiguousSet.closedOpen(0, RowBatch.BUCKETS).asList(), List.of())
+                ? new Leads(
+                        task.shard(),
+                        List.of(),
+                        ContiguousSet.closedOpen(0, RowBatch.BUCKETS).asList(),
+                        List.of())
                 : task.keys().leads(stores.scratch(), task.shard());
         return new CompareResult.NewLeads(leads.store(stores.scratch()));
     }
@@ -52,7 +60,10 @@ record LaterRows(TaskContext context, TaskStores stores, InputReader reader) {
             Span span = Span.of(Lists.transform(files, Target::file));
             for (Page page : pages) {
                 if (page.span().mayOverlap(span)) {
-                    stores.evidence().find(page.sha256()).map(FileEntry::parsePage).ifPresent(released::addAll);
+                    stores.evidence()
+                            .find(page.sha256())
+                            .map(FileEntry::parsePage)
+                            .ifPresent(released::addAll);
                 }
             }
         }
@@ -60,7 +71,8 @@ record LaterRows(TaskContext context, TaskStores stores, InputReader reader) {
     }
 
     private boolean hasInFolders(Target target, List<String> columns) {
-        return context.layout.classify(target.file()) instanceof FileRole.Data file && !Collections.disjoint(columns, file.pathValues().keySet());
+        return context.layout.classify(target.file()) instanceof FileRole.Data file
+                && !Collections.disjoint(columns, file.pathValues().keySet());
     }
 
     private CompareResult.Later asScanned(Task.Stored scan, int shard) throws IOException {
@@ -73,13 +85,20 @@ record LaterRows(TaskContext context, TaskStores stores, InputReader reader) {
         var index = new SourceIndex(stores.scratch(), context.budgetBytes / 2);
         Digest[] rows = {Digest.EMPTY};
         try (FileParser parser = new FileParser(context, (_, _) -> true)) {
-            new SecondRead(context, stores, reader).read(files, (target, open, role) ->
-                parser.parse(open.apply(role), target.mostHelpers(), role, null, (thread, batch) -> {
-                    index.add(thread, target.scanned().record().serial(), batch);
-                    for (int row = 0; row < batch.size(); row++) {
-                        rows[0] = rows[0].plus(new Digest(1, batch.hashes()[2 * row + 1], batch.hashes()[2 * row]));
-                    }
-                }));
+            new SecondRead(context, stores, reader)
+                    .read(
+                            files,
+                            (target, open, role) -> parser.parse(
+                                    open.apply(role), target.mostHelpers(), role, null, (thread, batch) -> {
+                                        index.add(
+                                                thread,
+                                                target.scanned().record().serial(),
+                                                batch);
+                                        for (int row = 0; row < batch.size(); row++) {
+                                            rows[0] = rows[0].plus(new Digest(
+                                                    1, batch.hashes()[2 * row + 1], batch.hashes()[2 * row]));
+                                        }
+                                    }));
         }
         return new CompareResult.Later(rows[0], index.finish());
     }

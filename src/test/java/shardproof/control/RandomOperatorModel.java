@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.ShardStatus;
 import shardproof.control.RandomOperatorFiles.File;
@@ -288,7 +289,7 @@ final class RandomOperatorModel {
             require(isSound(job, file, shard), VERIFIED, "shard %d passes with %s", shard, file);
             require(
                     releases(promises).stream()
-                            .noneMatch(release -> release.covered().contains(file)),
+                            .noneMatch(release -> release.printed().contains(file)),
                     VERIFIED,
                     "the released file %s counts as an archive file of shard %d",
                     file,
@@ -313,7 +314,7 @@ final class RandomOperatorModel {
         boolean noneCounted =
                 Long.valueOf(0).equals(job.job().sources().get(shard).rows()) && source.isEmpty() && archived.isEmpty();
         require(
-                equalsRelease || equalsSource || noneCounted,
+                equalsRelease || equalsSource || noneCounted || isTopUp(job, shard, archived),
                 VERIFIED,
                 "shard %d has %s in the source and %s in the archive",
                 shard,
@@ -334,6 +335,28 @@ final class RandomOperatorModel {
         requireAll(own, archived, VERIFIED);
         contents.forEach(content -> owed.put(content, job));
         return contents;
+    }
+
+    /** The service may have lost the manifest of a release, and then takes its files for later ones too. */
+    private boolean isTopUp(RandomOperatorJob job, int shard, List<Row> archived) {
+        List<File> source = source(job, shard);
+        List<File> uncovered = source.stream()
+                .filter(file -> releasesOf(job.name(), shard).stream()
+                        .noneMatch(release -> release.covered().contains(file)))
+                .toList();
+        return Stream.of(uncovered, source)
+                .map(some -> contents(job, rowsOf(some)))
+                .anyMatch(later -> {
+                    List<Row> rest = archived.stream()
+                            .filter(row -> !later.contains(Content.of(job, row)))
+                            .toList();
+                    return !later.isEmpty()
+                            && rest.size() + later.size() == archived.size()
+                            && !open(job.name(), shard).isEmpty()
+                            && verdicts.get(List.of(job.name(), shard)).stream()
+                                    .anyMatch(base -> base.size() == rest.size()
+                                            && base.stream().allMatch(row -> row.isIn(rest)));
+                });
     }
 
     Promise promised(String id, Kind kind, RandomOperatorJob job, int shard, List<String> paths) {

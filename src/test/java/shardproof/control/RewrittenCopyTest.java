@@ -7,13 +7,16 @@ import static shardproof.control.Site.offenders;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.JobStatus;
+import shardproof.api.Request;
 import shardproof.common.Code;
+import shardproof.reconcile.Verdict;
 import shardproof.rules.custody.AdviceRule;
 
 /**
@@ -97,6 +100,35 @@ class RewrittenCopyTest extends OnSite {
         JobStatus listed = site.verifyAs(NEXT.replace("export/shard=", "archive/workspace="));
 
         assertThat(offenders(listed, 1)).containsExactly("duplicate 1/1");
+        assertThat(site.shardState(1).decision().keepsRows()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void soIsAMisplacedRowOfAnotherShardWhicheverCameFirst(boolean listedFirst) throws IOException {
+        String months =
+                Site.JOB.replace("name: notes", "name: month").replace("archive/workspace={workspace}/", "hot/");
+        String moving = NEXT.replace("export/shard=", "hot/part=");
+        SiteActs.retire(site, "notes", 0, 1, 2);
+        site.write(Site.source(2), Row.all(2));
+        site.write(
+                "hot/part=1/all",
+                Stream.of(1, 2, 4)
+                        .flatMap(workspace -> Row.all(workspace).stream())
+                        .toList());
+        if (listedFirst) {
+            site.verifyAs(moving);
+            assertThat(site.shardState(1).decision().keepsRows()).isFalse();
+        }
+        site.verifyAs(months);
+        checkState(site.release(2, null).refusal() == null);
+        if (listedFirst) {
+            assertThat(Site.verdicts(site.call(new Request.Status("next", null, null, false)))
+                            .get(1))
+                    .isEqualTo(Verdict.VOID);
+        }
+
+        assertThat(offenders(site.verifyAs(moving), 1)).contains("misplaced 2/1");
         assertThat(site.shardState(1).decision().keepsRows()).isTrue();
     }
 

@@ -1,23 +1,24 @@
 package shardproof.control;
 
-import shardproof.common.Code;
-import shardproof.common.Json;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import shardproof.api.Request;
-import shardproof.certificate.StatedTopUp;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.params.provider.EnumSource;
-import java.io.IOException;
-import shardproof.api.ShardStatus;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.List;
-import shardproof.certificate.Certificate;
-import org.junit.jupiter.params.provider.CsvSource;
-import shardproof.certificate.Envelope;
 import static shardproof.control.Site.archive;
 import static shardproof.control.Site.source;
 import static shardproof.reconcile.Verdict.VERIFIED;
+
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import shardproof.api.Request;
+import shardproof.api.ShardStatus;
+import shardproof.certificate.Certificate;
+import shardproof.certificate.Envelope;
+import shardproof.certificate.StatedTopUp;
+import shardproof.common.Code;
+import shardproof.common.Json;
 
 /** Shard 1 has six released rows, of the workspaces 1 and 4, and then gets later ones. */
 class TopUpTest extends OnSite {
@@ -51,10 +52,13 @@ class TopUpTest extends OnSite {
         addLate("", 4, 5);
         site.verify();
 
-        String statement = Envelope.open(site.certificate(1), site.call(new Request.Overview()).publicKey());
+        String statement = Envelope.open(
+                site.certificate(1), site.call(new Request.Overview()).publicKey());
 
-        assertThat(Json.MAPPER.readTree(statement).path("predicateType").asString()).isEqualTo("urn:shardproof:certificate:v3");
-        assertThat(Certificate.parse(statement)).extracting(Certificate::sourceRows, Certificate::archiveRows, Certificate::topUp)
+        assertThat(Json.MAPPER.readTree(statement).path("predicateType").asString())
+                .isEqualTo("urn:shardproof:certificate:v3");
+        assertThat(Certificate.parse(statement))
+                .extracting(Certificate::sourceRows, Certificate::archiveRows, Certificate::topUp)
                 .containsExactly(2L, 8L, new StatedTopUp(6));
     }
 
@@ -90,7 +94,8 @@ class TopUpTest extends OnSite {
         site.delete(source(1));
         addLate("", 4, 4);
 
-        assertThat(Site.code(site.verifyAs(Site.JOB + "  shards: {1: {rows: " + counted + "}}\n"), 1)).isEqualTo(code);
+        assertThat(Site.code(site.verifyAs(Site.JOB + "  shards: {1: {rows: " + counted + "}}\n"), 1))
+                .isEqualTo(code);
     }
 
     @Test
@@ -98,7 +103,10 @@ class TopUpTest extends OnSite {
         releaseAndDelete();
         site.write("again/part", Row.range(1, 4, 4));
         compact(4);
-        site.write("job.yaml", Site.JOB.replace("body: string}", "body: string, tag: string}\noptional: [tag]") + "  shards: {1: {path: again/}}\n");
+        site.write(
+                "job.yaml",
+                Site.JOB.replace("body: string}", "body: string, tag: string}\noptional: [tag]")
+                        + "  shards: {1: {path: again/}}\n");
 
         assertTopUp(1, 6);
         assertThat(site.deletable(1)).containsExactly("again/part");
@@ -106,7 +114,15 @@ class TopUpTest extends OnSite {
     }
 
     /** What is wrong beside two later rows. */
-    enum Fault { LATER_ROW_MISSING, LATER_ROW_ALTERED, RELEASED_ROW_LOST, SURPLUS_ROW, RELEASED_KEY_AGAIN, LATER_KEY_TWICE, MISPLACED }
+    enum Fault {
+        LATER_ROW_MISSING,
+        LATER_ROW_ALTERED,
+        RELEASED_ROW_LOST,
+        SURPLUS_ROW,
+        RELEASED_KEY_AGAIN,
+        LATER_KEY_TWICE,
+        MISPLACED
+    }
 
     @ParameterizedTest
     @EnumSource(Fault.class)
@@ -115,7 +131,8 @@ class TopUpTest extends OnSite {
         addLate("", 4, 5);
         switch (fault) {
             case LATER_ROW_MISSING -> compact(4);
-            case LATER_ROW_ALTERED -> site.write(LATE, List.of(Row.of(1, 4), Row.of(1, 5).withBody("other")));
+            case LATER_ROW_ALTERED ->
+                site.write(LATE, List.of(Row.of(1, 4), Row.of(1, 5).withBody("other")));
             case RELEASED_ROW_LOST -> site.write(archive(4), Row.altered(4));
             case SURPLUS_ROW -> compact(6);
             case RELEASED_KEY_AGAIN -> addLate("r", List.of(Row.of(1, 1).withBody("other")));
@@ -224,7 +241,12 @@ class TopUpTest extends OnSite {
 
     private void assertTopUp(long later, long base) {
         assertThat(site.verify().shards().get(1))
-                .extracting(ShardStatus::verdict, ShardStatus::reason, ShardStatus::sourceRows, ShardStatus::archiveRows, ShardStatus::topUp)
+                .extracting(
+                        ShardStatus::verdict,
+                        ShardStatus::reason,
+                        ShardStatus::sourceRows,
+                        ShardStatus::archiveRows,
+                        ShardStatus::topUp)
                 .containsExactly(VERIFIED, null, later, base + later, new StatedTopUp(base));
     }
 

@@ -106,7 +106,12 @@ record Answers(Estate estate, Set<Integer> damaged, Map<String, List<Page>> page
             case CompareTask.Compare task -> compared(task);
             case CompareTask.Collect task ->
                 new CompareResult.Collected(ref(task, 0, task.leads().size()));
-            case ProofTask _, ScanTask.Reread _, ManifestTask.WritePages _, CompareTask.Decode _, CompareTask.SumLater _, CompareTask.NameKeys _ ->
+            case ProofTask _,
+                    ScanTask.Reread _,
+                    ManifestTask.WritePages _,
+                    CompareTask.Decode _,
+                    CompareTask.SumLater _,
+                    CompareTask.NameKeys _ ->
                 throw new UnsupportedOperationException(
                         "the load's archive is not live, audited or topped up, and its tables clear");
             case ListingTask.ResolveTable _, ListingTask.PlanTable _ ->

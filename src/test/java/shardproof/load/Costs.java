@@ -168,7 +168,11 @@ record Costs(Answers answers, double compression) {
                     CustodyTask.Remains _,
                     CustodyTask.Unlinked _ -> Cost.UNKNOWN;
             case CompareTask.Collect task -> onObjects(2L * task.leads().size(), 0);
-            case ScanTask.Reread _, ManifestTask.WritePages _, CompareTask.Decode _ -> Cost.UNKNOWN;
+            case ScanTask.Reread _,
+                    ManifestTask.WritePages _,
+                    CompareTask.Decode _,
+                    CompareTask.SumLater _,
+                    CompareTask.NameKeys _ -> Cost.UNKNOWN;
             case CompareTask.Join task ->
                 onScratch(
                         task.inputs().stream()

@@ -217,7 +217,9 @@ class JudgeTest {
                 new Judge.Coverage(FILES, scanned, scannedSourceRows, fingerprints, 30, mergedArchiveRows),
                 Comparison.summary(source, archive, misplacedRows, unequal, repeats),
                 released,
-                remaining, owed, null);
+                remaining,
+                owed,
+                null);
     }
 
     private Judge.Ruling decide() {

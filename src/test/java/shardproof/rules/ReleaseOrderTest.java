@@ -128,7 +128,10 @@ class ReleaseOrderTest {
                         "/archive/",
                         null,
                         root,
-                        rows.count(), rows.count(), null, Map.of(),
+                        rows.count(),
+                        rows.count(),
+                        null,
+                        Map.of(),
                         root,
                         at,
                         stated)

@@ -120,7 +120,7 @@ public record StatusReport(Job job, JobStatus status) {
     private static String detail(ShardStatus shard) {
         List<String> parts = new ArrayList<>();
         parts.add(releaseState(shard));
-parts.add(shard.topUp() == null ? "" : "a top-up");
+        parts.add(shard.topUp() == null ? "" : "a top-up");
         parts.add(shard.voided() == null ? totals(shard) : "was " + shard.voided());
         parts.add(shard.voided() == null ? totalsByColumn(shard) : "");
         parts.add(

@@ -237,7 +237,8 @@ public record JobExport(
                                 .digestCommitment()
                                 .equals(Certificates.commitment(
                                         context.hashKey(),
-                                        shard, release.basis().rows())),
+                                        shard,
+                                        release.basis().rows())),
                 "its digests are not those that its certificate commits to");
         Terms terms = release.terms();
         require(

@@ -1,8 +1,5 @@
 package shardproof.control.proof;
 
-import shardproof.reconcile.Digest;
-import java.util.function.Function;
-import shardproof.rules.TopUp;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -12,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import shardproof.control.release.MapEdits;
@@ -21,8 +19,10 @@ import shardproof.control.verify.ScanStage;
 import shardproof.job.Job;
 import shardproof.ledger.JobState;
 import shardproof.reconcile.Comparison;
+import shardproof.reconcile.Digest;
 import shardproof.rules.Decision;
 import shardproof.rules.Placing;
+import shardproof.rules.TopUp;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Obligation;
@@ -54,11 +54,15 @@ public final class HeirSearch {
      * @param kept the source of its last release, if each file of that is still in place
      */
     public record EqualSides(
-            ScanStage.Scans source, Comparison comparison, String archiveNode, Decision.@Nullable Source kept, @Nullable TopUp topUp) {
-Digest rest() {
-return topUp == null ? Digest.EMPTY : topUp.whole().minus(comparison.source());
-}
-}
+            ScanStage.Scans source,
+            Comparison comparison,
+            String archiveNode,
+            Decision.@Nullable Source kept,
+            @Nullable TopUp topUp) {
+        Digest rest() {
+            return topUp == null ? Digest.EMPTY : topUp.whole().minus(comparison.source());
+        }
+    }
 
     /**
      * One shard's result.
@@ -87,9 +91,15 @@ return topUp == null ? Digest.EMPTY : topUp.whole().minus(comparison.source());
         var sources = new ScannedFiles(sides, Maps.transformValues(shards, EqualSides::source));
         var archived = ScannedFiles.ofArchive(sides, archive);
         Function<Provable, EqualSides> sidesOf = record -> requireNonNull(shards.get(record.shard()));
-prover.byDigest(record -> known.gives(record) || isKept(record, sidesOf.apply(record)) || isBase(record, sidesOf.apply(record).topUp()));
-Map<Integer, Found> found = new HashMap<>();
-return prover.byUnchangedFiles(sources, record -> SourceProofs.isReadAsThen(job, record) && ProofRule.hasRest(record, sidesOf.apply(record).rest()))
+        prover.byDigest(record -> known.gives(record)
+                || isKept(record, sidesOf.apply(record))
+                || isBase(record, sidesOf.apply(record).topUp()));
+        Map<Integer, Found> found = new HashMap<>();
+        return prover.byUnchangedFiles(
+                        sources,
+                        record -> SourceProofs.isReadAsThen(job, record)
+                                && ProofRule.hasRest(
+                                        record, sidesOf.apply(record).rest()))
                 .thenCompose(tried -> compareRules(prover.missing()))
                 .thenCompose(compared -> prover.byUnchangedFiles(
                         archived, record -> isWithin(record) && ProofRule.readsAsHome(job, record)))
@@ -98,7 +108,10 @@ return prover.byUnchangedFiles(sources, record -> SourceProofs.isReadAsThen(job,
                         sources,
                         Prover.Picks.EARLIER_FILES,
                         // The released files beside a top-up were not compared.
-record -> sidesOf.apply(record).topUp() == null ? SourceProofs.readings(readings, job, record) : List.of(), known.sums()))
+                        record -> sidesOf.apply(record).topUp() == null
+                                ? SourceProofs.readings(readings, job, record)
+                                : List.of(),
+                        known.sums()))
                 .thenCompose(read -> Futures.each(
                         shards.entrySet(),
                         each -> withOutlyingReleases(found(each.getKey(), each.getValue(), prover), others)
@@ -150,16 +163,18 @@ record -> sidesOf.apply(record).topUp() == null ? SourceProofs.readings(readings
     }
 
     private boolean isBase(Provable record, @Nullable TopUp topUp) {
-return topUp != null && ProofRule.gives(record, state.terms(), state.context().hashKey(), topUp.base());
-}
+        return topUp != null
+                && ProofRule.gives(record, state.terms(), state.context().hashKey(), topUp.base());
+    }
 
-/** The files' fingerprints tell that much even if the release's manifest is lost. */
+    /** The files' fingerprints tell that much even if the release's manifest is lost. */
     private boolean isKept(Provable record, EqualSides equal) {
         Decision.Source kept = equal.kept();
         Decision.Basis basis = record.basis();
         return kept != null
                 && basis != null
-                && basis.source().files().equals(kept.files()) && ProofRule.hasRest(record, equal.rest())
+                && basis.source().files().equals(kept.files())
+                && ProofRule.hasRest(record, equal.rest())
                 && SourceProofs.isReadAsThen(job, record);
     }
 

@@ -1,6 +1,5 @@
 package shardproof.control.proof;
 
-import shardproof.reconcile.Digest;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -8,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import shardproof.control.verify.ScanStage;
 import shardproof.job.Job;
+import shardproof.reconcile.Digest;
 import shardproof.rules.Placing;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Obligation;
@@ -27,7 +27,8 @@ public final class SourceProofs {
         var prover = new Prover(open.stream().map(custody::lineage).toList());
         var files = new ScannedFiles(sides, Map.of(shard, source));
         var readings = new Readings(job);
-        return prover.byUnchangedFiles(files, record -> isReadAsThen(job, record) && ProofRule.hasRest(record, Digest.EMPTY))
+        return prover.byUnchangedFiles(
+                        files, record -> isReadAsThen(job, record) && ProofRule.hasRest(record, Digest.EMPTY))
                 .thenCompose(tried ->
                         prover.byReading(files, Prover.Picks.BOTH, record -> readings(readings, job, record), Map.of()))
                 .thenApply(read -> open.stream()

@@ -89,9 +89,9 @@ final class Candidates {
     void replacePages(int shard, List<Page> pages) {
         Decision.Basis basis = basis(shard);
         bases.put(shard, basis.withSource(basis.manifest(), basis.source().withPages(pages)));
-}
+    }
 
-boolean hasReplacedPages(int shard) {
+    boolean hasReplacedPages(int shard) {
         return !basis(shard).equals(standing(shard));
     }
 

@@ -113,7 +113,7 @@ final class DatabaseStep {
     }
 
     private CompletableFuture<ComparedTable> compare(int shard, SourceDatabase database, List<Licensed> licensed) {
-        Digest certified = candidates.basis(shard).source().rows();
+        Digest certified = candidates.basis(shard).source().exportedRows();
         Licensed last = Streams.findLast(
                         licensed.stream().filter(each -> each.certified().equals(certified)))
                 .orElse(null);
@@ -175,7 +175,7 @@ final class DatabaseStep {
                 evidence.find(table.slicesSha256())
                         .map(json -> Json.parse(json, ReleasedSlices.class))
                         .ifPresent(slices ->
-                                licensed.add(new Licensed(release.source().rows(), table, slices)));
+                                licensed.add(new Licensed(release.source().exportedRows(), table, slices)));
             }
         }
         return licensed;

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import shardproof.control.session.Futures;
 import shardproof.control.session.Session;
 import shardproof.ledger.JobState;
@@ -43,9 +44,15 @@ public record ListReview(Session session, JobState before, String caller) {
         return owing.provedApart(session, near, List.of(archive)).thenCompose(proved -> {
             List<Obligation> unsafe =
                     near.stream().filter(owed -> !proved.contains(owed.id())).toList();
-            List<Integer> stale = concerned(now, standing, unsafe);
-            return invalidate(now, stale, "rows that an archive owes are no longer proved elsewhere")
-                    .thenApply(done -> !stale.isEmpty());
+            return StaleLists.ofSourcesAt(session, owing.open().keySet(), now, standing)
+                    .thenCompose(ofSources -> {
+                        List<Integer> stale = Stream.concat(
+                                        ofSources.stream(), concerned(now, standing, unsafe).stream())
+                                .distinct()
+                                .toList();
+                        return invalidate(now, stale, "rows that an archive owes are no longer proved elsewhere")
+                                .thenApply(done -> !stale.isEmpty());
+                    });
         });
     }
 
@@ -66,13 +73,15 @@ public record ListReview(Session session, JobState before, String caller) {
                     .filter(shard -> !concerned(other, List.of(shard), mayLackAdvice(other, shard) ? here : moved)
                             .isEmpty())
                     .toList();
-            return stale.isEmpty()
-                    ? Futures.done()
-                    : Owing.overlapping(session, archive.folder(), List.of(List.of(other.home(null))))
-                            .thenCompose(folders -> invalidate(
-                                    other,
-                                    folders.isEmpty() ? List.of() : stale,
-                                    "the job " + session.job.name() + " has found rows that it owes in this archive"));
+            String cause = "the job " + session.job.name() + " has found rows that it owes on one of these sides";
+            return (stale.isEmpty()
+                            ? Futures.done()
+                            : Owing.overlapping(session, archive.folder(), List.of(List.of(other.home(null))))
+                                    .thenCompose(
+                                            folders -> invalidate(other, folders.isEmpty() ? List.of() : stale, cause)))
+                    .thenCompose(done -> StaleLists.ofSourcesAt(
+                            session, here, other, other.job().shards()))
+                    .thenCompose(ofSources -> invalidate(other, ofSources, cause));
         });
     }
 

@@ -159,8 +159,11 @@ public final class ReleasedShard {
     public CompletableFuture<Optional<RemainingSource>> remainingSource(ScanStage.Scans source) {
         return losses(source)
                 .thenApply(losses -> Optional.ofNullable(losses)
-.or(() -> Optional.ofNullable(released.topUp()).map(_ -> new Losses(true, "its last release was a top-up")))
-.map(lost -> new RemainingSource(shard, released.shardRows().count(),
+                        .or(() -> Optional.ofNullable(released.topUp())
+                                .map(_ -> new Losses(true, "its last release was a top-up")))
+                        .map(lost -> new RemainingSource(
+                                shard,
+                                released.shardRows().count(),
                                 source.sum(ScanResult.Scanned::rows),
                                 lost.filesGone(),
                                 lost.words())));

@@ -3,11 +3,15 @@ package shardproof.control.release;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import shardproof.control.session.Futures;
 import shardproof.control.session.Session;
 import shardproof.control.session.TaskFailures;
@@ -19,11 +23,12 @@ import shardproof.rules.Decision;
 import shardproof.rules.InvalidationRule;
 import shardproof.rules.ShardState;
 import shardproof.rules.custody.AdviceRule;
+import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.Scopes;
 import shardproof.task.CustodyTask;
 
-/** Finds the lists of keys that new obligations make unsafe: those of other jobs for this archive, or for a copy of its files. */
+/** Finds the lists of keys that new obligations make unsafe: those of other jobs that have this archive on either side, or a copy of its files. */
 final class StaleLists {
     private final Candidates candidates;
     private final Session session;
@@ -37,6 +42,46 @@ final class StaleLists {
     }
 
     CompletableFuture<List<Command.Listed>> find(List<Obligation> added) {
+        return Futures.each(
+                        session.ledger.others(session.job.name()),
+                        other -> ofSourcesAt(session, added, other, other.job().shards())
+                                .thenApply(shards -> shards.stream()
+                                        .map(shard -> new Command.Listed(
+                                                other.context().id(),
+                                                shard,
+                                                other.shard(shard).generation()))
+                                        .toList()))
+                .thenCombine(
+                        ofArchives(added),
+                        (ofSources, ofArchives) -> Stream.concat(
+                                        ofSources.stream().flatMap(List::stream), ofArchives.stream())
+                                .distinct()
+                                .toList());
+    }
+
+    /** Those of a job's shards whose list names source rows without saying to keep them, though the source is a home of these obligations. */
+    static CompletableFuture<List<Integer>> ofSourcesAt(
+            Session session, Collection<Obligation> owed, JobState job, List<Integer> shards) {
+        List<List<Home>> homes = List.of(owed.stream().map(Obligation::home).toList());
+        Map<String, List<Integer>> bySource = shards.stream()
+                .filter(shard -> listsArchiveRows(job.shard(shard)))
+                .filter(shard -> {
+                    Decision list = requireNonNull(job.shard(shard).decision());
+                    return !list.keepsRows() && AdviceRule.listsSourceRows(requireNonNull(list.offences()));
+                })
+                .collect(Collectors.groupingBy(
+                        shard -> Locations.topFolder(
+                                requireNonNull(job.job().sources().get(shard).path())),
+                        TreeMap::new,
+                        Collectors.toList()));
+        return Futures.each(
+                        bySource.entrySet(),
+                        each -> Owing.overlapping(session, each.getKey(), homes)
+                                .thenApply(folders -> folders.isEmpty() ? List.<Integer>of() : each.getValue()))
+                .thenApply(found -> found.stream().flatMap(List::stream).toList());
+    }
+
+    private CompletableFuture<List<Command.Listed>> ofArchives(List<Obligation> added) {
         return Futures.each(session.ledger.others(session.job.name()), other -> {
                     List<Integer> shards = other.job().shards().stream()
                             .filter(shard -> listsArchiveRows(other.shard(shard)))

@@ -1,6 +1,5 @@
 package shardproof.control.service;
 
-import shardproof.rules.TopUp;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +13,7 @@ import shardproof.reconcile.Offender;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.Decision;
 import shardproof.rules.ShardState;
+import shardproof.rules.TopUp;
 import shardproof.rules.Trail;
 import shardproof.rules.custody.AuditReport;
 import shardproof.rules.custody.Obligation;
@@ -89,12 +89,14 @@ public final class ShardViews {
         List<Offender> listed =
                 offences == null || limit == null ? null : offences.listed().read(limit.offenders(), limit.bytes());
         TopUp topUp = basis == null ? null : basis.source().topUp();
-// A restored release covers the source until a listing shows otherwise.
+        // A restored release covers the source until a listing shows otherwise.
         boolean released = state.sourceIsReleased() || (state.release() != null && state.sourceFiles() == null);
         return new ShardStatus(
                 shard,
                 verdict,
-                basis == null ? null : basis.source().exportedRows().count(), basis == null ? null : basis.archiveRows(), topUp == null ? null : topUp.stated(),
+                basis == null ? null : basis.source().exportedRows().count(),
+                basis == null ? null : basis.archiveRows(),
+                topUp == null ? null : topUp.stated(),
                 basis == null ? null : Manifest.PREFIX + basis.manifest(),
                 offences == null
                         ? null

@@ -1,6 +1,5 @@
 package shardproof.control.verify;
 
-import shardproof.rules.TopUp;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Streams;
 import java.util.List;
@@ -32,6 +31,7 @@ import shardproof.rules.Decision;
 import shardproof.rules.Judge;
 import shardproof.rules.RemainingSource;
 import shardproof.rules.ShardState;
+import shardproof.rules.TopUp;
 import shardproof.rules.custody.AuditRule;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.VanishedSourceRule;
@@ -138,21 +138,22 @@ final class CompareStage {
         Decision.Basis basis = found.basis();
         return sides.seal(root(found.shard(), basis.archiveNode(), source.pages()), false)
                 .thenApply(root -> new ShardComparison(
-                        found.shard(),
-                        found.source(),
-                        found.facts(),
-                        basis.withSource(root, source)));
-}
+                        found.shard(), found.source(), found.facts(), basis.withSource(root, source)));
+    }
 
-/** The same comparison, as that of a top-up. The job's count of rows is then about the later ones. */
-ShardComparison asTopUp(ShardComparison found, TopUp topUp) {
-Decision.Basis basis = found.basis();
-Refusal fault = sourceFault(found.shard(), found.source().scans(), topUp.later().count());
-return new ShardComparison(found.shard(), found.source(), found.facts().asTopUp(topUp, Stream.ofNullable(fault).toList()),
- basis.withSource(basis.manifest(), basis.source().with(topUp)));
-}
+    /** The same comparison, as that of a top-up. The job's count of rows is then about the later ones. */
+    ShardComparison asTopUp(ShardComparison found, TopUp topUp) {
+        Decision.Basis basis = found.basis();
+        Refusal fault =
+                sourceFault(found.shard(), found.source().scans(), topUp.later().count());
+        return new ShardComparison(
+                found.shard(),
+                found.source(),
+                found.facts().asTopUp(topUp, Stream.ofNullable(fault).toList()),
+                basis.withSource(basis.manifest(), basis.source().with(topUp)));
+    }
 
-/** An archive that is not there is more likely mistyped or not mounted than short of every row. */
+    /** An archive that is not there is more likely mistyped or not mounted than short of every row. */
     private CompletableFuture<Void> requireFolder() {
         String root = layout.archiveRoot();
         CompletableFuture<Boolean> absent =
@@ -189,7 +190,10 @@ return new ShardComparison(found.shard(), found.source(), found.facts().asTopUp(
                                 sides.coverage(
                                         archived, released == null ? listing.digest(shard) : Digest.EMPTY, source),
                                 comparison,
-                                released == null ? null : released.shardRows(), remaining.orElse(null), null, null)));
+                                released == null ? null : released.shardRows(),
+                                remaining.orElse(null),
+                                null,
+                                null)));
         return facts.thenCombine(manifest, (found, root) -> {
             Decision.Source kept = released != null
                     ? released
@@ -237,14 +241,15 @@ return new ShardComparison(found.shard(), found.source(), found.facts().asTopUp(
     }
 
     private @Nullable Refusal sourceFault(int shard, ScanStage.Scans scans) {
-return sourceFault(shard, scans, scans.sum(ScanResult.Scanned::rows));
-}
+        return sourceFault(shard, scans, scans.sum(ScanResult.Scanned::rows));
+    }
 
-private @Nullable Refusal sourceFault(int shard, ScanStage.Scans scans, long rows) {
+    private @Nullable Refusal sourceFault(int shard, ScanStage.Scans scans, long rows) {
         return Judge.sourceFault(
                 String.valueOf(layout.sourceFolder(shard)),
                 session.job.sources().get(shard).rows(),
-                scans.sum(ScanResult.Scanned::dataFiles), rows);
+                scans.sum(ScanResult.Scanned::dataFiles),
+                rows);
     }
 
     private Node root(int shard, String archiveNode, List<Page> pages) {

@@ -139,7 +139,12 @@ final class ProofStage {
                 found.source().scans(),
                 comparison,
                 found.basis().archiveNode(),
-                last != null && found.facts().remaining() == null && found.facts().topUp() == null ? last.source() : null, found.facts().topUp());
+                last != null
+                                && found.facts().remaining() == null
+                                && found.facts().topUp() == null
+                        ? last.source()
+                        : null,
+                found.facts().topUp());
     }
 
     /** The refusal of a shard whose source is not there; null for any other end. */

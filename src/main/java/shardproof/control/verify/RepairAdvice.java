@@ -115,18 +115,19 @@ final class RepairAdvice {
         });
     }
 
-    /** A job that moves an archive has a home for its source. */
+    /** A job that moves an archive has a home for its source. Any shard's rows may lie there, so no scope counts. */
     private CompletableFuture<List<Near>> besideSource(List<Near> near, int shard) {
         String source = Locations.topFolder(
                 requireNonNull(session.job.sources().get(shard).path()));
         return homesInSources
                 .computeIfAbsent(source, _ -> Owing.overlapping(session, source, open.values()))
-                .thenApply(folders -> near.stream()
-                        .map(each -> each.safety() == Safety.APART
-                                        && folders.contains(
-                                                each.obligation().home().folder())
-                                ? new Near(each.obligation(), Safety.AT_SOURCE)
-                                : each)
+                .thenApply(folders -> Stream.concat(
+                                near.stream(),
+                                open.keySet().stream()
+                                        .filter(owed ->
+                                                folders.contains(owed.home().folder()))
+                                        .limit(1)
+                                        .map(owed -> new Near(owed, Safety.AT_SOURCE)))
                         .toList());
     }
 
@@ -137,7 +138,8 @@ final class RepairAdvice {
         if (near.safety() == Safety.APART
                 || owed.kind() != Obligation.Kind.RELEASE
                 || owed.job().equals(session.job.name())
-                || basis == null || basis.source().topUp() != null) {
+                || basis == null
+                || basis.source().topUp() != null) {
             return completedFuture(near);
         }
         var task = new CustodyTask.Recognize(

@@ -103,11 +103,11 @@ final class Round {
         Map<Integer, CompletableFuture<ShardComparison>> opened = new TreeMap<>();
         shards.forEach(shard -> opened.put(shard, stage.open(shard)));
         List<Integer> judged = shards.stream().filter(this::isJudged).toList();
-return ended(needsArchive ? List.of(stage.archive()) : List.of())
+        return ended(needsArchive ? List.of(stage.archive()) : List.of())
                 .thenCompose(read -> ended(opened.values()))
                 .thenCompose(compared -> new TopUpStage(sides, stage).apply(opened, judged))
-.thenCompose(compared -> {
-proofs.apply(opened, judged);
+                .thenCompose(compared -> {
+                    proofs.apply(opened, judged);
                     return ended(opened.values());
                 })
                 .thenCompose(compared -> OtherJobs.crossCheck(session))

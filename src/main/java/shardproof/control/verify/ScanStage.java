@@ -95,11 +95,11 @@ public record ScanStage(
         }
 
         /** The runs of the index of their keys. */
-List<Ref> index() {
-return all.stream().flatMap(scan -> scan.index().stream()).toList();
-}
+        List<Ref> index() {
+            return all.stream().flatMap(scan -> scan.index().stream()).toList();
+        }
 
-public List<Task.Stored> stored() {
+        public List<Task.Stored> stored() {
             return all.stream().map(ScanResult.Scanned::stored).toList();
         }
 
@@ -207,8 +207,7 @@ public List<Task.Stored> stored() {
     CompletableFuture<Source> source(int shard) {
         return scan(shard).thenCompose(scans -> {
             long rows = scans.sum(ScanResult.Scanned::rows);
-            List<Ref> runs =
-                    scans.index();
+            List<Ref> runs = scans.index();
             int cap = session.job.offenderCap();
             String runsId = Json.sha256(shard, rows, runs, cap);
             List<Slice> slices = Uniqueness.slices(rows, Math.clamp(rows / CHECKS, LEAST_CHECK_ROWS, MOST_CHECK_ROWS));

@@ -8,9 +8,9 @@ import shardproof.rules.custody.OwedRows;
 record ShardComparison(int shard, ScanStage.Source source, Judge.Facts facts, Decision.Basis basis) {
     ShardComparison with(OwedRows owed) {
         return with(facts.with(owed));
-}
+    }
 
-ShardComparison with(Judge.Facts other) {
-return new ShardComparison(shard, source, other, basis);
-}
+    ShardComparison with(Judge.Facts other) {
+        return new ShardComparison(shard, source, other, basis);
+    }
 }

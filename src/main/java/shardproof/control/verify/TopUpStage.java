@@ -1,32 +1,34 @@
 package shardproof.control.verify;
 
-import shardproof.reconcile.Attempt;
-import shardproof.control.session.Session;
-import shardproof.ledger.JobState;
-import java.util.SortedMap;
-import java.util.Collection;
-import shardproof.reconcile.Comparison;
-import shardproof.rules.RemainingSource;
-import shardproof.reconcile.Digest;
-import shardproof.reconcile.Offender;
-import shardproof.rules.custody.Provable;
-import shardproof.task.CompareResult;
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
 import java.util.Map;
-import shardproof.manifest.Page;
-import shardproof.task.CompareTask;
-import shardproof.rules.Rereading;
-import shardproof.rules.custody.TopUpRule;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import shardproof.control.session.Futures;
-import static java.util.Objects.requireNonNull;
-import java.util.TreeMap;
+import shardproof.control.session.Session;
+import shardproof.ledger.JobState;
+import shardproof.manifest.Page;
 import shardproof.manifest.Span;
+import shardproof.reconcile.Attempt;
+import shardproof.reconcile.Comparison;
+import shardproof.reconcile.Digest;
+import shardproof.reconcile.Offender;
 import shardproof.reconcile.SourceKeys;
-import java.util.List;
-import shardproof.rules.TopUp;
 import shardproof.rules.Release;
+import shardproof.rules.RemainingSource;
+import shardproof.rules.Rereading;
+import shardproof.rules.TopUp;
+import shardproof.rules.custody.Provable;
+import shardproof.rules.custody.TopUpRule;
+import shardproof.task.CompareResult;
+import shardproof.task.CompareTask;
+
 /** Gathers the facts for the {@link TopUpRule}, for the shards that owe rows and whose sides differ. */
 final class TopUpStage {
     /** Each task of a search holds all keys that it seeks. A shard with more later rows has all its keys joined. */
@@ -75,23 +77,36 @@ final class TopUpStage {
     CompletableFuture<?> apply(Map<Integer, CompletableFuture<ShardComparison>> compared, List<Integer> judged) {
         SortedMap<Integer, Candidate> candidates = new TreeMap<>();
         return Futures.each(judged, shard -> {
-            CompletableFuture<ShardComparison> found = requireNonNull(compared.get(shard));
-            if (job.custody().open(shard).isEmpty() || found.isCompletedExceptionally() || !found.join().facts().mayBeTopUp()) {
-                return Futures.done();
-            }
-            return candidate(found.join()).thenAccept(candidate -> candidates.put(shard, candidate)).exceptionally(failure -> {
-                compared.put(shard, CompletableFuture.failedFuture(failure));
-                return null;
-            });
-        }).thenCompose(summed -> Futures.inTurn(searches(candidates.values()), search -> join(search, compared)));
+                    CompletableFuture<ShardComparison> found = requireNonNull(compared.get(shard));
+                    if (job.custody().open(shard).isEmpty()
+                            || found.isCompletedExceptionally()
+                            || !found.join().facts().mayBeTopUp()) {
+                        return Futures.done();
+                    }
+                    return candidate(found.join())
+                            .thenAccept(candidate -> candidates.put(shard, candidate))
+                            .exceptionally(failure -> {
+                                compared.put(shard, CompletableFuture.failedFuture(failure));
+                                return null;
+                            });
+                })
+                .thenCompose(summed -> Futures.inTurn(searches(candidates.values()), search -> join(search, compared)));
     }
 
     private CompletableFuture<Candidate> candidate(ShardComparison found) {
         Comparison compared = found.facts().comparison();
         Release last = job.shard(found.shard()).release();
-        return later(found).thenApply(later -> new Candidate(found, later,
-            last != null && TopUpRule.contradicts(last, found.facts().remaining() == null, compared.source().minus(later.rows()))
-                ? List.of() : rule.bases(found.shard(), compared.archive(), later.rows())));
+        return later(found)
+                .thenApply(later -> new Candidate(
+                        found,
+                        later,
+                        last != null
+                                        && TopUpRule.contradicts(
+                                                last,
+                                                found.facts().remaining() == null,
+                                                compared.source().minus(later.rows()))
+                                ? List.of()
+                                : rule.bases(found.shard(), compared.archive(), later.rows())));
     }
 
     private CompletableFuture<CompareResult.Later> later(ShardComparison found) {
@@ -99,13 +114,21 @@ final class TopUpStage {
         ScanStage.Scans scans = found.source().scans();
         List<Release> releases = TopUpRule.covering(job.shard(shard));
         if (pagesBeside(scans, releases).isEmpty()) {
-            return completedFuture(new CompareResult.Later(found.facts().comparison().source(), scans.index()));
+            return completedFuture(
+                    new CompareResult.Later(found.facts().comparison().source(), scans.index()));
         }
-        List<String> unread = releases.stream().flatMap(release -> Rereading.unreadInFolders(release, session.job).stream()).distinct().toList();
-        return sides.failures().all(scans.batches(sides.listing().bytes()).stream()
-                .map(batch -> session.scans.watchSecondRead(shard, session.run(new CompareTask.SumLater(shard, batch.stored(), pagesBeside(batch, releases), unread))))
-                .toList())
-            .thenApply(parts -> parts.stream().reduce(CompareResult.Later.NONE, CompareResult.Later::plus));
+        List<String> unread = releases.stream()
+                .flatMap(release -> Rereading.unreadInFolders(release, session.job).stream())
+                .distinct()
+                .toList();
+        return sides.failures()
+                .all(scans.batches(sides.listing().bytes()).stream()
+                        .map(batch -> session.scans.watchSecondRead(
+                                shard,
+                                session.run(new CompareTask.SumLater(
+                                        shard, batch.stored(), pagesBeside(batch, releases), unread))))
+                        .toList())
+                .thenApply(parts -> parts.stream().reduce(CompareResult.Later.NONE, CompareResult.Later::plus));
     }
 
     /** The released pages that may list a file of the scans, which are in the order of their paths. */
@@ -114,15 +137,21 @@ final class TopUpStage {
         if (own.isEmpty()) {
             return List.of();
         }
-        Span all = new Span("", 0, own.getFirst().span().first(), own.getLast().span().last());
-        return releases.stream().flatMap(release -> release.source().pages().stream()).filter(page -> page.span().mayOverlap(all)).distinct().toList();
+        Span all = new Span(
+                "", 0, own.getFirst().span().first(), own.getLast().span().last());
+        return releases.stream()
+                .flatMap(release -> release.source().pages().stream())
+                .filter(page -> page.span().mayOverlap(all))
+                .distinct()
+                .toList();
     }
 
     /** Shards share a search of the archive for as long as their keys fit into one. */
     private static List<List<Candidate>> searches(Collection<Candidate> candidates) {
         List<List<Candidate>> searches = new ArrayList<>();
         long room = -1;
-        for (Candidate candidate : candidates.stream().filter(Candidate::needsJoin).toList()) {
+        for (Candidate candidate :
+                candidates.stream().filter(Candidate::needsJoin).toList()) {
             long keys = candidate.namesKeys() ? candidate.sought() : 0;
             if (keys > room) {
                 searches.add(new ArrayList<>());
@@ -135,29 +164,55 @@ final class TopUpStage {
     }
 
     /** Completes, never with a failure, once each shard's comparison has ended. */
-    private CompletableFuture<Void> join(List<Candidate> search, Map<Integer, CompletableFuture<ShardComparison>> compared) {
-        var drillDown = new DrillDown(session, sides.failures(), stage.archive().join().scans(), sides.listing().bytes());
-        var outcomes = sides.failures().all(search.stream().map(this::subject).toList()).thenApply(drillDown::start);
+    private CompletableFuture<Void> join(
+            List<Candidate> search, Map<Integer, CompletableFuture<ShardComparison>> compared) {
+        var drillDown = new DrillDown(
+                session,
+                sides.failures(),
+                stage.archive().join().scans(),
+                sides.listing().bytes());
+        var outcomes = sides.failures()
+                .all(search.stream().map(this::subject).toList())
+                .thenApply(drillDown::start);
         return Futures.each(search, candidate -> {
-            int shard = candidate.found().shard();
-            CompletableFuture<ShardComparison> joined = outcomes.thenCompose(all -> requireNonNull(all.get(shard))).thenApply(outcome -> after(candidate, outcome));
-            compared.put(shard, joined);
-            return joined.handle((_, _) -> true);
-        }).thenRun(() -> {});
+                    int shard = candidate.found().shard();
+                    CompletableFuture<ShardComparison> joined = outcomes.thenCompose(
+                                    all -> requireNonNull(all.get(shard)))
+                            .thenApply(outcome -> after(candidate, outcome));
+                    compared.put(shard, joined);
+                    return joined.handle((_, _) -> true);
+                })
+                .thenRun(() -> {});
     }
 
     /** Where the digests fit, only repeats are sought, so the source is left out of the join. */
     private CompletableFuture<DrillDown.Subject> subject(Candidate candidate) {
         int shard = candidate.found().shard();
-        return session.run(new CompareTask.NameKeys(shard, candidate.namesKeys() ? new SourceKeys(candidate.later().index()) : null))
-            .thenApply(named -> new DrillDown.Subject(shard, candidate.fits() ? ScanStage.Source.NONE : candidate.found().source(),
-                new Comparison(Digest.EMPTY, Digest.EMPTY, 0, 0, 0, List.of(Attempt.join(requireNonNull(named.leads()), Digest.EMPTY)))));
+        return session.run(new CompareTask.NameKeys(
+                        shard,
+                        candidate.namesKeys() ? new SourceKeys(candidate.later().index()) : null))
+                .thenApply(named -> new DrillDown.Subject(
+                        shard,
+                        candidate.fits()
+                                ? ScanStage.Source.NONE
+                                : candidate.found().source(),
+                        new Comparison(
+                                Digest.EMPTY,
+                                Digest.EMPTY,
+                                0,
+                                0,
+                                0,
+                                List.of(Attempt.join(requireNonNull(named.leads()), Digest.EMPTY)))));
     }
 
     private ShardComparison after(Candidate candidate, DrillDown.Outcome outcome) {
         ShardComparison found = candidate.found();
         if (candidate.fits() && TopUpRule.foundEachOnce(outcome.totals(), candidate.sought())) {
-            return stage.asTopUp(found, new TopUp(requireNonNull(candidate.bases().getFirst().digest()), candidate.later().rows()));
+            return stage.asTopUp(
+                    found,
+                    new TopUp(
+                            requireNonNull(candidate.bases().getFirst().digest()),
+                            candidate.later().rows()));
         }
         RemainingSource remaining = found.facts().remaining();
         return remaining == null ? found : found.with(found.facts().with(remaining.noting(whyNot(outcome))));
@@ -165,9 +220,14 @@ final class TopUpStage {
 
     /** An extra key is one of the base that shares a short fingerprint with a later one. */
     private static String whyNot(DrillDown.Outcome outcome) {
-        List<String> keys = outcome.listed().stream().filter(offender -> offender.kind() != Offender.Kind.EXTRA)
-            .limit(KEYS_IN_REASON).map(offender -> offender.key() + " is " + offender.kind().label()).toList();
-        return "it is no top-up, since " + (keys.isEmpty() ? "the archive's other rows are not exactly the owed ones"
-            : "among its later keys " + String.join(", ", keys));
+        List<String> keys = outcome.listed().stream()
+                .filter(offender -> offender.kind() != Offender.Kind.EXTRA)
+                .limit(KEYS_IN_REASON)
+                .map(offender -> offender.key() + " is " + offender.kind().label())
+                .toList();
+        return "it is no top-up, since "
+                + (keys.isEmpty()
+                        ? "the archive's other rows are not exactly the owed ones"
+                        : "among its later keys " + String.join(", ", keys));
     }
 }

@@ -1,6 +1,5 @@
 package shardproof.rules.custody;
 
-import shardproof.rules.TopUp;
 import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.Objects;
@@ -78,12 +77,13 @@ public final class ProofRule {
      * Whether the record's digest exceeds that of its source files by just {@code rest}, which is empty unless a top-up is
      * concerned. Only then do its unchanged source files show that a verdict with the same rest holds all its rows.
      */
-public static boolean hasRest(Provable record, Digest rest) {
-Decision.Basis basis = record.basis();
-return rest.equals(basis == null ? Digest.EMPTY : basis.rows().minus(basis.source().rows()));
-}
+    public static boolean hasRest(Provable record, Digest rest) {
+        Decision.Basis basis = record.basis();
+        return rest.equals(
+                basis == null ? Digest.EMPTY : basis.rows().minus(basis.source().rows()));
+    }
 
-/** The files of the record's source; null if they are not known. */
+    /** The files of the record's source; null if they are not known. */
     public static Obligation.@Nullable Cover coverOf(Provable record) {
         Decision.Basis basis = record.basis();
         return switch (record) {

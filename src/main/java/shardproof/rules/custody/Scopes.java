@@ -1,6 +1,5 @@
 package shardproof.rules.custody;
 
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import shardproof.job.Job;
 import shardproof.job.Locations;
@@ -26,22 +25,42 @@ public final class Scopes {
 
     /**
      * One name in two jobs can stand for two columns of the archive, for two levels of its folders, or for one column in two
-     * units. A further name or a first unit changes no value that the home could read, since a file with two names is refused.
+     * units. A name that the home's files lack changes none of their values. Without a unit, a file that needs one is refused.
      */
     private static boolean readAlike(Job job, String column, Obligation owed) {
         SideSettings own = job.archiveSettings();
         SideSettings home = owed.home().settings();
         String level = levelOf(column, job.archivePath());
         String homeLevel = levelOf(column, owed.home().path());
+
         return own.namesInFiles(column).containsAll(home.namesInFiles(column))
-                && (!home.units().containsKey(column)
-                        || Objects.equals(own.units().get(column), home.units().get(column)))
-                && (level == null || homeLevel == null || level.equals(homeLevel));
+                && own.namesInFiles(column).stream().noneMatch(name -> isAnotherColumn(name, column, owed))
+                && agreeWhereGiven(own.units().get(column), home.units().get(column))
+                && agreeWhereGiven(level, homeLevel)
+                // A default stands in for the folder that the home has read, or for its other default.
+                && (!job.mayLack(column)
+                        || (homeLevel == null
+                                && job.columns().stream()
+                                        .anyMatch(each -> each.name().equals(column)
+                                                && owed.terms().columns().contains(each))));
+    }
+
+    private static boolean isAnotherColumn(String name, String column, Obligation owed) {
+        SideSettings home = owed.home().settings();
+        return home.uncompared().contains(name)
+                || owed.terms().columns().stream()
+                        .anyMatch(other -> !other.name().equals(column)
+                                && home.namesInFiles(other.name()).contains(name));
+    }
+
+    private static boolean agreeWhereGiven(@Nullable Object one, @Nullable Object other) {
+        return one == null || other == null || one.equals(other);
     }
 
     /** The folder level that gives a column's value, by its name, or else by its place in the pattern. Null if none does. */
     private static @Nullable String levelOf(String column, String pattern) {
-        int at = pattern.indexOf("{" + column + "}");
+        String placeholder = "{" + Locations.placeholder(column);
+        int at = Math.max(pattern.indexOf(placeholder + "}"), pattern.indexOf(placeholder + ":"));
         if (at < 0) {
             return null;
         }

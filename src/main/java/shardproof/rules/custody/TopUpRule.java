@@ -2,12 +2,13 @@ package shardproof.rules.custody;
 
 import java.util.List;
 import java.util.Map;
-import shardproof.rules.Release;
 import java.util.Set;
 import shardproof.reconcile.Digest;
 import shardproof.reconcile.Offender;
+import shardproof.rules.Release;
 import shardproof.rules.ShardState;
 import shardproof.rules.Terms;
+
 /**
  * When a source that differs from the archive is a top-up. The archive's digest must equal that of the later rows plus
  * a base, and no key may repeat in the archive. Otherwise a full export would pass beside an archive that holds the
@@ -19,7 +20,9 @@ public record TopUpRule(Custody custody, Terms terms, String hashKey) {
 
     /** The releases whose files hold no later rows. Files that have contradicted their release may hold an only copy. */
     public static List<Release> covering(ShardState state) {
-        return state.releases().stream().filter(release -> !Boolean.FALSE.equals(release.borneOut())).toList();
+        return state.releases().stream()
+                .filter(release -> !Boolean.FALSE.equals(release.borneOut()))
+                .toList();
     }
 
     /**
@@ -34,10 +37,13 @@ public record TopUpRule(Custody custody, Terms terms, String hashKey) {
 
     /** The shard's open obligations and heirs whose rows, with the later ones, are the archive's. */
     public List<Provable> bases(int shard, Digest archive, Digest later) {
-        return later.count() == 0 ? List.of() : custody.open(shard).stream()
-                .flatMap(owed -> custody.lineage(owed).stream())
-                .filter(record -> ProofRule.gives(record, terms, hashKey, archive.minus(later)) && record.terms().key().equals(terms.key()))
-                .toList();
+        return later.count() == 0
+                ? List.of()
+                : custody.open(shard).stream()
+                        .flatMap(owed -> custody.lineage(owed).stream())
+                        .filter(record -> ProofRule.gives(record, terms, hashKey, archive.minus(later))
+                                && record.terms().key().equals(terms.key()))
+                        .toList();
     }
 
     /** Whether a verdict has shown that no key repeats in the base, so that only the later keys can repeat. */
@@ -47,6 +53,7 @@ public record TopUpRule(Custody custody, Terms terms, String hashKey) {
 
     /** Whether a join of the archive alone has found at least the {@code sought} number of keys, and each of them once. */
     public static boolean foundEachOnce(Map<Offender.Kind, Long> totals, long sought) {
-        return totals.keySet().equals(Set.of(Offender.Kind.EXTRA)) && totals.getOrDefault(Offender.Kind.EXTRA, 0L) >= sought;
+        return totals.keySet().equals(Set.of(Offender.Kind.EXTRA))
+                && totals.getOrDefault(Offender.Kind.EXTRA, 0L) >= sought;
     }
 }

@@ -191,6 +191,8 @@ class AdviceRuleTest {
             path: /k/, names: {year: y}           | path: /k/                             | false
             path: /k/, names: {year: [year, y]}   | path: /k/                             | false
             path: "/k/opened={year}/closed={*}/"  | path: "/k/opened={*}/closed={year}/"  | false
+            path: "/k/a={year:04}/b={*}/"         | path: "/k/a={*}/b={year:04}/"         | false
+            path: "/k/a={year}/", uncompared: [b] | path: /k/, names: {year: [year, b]}   | false
             path: "/k/{year}/{*}/"                | path: "/k/{*}/{year}/"                | false
             path: "/k/a/opened={year}/"           | path: "/k/{*}/opened={year}/"         | true
             path: "/k/opened={year}/"             | path: /k/                             | true
