@@ -32,6 +32,7 @@ class NamesTest {
                         "extract extractTasks",
                         "decode decodeTasks",
                         "sum-scanned sumScannedTasks",
+                        "read-slice readSliceTasks",
                         "write-pages writePagesTasks",
                         "seal sealTasks");
     }
