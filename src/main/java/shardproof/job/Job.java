@@ -227,6 +227,12 @@ public record Job(
         return JobRules.typeOf(column, columns);
     }
 
+    /** In the key's order. */
+    public List<Column> keyColumns() {
+        List<String> names = Column.names(columns);
+        return key.stream().map(name -> columns.get(names.indexOf(name))).toList();
+    }
+
     /** Whether a file may be without this column, because it is optional or has a default. */
     public boolean mayLack(String column) {
         return optional.contains(column)

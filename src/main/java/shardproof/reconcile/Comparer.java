@@ -4,6 +4,7 @@ import static shardproof.scan.RowBatch.BUCKETS;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,6 +33,10 @@ public final class Comparer {
     private record Bucket(int number, Digest source, Digest archive, long misplacedRows) {
         long rows() {
             return Math.max(source.count(), archive.count());
+        }
+
+        boolean offends() {
+            return !source.equals(archive) || misplacedRows > 0;
         }
 
         /** How many keys the counts alone show to offend, unless one of them has several rows. */
@@ -65,17 +70,13 @@ public final class Comparer {
             if (left.isEmpty(cell) && right.isEmpty(cell)) {
                 continue;
             }
-            Bucket bucket = new Bucket(
-                    cell % BUCKETS,
-                    left.digest(cell),
-                    right.digest(cell),
-                    left.misplaced(cell) + right.misplaced(cell));
+            Bucket bucket = bucket(cell);
             boolean equal = bucket.source.equals(bucket.archive);
             sourceTotal = sourceTotal.plus(bucket.source);
             archiveTotal = archiveTotal.plus(bucket.archive);
             misplacedRows += bucket.misplacedRows;
             unequal += equal ? 0 : 1;
-            if (!equal || bucket.misplacedRows > 0) {
+            if (bucket.offends()) {
                 offending.add(bucket);
             }
         }
@@ -90,6 +91,30 @@ public final class Comparer {
                         archiveTotal,
                         scratch);
         return new Comparison(sourceTotal, archiveTotal, misplacedRows, unequal, repeats, attempts);
+    }
+
+    /**
+     * Adds to {@code cells} each that may hold an offending key, and returns the digest of both sides' rows in them.
+     *
+     * @param repeats whether a source key may be repeated, which no digest shows if the archive repeats it too
+     */
+    public Digest chooseAll(boolean repeats, BitSet cells) {
+        Digest rows = Digest.EMPTY;
+        for (int cell = shard * BUCKETS; cell < (shard + 1) * BUCKETS; cell++) {
+            Bucket bucket = bucket(cell);
+            if (repeats || bucket.offends()) {
+                cells.set(cell);
+                rows = rows.plus(bucket.source).plus(bucket.archive);
+            }
+        }
+        return rows;
+    }
+
+    private Bucket bucket(int cell) {
+        DigestTable left = source.digests();
+        DigestTable right = archive.digests();
+        return new Bucket(
+                cell % BUCKETS, left.digest(cell), right.digest(cell), left.misplaced(cell) + right.misplaced(cell));
     }
 
     private List<Attempt> plan(

@@ -14,7 +14,7 @@ import shardproof.workstore.Scratch;
 /** The row-level join of one slice of the rows that a second read has fetched, in parts that fit a memory budget. */
 public final class Join {
     /** A key in the table, with its share of spare room, takes at most this many times its record. */
-    private static final int TABLE_OVERHEAD = 6;
+    static final int TABLE_OVERHEAD = 6;
 
     /** Fetching a run of so few bytes whole costs less than the further requests for its parts. */
     private static final int SMALL_RUN_BYTES = 32 << 10;
@@ -98,13 +98,7 @@ public final class Join {
             int columns,
             long budgetBytes)
             throws IOException {
-        List<Scratch.Index> runs = new ArrayList<>();
-        scratch.readAhead()
-                .forEach(
-                        inputs,
-                        input -> input.run().indexBytes(),
-                        input -> input.open(scratch),
-                        (_, run) -> runs.add(run));
+        List<Scratch.Index> runs = open(scratch, inputs);
         Join join = new Join(cap, runs);
         for (Slice part : slice.split(shardBytes, budgetBytes / TABLE_OVERHEAD)) {
             KeyTable table = new KeyTable(columns);
@@ -117,6 +111,17 @@ public final class Join {
             join.collect(table);
         }
         return join;
+    }
+
+    static List<Scratch.Index> open(Scratch scratch, List<Input> inputs) throws IOException {
+        List<Scratch.Index> runs = new ArrayList<>();
+        scratch.readAhead()
+                .forEach(
+                        inputs,
+                        input -> input.run().indexBytes(),
+                        input -> input.open(scratch),
+                        (_, run) -> runs.add(run));
+        return runs;
     }
 
     public static boolean tooScattered(

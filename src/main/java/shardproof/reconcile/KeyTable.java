@@ -96,6 +96,29 @@ final class KeyTable {
         return false;
     }
 
+    /** The keys with this fingerprint whose bytes begin with the given ones. */
+    List<Integer> startingWith(long fingerprint, byte[] bytes, int offset, int length) {
+        List<Integer> found = new ArrayList<>();
+        for (int slot = firstSlot(fingerprint); slots[slot] != 0; slot = nextSlot(slot)) {
+            int key = slots[slot] - 1;
+            int start = end(key - 1) + columnBytes;
+            if (fingerprint(key) == fingerprint
+                    && Arrays.equals(
+                            keys.array(), start, Math.min(end(key), start + length), bytes, offset, offset + length)) {
+                found.add(key);
+            }
+        }
+        return found;
+    }
+
+    long fingerprint(int key) {
+        return entries[key * STRIDE + FINGERPRINT];
+    }
+
+    boolean hasSourceRow(int key) {
+        return has(key, IN_SOURCE);
+    }
+
     /** Adds a record, whose flags are those of {@link JoinRecords}. */
     void add(int key, boolean source, int recordFlags, Digest rows, ByteBuffer columns, Join.Place place) {
         int at = key * STRIDE;

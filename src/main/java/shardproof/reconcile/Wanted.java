@@ -64,6 +64,14 @@ public final class Wanted implements RowScanner.RowFilter {
         }
     }
 
+    /** Every row of these cells. */
+    public static Wanted ofCells(BitSet cells, Side side) {
+        Wanted wanted = new Wanted(List.of(), side);
+        wanted.cells.or(cells);
+        cells.stream().forEach(cell -> wanted.shardsWithBuckets.set(cell / BUCKETS));
+        return wanted;
+    }
+
     @Override
     public boolean wants(int cell, long keyFingerprint) {
         long key = DifferenceTable.shortFingerprint(keyFingerprint);

@@ -90,14 +90,14 @@ record Reconciliations(TaskContext context, Scratch scratch, EvidenceStore evide
     }
 
     CompareResult.Compared compare(CompareTask.Compare task) throws IOException {
-        int shard = task.shard();
         List<Long> repeated = Uniqueness.readRepeated(scratch, task.repeated());
-        Comparer comparer = new Comparer(
-                shard,
-                task.cap(),
-                sum(scratch.open(task.source()), shard, shard),
-                sum(scratch.open(task.archive()), shard, shard));
+        Comparer comparer = comparer(task.shard(), task.source(), task.archive(), task.cap());
         return new CompareResult.Compared(comparer.compare(task.repeats(), repeated, scratch));
+    }
+
+    Comparer comparer(int shard, List<Ref> source, List<Ref> archive, int cap) throws IOException {
+        return new Comparer(
+                shard, cap, sum(scratch.open(source), shard, shard), sum(scratch.open(archive), shard, shard));
     }
 
     CompareResult.Collected collect(CompareTask.Collect task) throws IOException {
@@ -147,9 +147,7 @@ record Reconciliations(TaskContext context, Scratch scratch, EvidenceStore evide
 
     private CompareResult.Joined result(CompareTask.Join task, Join join, Map<Join.Place, String> paths) {
         Job job = context.job;
-        List<Column> keyColumns = job.key().stream()
-                .map(name -> job.columns().get(Column.names(job.columns()).indexOf(name)))
-                .toList();
+        List<Column> keyColumns = job.keyColumns();
         Stream<Offender> offenders = join.offences().stream().map(offence -> {
             List<String> source = files(offence, task.inputs(), Side.SOURCE, paths);
             List<String> archive = files(offence, task.inputs(), Side.ARCHIVE, paths);

@@ -31,7 +31,7 @@ public final class Scratch {
     private final ObjectWriter writer;
     private final String folder;
     private final LongConsumer onRead;
-    private final LongAdder writtenBytes = new LongAdder();
+    private final LongAdder writtenBytes;
 
     public Scratch(Store store, String workFolder, String jobId) {
         this(store, store::write, workFolder, jobId, _ -> {});
@@ -39,10 +39,24 @@ public final class Scratch {
 
     /** {@code onRead} is told the bytes of each read, from any thread. */
     public Scratch(Store store, ObjectWriter writer, String workFolder, String jobId, LongConsumer onRead) {
+        this(store, writer, folder(workFolder, jobId), onRead, new LongAdder());
+    }
+
+    private Scratch(Store store, ObjectWriter writer, String folder, LongConsumer onRead, LongAdder writtenBytes) {
+        this.writtenBytes = writtenBytes;
         this.writer = writer;
         this.onRead = onRead;
         this.store = store;
-        this.folder = folder(workFolder, jobId);
+        this.folder = folder;
+    }
+
+    /** The objects whose names have this prefix before their hash, so that one sweep can remove just them. */
+    public Scratch named(String prefix) {
+        return new Scratch(store, writer, folder + prefix + "-", onRead, writtenBytes);
+    }
+
+    public static int blocksOf(Ref ref) {
+        return ref.indexBytes() / ENTRY_BYTES;
     }
 
     /** Where all of a job's scratch lies. */
@@ -78,7 +92,12 @@ public final class Scratch {
 
     /** Reverses {@link #putWhole}. */
     public byte[] readWhole(Ref ref) throws IOException {
-        ByteBuffer block = open(ref).read(0);
+        return readBlock(ref, 0);
+    }
+
+    /** Reads one block that must exist. */
+    public byte[] readBlock(Ref ref, int id) throws IOException {
+        ByteBuffer block = open(ref).read(id);
         byte[] content = new byte[block.remaining()];
         block.get(content);
         return content;

@@ -72,6 +72,10 @@ class ProofsTest extends OnSite {
 
     @Test
     void anAuditOfANamesakeSaysWhereItReadAndIsNotTheJobsLast() throws Exception {
+        // A replica with the source's very bytes could be a gateway to it.
+        for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
+            site.write(archive(workspace), Row.all(workspace).reversed());
+        }
         site.verifyAndRelease();
         site.store.places.put(site.path("archive") + "/", Place.ofEndpoint(URI.create("https://replica.example")));
 

@@ -129,16 +129,21 @@ public final class Housekeeping {
         List<String> prefixes = digits == 0
                 ? List.of("")
                 : IntStream.range(0, HEX_DIGITS).mapToObj(Integer::toHexString).toList();
-        return Futures.each(prefixes, prefix -> sweep(prefix, byPrefix.get(prefix)))
+        return Futures.each(prefixes, prefix -> sweep(session, prefix, byPrefix.get(prefix)))
                 .thenRun(() -> {});
     }
 
-    private CompletableFuture<List<Result.Done>> sweep(String prefix, List<String> kept) {
+    /** Removes the scratch objects with this prefix that are neither {@code kept} nor leased. */
+    public static CompletableFuture<List<Result.Done>> sweep(Session session, String prefix, List<String> kept) {
         // A leader that has been deposed without its knowledge would take its successor's objects for dead.
         return session.run(new ScratchTask.Sweep(prefix, kept))
                 .thenCompose(dead -> session.confirmLeading().thenApply(leading -> dead))
                 .thenCompose(dead -> Futures.each(
-                        Lists.partition(dead.names(), OBJECTS_PER_DELETE),
+                        Lists.partition(
+                                dead.names().stream()
+                                        .filter(name -> !session.leases.covers(name))
+                                        .toList(),
+                                OBJECTS_PER_DELETE),
                         names -> session.run(new ScratchTask.Delete(names))));
     }
 }

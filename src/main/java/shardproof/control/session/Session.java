@@ -50,6 +50,7 @@ public final class Session {
     /** The checks that are about to record their obligations, one at a time. */
     public final Turns grants;
 
+    public final ScratchLeases leases = new ScratchLeases(alarms);
     public final TaskCache tasks;
     public final ScanCache scans;
     public final JobPlaces places;

@@ -175,12 +175,16 @@ record DrillDown(Session session, TaskFailures failures, ScanStage.Scans archive
         int cap = session.job.offenderCap();
         List<Join.Input> inputs = records.stream().map(Written::input).toList();
         long bytes = records.stream().mapToLong(Written::bytes).sum();
-        // As many joins as each has megabytes: every one of them opens every input.
-        long joinBytes = Math.clamp((long) Math.sqrt((double) bytes * (1 << 20)), LEAST_JOIN_BYTES, MOST_JOIN_BYTES);
-        return failures.all(Slice.ALL.split(bytes, joinBytes).stream()
+        return failures.all(slices(bytes, LEAST_JOIN_BYTES).stream()
                         .map(slice -> session.run(new CompareTask.Join(subject.shard(), bytes, inputs, slice, cap)))
                         .toList())
                 .thenApply(parts -> afterJoin(progress, parts));
+    }
+
+    /** As many joins as each has megabytes: every one of them opens every input. */
+    static List<Slice> slices(long bytes, long leastBytes) {
+        return Slice.ALL.split(
+                bytes, Math.clamp((long) Math.sqrt((double) bytes * (1 << 20)), leastBytes, MOST_JOIN_BYTES));
     }
 
     private Progress afterJoin(Progress progress, List<CompareResult.Joined> parts) {

@@ -1,0 +1,81 @@
+package shardproof.common;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.apache.parquet.column.ColumnWriteStore;
+import org.apache.parquet.column.ColumnWriter;
+import org.apache.parquet.column.ParquetProperties;
+import org.apache.parquet.compression.CompressionCodecFactory.BytesInputCompressor;
+import org.apache.parquet.hadoop.ColumnChunkPageWriteStore;
+import org.apache.parquet.hadoop.ParquetFileWriter;
+import org.apache.parquet.io.DelegatingPositionOutputStream;
+import org.apache.parquet.io.OutputFile;
+import org.apache.parquet.io.PositionOutputStream;
+import org.apache.parquet.schema.MessageType;
+
+/** A Parquet file of one row group, built in memory with parquet-java's column writers. */
+@SuppressWarnings("ArrayRecordComponent") // It is never compared.
+public record ParquetBytes(byte[] content, long rows) {
+    /** {@code content} writes to the columns that it is given, and runs its second argument after each row. */
+    public static ParquetBytes encode(
+            MessageType type,
+            ParquetProperties properties,
+            BytesInputCompressor compressor,
+            BiConsumer<ColumnWriter[], Runnable> content)
+            throws IOException {
+        MemoryFile output = new MemoryFile();
+        long[] count = {0};
+        try (ParquetFileWriter file =
+                        new ParquetFileWriter(output, type, ParquetFileWriter.Mode.CREATE, 0, 0, null, properties);
+                ColumnChunkPageWriteStore pages = new ColumnChunkPageWriteStore(
+                        compressor, type, properties.getAllocator(), properties.getColumnIndexTruncateLength(), true);
+                ColumnWriteStore store = properties.newColumnWriteStore(type, pages, pages)) {
+            ColumnWriter[] columns =
+                    type.getColumns().stream().map(store::getColumnWriter).toArray(ColumnWriter[]::new);
+            content.accept(columns, () -> {
+                store.endRecord();
+                count[0]++;
+            });
+            file.start();
+            if (count[0] > 0) {
+                file.startBlock(count[0]);
+                store.flush();
+                pages.flushToFileWriter(file);
+                file.endBlock();
+            }
+            file.end(Map.of());
+        }
+        return new ParquetBytes(output.bytes.toByteArray(), count[0]);
+    }
+
+    private static final class MemoryFile implements OutputFile {
+        private final ByteArrayOutputStream bytes = new ByteArrayOutputStream(4096);
+
+        @Override
+        public PositionOutputStream create(long blockSizeHint) {
+            return new DelegatingPositionOutputStream(bytes) {
+                @Override
+                public long getPos() {
+                    return bytes.size();
+                }
+            };
+        }
+
+        @Override
+        public PositionOutputStream createOrOverwrite(long blockSizeHint) {
+            return create(blockSizeHint);
+        }
+
+        @Override
+        public boolean supportsBlockSize() {
+            return false;
+        }
+
+        @Override
+        public long defaultBlockSize() {
+            return 0;
+        }
+    }
+}

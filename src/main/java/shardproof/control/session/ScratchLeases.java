@@ -1,0 +1,39 @@
+package shardproof.control.session;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Keeps the sweep from scratch that no kept result stands on, while somebody works on it or fetches it. A lease is named
+ * by the prefix of its objects. Once it has ended, as with its leader, the next sweep removes them.
+ */
+public final class ScratchLeases {
+    private static final long IDLE_TICKS = 600L * Environment.TICKS_PER_SECOND;
+
+    private final Alarms alarms;
+    private final Map<String, Long> lastTicks = new HashMap<>();
+
+    ScratchLeases(Alarms alarms) {
+        this.alarms = alarms;
+    }
+
+    /** Lasts until it is renewed or ended. */
+    public void hold(String prefix) {
+        lastTicks.values().removeIf(last -> last < alarms.ticks());
+        lastTicks.put(prefix, Long.MAX_VALUE);
+    }
+
+    /** Lasts for ten minutes from now. */
+    public void renew(String prefix) {
+        lastTicks.put(prefix, alarms.ticks() + IDLE_TICKS);
+    }
+
+    public void end(String prefix) {
+        lastTicks.remove(prefix);
+    }
+
+    public boolean covers(String object) {
+        return lastTicks.entrySet().stream()
+                .anyMatch(lease -> lease.getValue() >= alarms.ticks() && object.startsWith(lease.getKey()));
+    }
+}
