@@ -3,6 +3,7 @@ package shardproof.rules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Json;
@@ -20,18 +21,21 @@ import shardproof.reconcile.Digest;
  * @param certified the digest of the certificate's source rows, which for a top-up are the later rows
  * @param repeated what the last release of these very rows has licensed, if it compared a table
  * @param earlier what the shard's other open releases have licensed. A VERIFIED has proved those rows in the archive.
+ * @param released the digests of all its open releases. The source may still have their rows when the table no longer does.
  */
 public record DatabaseRule(
-        String hashKey, Digest certified, @Nullable ReleasedSlices repeated, List<ReleasedSlices> earlier) {
+        String hashKey,
+        Digest certified,
+        @Nullable ReleasedSlices repeated,
+        List<ReleasedSlices> earlier,
+        List<Digest> released) {
 
     /** Null unless the count alone shows that the table differs, which spares the server a read. */
     public @Nullable Refusal countRefusal(DatabaseTable table, long rows) {
-        long beyond = rows - certified.count();
-        boolean possible = beyond == 0
-                || (repeated != null && rows <= repeated.content().rows())
-                || (beyond > 0
-                        && earlier.stream()
-                                .anyMatch(each -> beyond <= each.content().rows()));
+        long leftOver =
+                earlier.stream().mapToLong(each -> each.content().rows()).max().orElse(0);
+        boolean possible = (repeated != null && rows <= repeated.content().rows())
+                || expected().anyMatch(own -> rows >= own.count() && rows <= own.count() + leftOver);
         if (possible) {
             return null;
         }
@@ -57,10 +61,9 @@ public record DatabaseRule(
         Digest found = digests.stream().reduce(Digest.EMPTY, Digest::plus);
         // Otherwise the scanner has left out a row that a script would delete.
         boolean allHashed = found.count() == counted;
-        boolean known = found.equals(certified)
+        boolean known = expected().anyMatch(rows -> isLeftOver(found.minus(rows)))
                 || isUnchanged(content)
-                || (repeated != null && repeated.tails().contains(commitment(found)))
-                || earlier.stream().anyMatch(each -> each.tails().contains(commitment(found.minus(certified))));
+                || (repeated != null && repeated.tails().contains(commitment(found)));
         return allHashed && known ? null : differs(label + " holds other rows than the certificate covers");
     }
 
@@ -88,6 +91,17 @@ public record DatabaseRule(
     @Override
     public String toString() {
         return "the rule for a " + certified;
+    }
+
+    /** What the table may hold beside the rest of an earlier deletion. */
+    private Stream<Digest> expected() {
+        return Stream.concat(
+                Stream.of(certified), released.stream().map(certified::minus).filter(rest -> rest.count() > 0));
+    }
+
+    private boolean isLeftOver(Digest rows) {
+        return rows.equals(Digest.EMPTY)
+                || earlier.stream().anyMatch(each -> each.tails().contains(commitment(rows)));
     }
 
     private String commitment(Digest rows) {

@@ -27,10 +27,14 @@ class DatabaseRuleTest {
     private static final DatabaseTable TABLE =
             new DatabaseTable(Engine.POSTGRESQL, "public", "notes", List.of(), List.of());
 
-    private final DatabaseRule first = new DatabaseRule("secret", digest(1, 2, 11, 21), null, List.of());
+    private final DatabaseRule first = new DatabaseRule("secret", digest(1, 2, 11, 21), null, List.of(), List.of());
     private final ReleasedSlices released = first.released(content(1, 2, 11, 21), digests(1, 2, 11, 21));
-    private final DatabaseRule repeat = new DatabaseRule("secret", first.certified(), released, List.of());
-    private final DatabaseRule topUp = new DatabaseRule("secret", digest(12), null, List.of(released));
+    private final DatabaseRule repeat =
+            new DatabaseRule("secret", first.certified(), released, List.of(), List.of(first.certified()));
+    private final DatabaseRule topUp =
+            new DatabaseRule("secret", digest(12), null, List.of(released), List.of(first.certified()));
+    private final DatabaseRule wider =
+            new DatabaseRule("secret", digest(1, 2, 11, 12, 21), null, topUp.earlier(), topUp.released());
 
     @ParameterizedTest
     @CsvSource({
@@ -54,10 +58,10 @@ class DatabaseRuleTest {
                 .splitToStream(table)
                 .mapToInt(Integer::parseInt)
                 .toArray();
-        assertThat(Stream.of(first, repeat, topUp)
+        assertThat(Stream.of(first, repeat, topUp, wider)
                         .map(rule -> rule.refusal(rows.length, content(rows), digests(rows)) == null
                                 && rule.countRefusal(TABLE, rows.length) == null))
-                .containsExactly(atFirst, inRepeat, inTopUp);
+                .containsExactly(atFirst, inRepeat, inTopUp, inTopUp);
     }
 
     @Test

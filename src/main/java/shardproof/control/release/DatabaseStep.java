@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Request;
 import shardproof.certificate.ComparedTable;
@@ -124,6 +125,10 @@ final class DatabaseStep {
                 licensed.stream()
                         .filter(each -> !each.certified().equals(certified))
                         .map(Licensed::slices)
+                        .toList(),
+                candidates.before.shard(shard).releases().stream()
+                        .flatMap(release -> Stream.of(
+                                release.source().rows(), release.source().exportedRows()))
                         .toList());
         String scope = request.sql() != null
                 ? GUARDED

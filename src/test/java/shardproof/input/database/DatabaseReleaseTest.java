@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Api;
 import shardproof.api.Request;
@@ -115,6 +116,30 @@ class DatabaseReleaseTest extends OnDatabase {
         runScript(0);
 
         assertThat(admin.values("SELECT to_regclass('notes')")).containsExactly("");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true"})
+    void lateRowsGoWithWhatTheFirstScriptHasLeft(boolean filesDeleted, boolean scriptFinished) throws Exception {
+        Path exported =
+                Path.of(release(0, "--sql", "delete").path("files").get(0).asString());
+        if (filesDeleted) {
+            Files.delete(exported);
+        }
+        if (scriptFinished) {
+            runScript(0);
+        }
+        addRows("late", "generate_series(301, 303, 2)");
+        runScript(PSQL_SCRIPT_FAILED);
+        describe("");
+        certify();
+
+        admin.execute("UPDATE notes SET id = 305 WHERE id = 303");
+        assertThat(refusal("--sql", "delete")).isEqualTo("database-differs");
+        admin.execute("UPDATE notes SET id = 303 WHERE id = 305");
+        assertThat(release(0, "--sql", "delete").at("/database/rows").asInt()).isEqualTo(scriptFinished ? 2 : 152);
+        runScript(0);
+        assertThat(rowsLeft()).isZero();
     }
 
     @Test

@@ -156,7 +156,7 @@ abstract class OnDatabase {
 
     /** The steps of a first release, on one connection. */
     TableContent compare(String table, Job job, Digest certified) throws IOException {
-        var rule = new DatabaseRule("", certified, null, List.of());
+        var rule = new DatabaseRule("", certified, null, List.of(), List.of());
         RowSelection selection = RowSelection.of(database.inspect(table), job, 0);
         long counted = database.count(selection);
         require(rule.countRefusal(selection.table(), counted));
