@@ -49,6 +49,11 @@ public record Certificate(
         return STATEMENT.read(statement);
     }
 
+    /** Whether the source is a database's table, and no export of it. */
+    public boolean readsDatabase() {
+        return sourcePath.matches("(postgresql|mysql)://.*");
+    }
+
     /** Whether the export was held to the database's own count of its rows. */
     private boolean counted() {
         return terms.path("source").has("rows");
@@ -78,6 +83,16 @@ public record Certificate(
         return bounds.isEmpty() ? column + " is not null" : String.join(" and ", bounds);
     }
 
+    private String describeSource() {
+        if (readsDatabase()) {
+            return " The source files are slices of a table, as two reads of the database found them.";
+        }
+        return " This covers the export, not rows that the database took after it."
+                + (counted()
+                        ? " The export has as many rows as the database counted."
+                        : " The export's completeness was not checked, since the job gave no count from the database.");
+    }
+
     private String meaning() {
         String condition = condition();
         return (condition == null ? "Every key" : "Of the rows with " + condition + ", every key")
@@ -86,10 +101,7 @@ public record Certificate(
                 + (topUp == null ? "." : " but those of " + topUp.baseRows() + " rows that the archive already owed.")
                 + (condition == null ? "" : " This claims nothing about other rows, a copy of a compared key included.")
                 + describeGivenUp()
-                + " This covers the export, not rows that the database took after it."
-                + (counted()
-                        ? " The export has as many rows as the database counted."
-                        : " The export's completeness was not checked, since the job gave no count from the database.")
+                + describeSource()
                 + " Only `shardproof check` tells whether it still holds.";
     }
 }

@@ -17,6 +17,11 @@ public enum License {
 
     /** The license in words, for a release that has compared {@code table}, or no table. */
     public static String describe(Certificate certificate, @Nullable ComparedTable table) {
+        if (certificate.readsDatabase()) {
+            return table == null
+                    ? "This licenses no deletion, since the table was not read again."
+                    : "This licenses deleting " + table.describe();
+        }
         return "This licenses deleting the export's files"
                 + (certificate.condition() == null ? "" : " that hold no row outside the range")
                 + ", and "

@@ -27,6 +27,7 @@ import shardproof.row.ColumnType;
 import shardproof.row.Encoding;
 import shardproof.row.InvalidValueException;
 import shardproof.row.Values;
+import shardproof.store.Stores;
 
 @Command(
         description = {
@@ -70,7 +71,9 @@ final class ExplainCommand extends JobCommand {
         for (Listed listed : found) {
             Offender offender = listed.offender();
             say("Shard " + listed.shard() + ": " + offender.kind().label() + ". " + meaning(offender.kind()));
-            if (offender.archiveCopy() != null) {
+            if (offender.archiveCopy() != null
+                    || (offender.kind() == Offender.Kind.ALTERED
+                            && job.sources().get(listed.shard()).readsDatabase())) {
                 say("At the verdict: " + StatusReport.detail(offender) + ".");
             }
             if (listed.advice() != null) {
@@ -110,8 +113,14 @@ final class ExplainCommand extends JobCommand {
 
     private void explain(Job job, int shard, Offender offender, RowCopy.Found found) {
         List<RowCopy> copies = found.shown();
+        boolean inDatabase = offender.sourceFiles().stream().anyMatch(Stores::isDatabase);
+        if (inDatabase) {
+            say("The source's row lies in the database, which this command does not read. Look the key up there.");
+        }
         if (copies.isEmpty()) {
-            say("Its files no longer hold the key. Run verify.");
+            if (!inDatabase || !offender.archiveFiles().isEmpty()) {
+                say("Its files no longer hold the key. Run verify.");
+            }
             return;
         }
         var places = new Table("><><", "COPY", "SIDE", "ROW", "FILE");

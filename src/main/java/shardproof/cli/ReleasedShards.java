@@ -52,8 +52,10 @@ record ReleasedShards(
                     folder.saveScript(shard, evidence.readChecked(table.script().sha256()));
                 }
             }
-            command.remark("Shard " + shard + " is released. Source files that may go: " + Text.count(files.size())
-                    + ". "
+            command.remark("Shard " + shard + " is released. "
+                    + (certificate.readsDatabase()
+                            ? ""
+                            : "Source files that may go: " + Text.count(files.size()) + ". ")
                     + License.describe(certificate, table) + certificate.describeGivenUp()
                     + describePlace(certificate));
             exitCode = Math.max(

@@ -74,6 +74,9 @@ record RowCopy(String side, String file, long row, List<byte[]> values) {
                             .filter(_ -> offender.archiveFiles()
                                     .contains(split.file().path())));
             for (String path : Iterables.concat(offender.sourceFiles(), offender.archiveFiles())) {
+                if (Stores.isDatabase(path)) {
+                    continue;
+                }
                 boolean ofTable = table != null && path.startsWith(layout.archiveRoot());
                 Input<?> input = ofTable ? requireNonNull(table) : folders;
                 Split split = (ofTable ? inTable : list(store, path))

@@ -3,9 +3,6 @@ package shardproof.input;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
-import shardproof.format.FileContent;
-import shardproof.job.FileRole;
 import shardproof.store.StoredFile;
 
 /**
@@ -15,7 +12,7 @@ import shardproof.store.StoredFile;
  *
  * @param <P> a part of the planning: a small record that survives JSON, so that a task can carry it
  */
-public interface Input<P> {
+public interface Input<P> extends SplitOpener {
     /** Finds the present state, and cuts its planning into parts, which together give each split once. */
     Snapshot<P> snapshot() throws IOException;
 
@@ -25,15 +22,4 @@ public interface Input<P> {
      * @return the other files that were read to plan them, without which the rows would be lost or come back
      */
     List<StoredFile> plan(P part, Predicate<Split> visitor) throws IOException;
-
-    /** What a split is to the job. Only {@link FileRole.Data} has rows. */
-    FileRole roleOf(Split split);
-
-    /**
-     * Opens a split for one pass over its rows, which threads may share by row groups.
-     *
-     * @param content gives each read the bytes of {@link Split#file}, which the caller has fetched and checksummed. An
-     *     input that is not made of files never asks for them.
-     */
-    RowSource open(Split split, FileRole.Data role, Supplier<FileContent> content);
 }

@@ -82,6 +82,11 @@ public record DatabaseUrl(
         return scheme() + server() + "/" + database;
     }
 
+    /** Where the paths of its tables begin. */
+    String folder() {
+        return scheme() + server() + "/" + encode(database) + "/";
+    }
+
     /** What the limits on connections and rows apply to. */
     public String server() {
         return host.toLowerCase(Locale.ROOT) + ":" + port;

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
+import shardproof.store.Stores;
 
 /**
  * What a job file means, with its paths made absolute. It is stored in the ledger as JSON. In its path patterns, a
@@ -249,9 +250,9 @@ public record Job(
     }
 
     /**
-     * One shard's export.
+     * One shard's source.
      *
-     * @param path a path pattern that ends in a slash, or null while the shard is not exported
+     * @param path a path pattern that ends in a slash, or {@link SourceDatabase#path}, or null while the shard is not exported
      * @param rows the database's own count
      * @param database the table that a release compares with the export
      */
@@ -277,6 +278,11 @@ public record Job(
 
         public Source(@Nullable String path, @Nullable String snapshot, @Nullable Long rows, SideSettings settings) {
             this(path, snapshot, rows, settings, null);
+        }
+
+        /** Whether the table itself is the source, and no export of it. */
+        public boolean readsDatabase() {
+            return path != null && Stores.isDatabase(path);
         }
 
         /** All on which a verdict depends. */

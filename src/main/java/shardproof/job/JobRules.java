@@ -15,6 +15,7 @@ import shardproof.common.BadInputException;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
 import shardproof.row.Values;
+import shardproof.store.Stores;
 
 /** What makes a job valid. The rules stand apart from {@link Job} so that the job file can add a line to each. */
 final class JobRules {
@@ -92,6 +93,11 @@ final class JobRules {
             if (path == null) {
                 continue;
             }
+            SourceDatabase database = sources.get(shard).database();
+            require(
+                    !Stores.isDatabase(path) || (database != null && path.equals(database.path())),
+                    "the path of shard %d is not that of its table",
+                    shard);
             if (pattern == null || !path.equals(parsed)) {
                 pattern = PathPattern.source(path).withShardNames(shardNames);
                 parsed = path;
@@ -188,7 +194,7 @@ final class JobRules {
         PathPattern.roots(sources).forEach(root -> firstShards.put(root, -1));
         for (int shard = 0; shard < sources.size(); shard++) {
             Job.Source source = sources.get(shard);
-            if (source.path() == null) {
+            if (source.path() == null || source.readsDatabase()) {
                 continue;
             }
             String root = Objects.requireNonNull(firstShards.floorKey(PathPattern.rootOf(source.path())));

@@ -23,6 +23,7 @@ import shardproof.row.InvalidValueException;
 import shardproof.row.Values;
 import shardproof.store.Store;
 import shardproof.store.StoredFile;
+import shardproof.store.Stores;
 
 /**
  * Where a job's files lie, and what each listed file is to the job, judged by itself. {@link ListingCheck} has the rules
@@ -76,7 +77,7 @@ public final class Layout {
             if (path != null && !globs.isEmpty()) {
                 skips.put(owner, new Skip(compiled.computeIfAbsent(globs, SkipGlobs::new), PathPattern.rootOf(path)));
             }
-            if (path != null && owner != ARCHIVE) {
+            if (path != null && owner != ARCHIVE && !Stores.isDatabase(path)) {
                 sourceColumns.put(
                         owner,
                         shared.computeIfAbsent(
@@ -258,6 +259,9 @@ public final class Layout {
         String path = file.path();
         BitSet shards = shardsOf(file);
         int owner = first(shards);
+        if (owner != NO_SHARD && Stores.isDatabase(path)) {
+            return new FileRole.Data(owner, owner, Map.of());
+        }
         FileRole special = special(file, owner);
         if (special != null) {
             return special;

@@ -8,7 +8,6 @@ import com.google.common.base.Splitter;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -32,7 +31,7 @@ record PathPattern(String root, List<NamePattern> names) {
     private static final int MAX_LENGTH = 4096;
 
     static PathPattern source(String text) {
-        return parse(text, null);
+        return Stores.isDatabase(text) ? new PathPattern(text, List.of()) : parse(text, null);
     }
 
     static PathPattern archive(String text, List<Column> columns) {
@@ -57,12 +56,12 @@ record PathPattern(String root, List<NamePattern> names) {
                 root, names.stream().map(name -> name.withShardNames(named)).toList());
     }
 
-    /** The sources' top folders in order, without those that lie in another. */
+    /** The sources' top folders in order, without those that lie in another, and without tables. */
     static List<String> roots(List<Job.Source> sources) {
         List<String> roots = new ArrayList<>();
         sources.stream()
                 .map(Job.Source::path)
-                .filter(Objects::nonNull)
+                .filter(path -> path != null && !Stores.isDatabase(path))
                 .distinct()
                 .map(PathPattern::rootOf)
                 .sorted()

@@ -3,7 +3,7 @@ package shardproof.job;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The table of which a shard's source is an export.
+ * The table that is a shard's source, or of which its source is an export.
  *
  * @param url with the shard in the place of {@code {shard}}
  * @param table as SQL spells it
@@ -27,6 +27,11 @@ public record SourceDatabase(
                 "connections must be from 1 to %d",
                 MAX_CONNECTIONS);
         JobRules.require(rowsPerSecond == null || rowsPerSecond >= 1, "rowsPerSecond must be at least 1");
+    }
+
+    /** The source path of a shard that reads this table directly. It names no user, since no verdict depends on that. */
+    public String path() {
+        return address().folder() + DatabaseUrl.encode(table) + "/";
     }
 
     public DatabaseUrl address() {

@@ -56,6 +56,9 @@ public final class StoreRule {
          * serves nobody else's files, and a proxy for it keeps the bucket's name, but a mount can serve Amazon's.
          */
         public boolean mayAlias(Side other) {
+            if (Stores.isDatabase(folder) || Stores.isDatabase(other.folder)) {
+                return false;
+            }
             boolean mounted = isServedMount()
                     || other.isServedMount()
                     || ((isStacked() || other.isStacked()) && !places.equals(other.places));
@@ -105,6 +108,7 @@ public final class StoreRule {
     public boolean lacksCount(int shard) {
         Job.Source source = job.sources().get(shard);
         return source.path() != null
+                && !source.readsDatabase()
                 && source.rows() == null
                 && !assumes(shard, COMPLETE_LISTING)
                 && !side(shard).isKnown();

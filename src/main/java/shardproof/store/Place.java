@@ -36,7 +36,7 @@ public record Place(@JsonValue String name) implements Comparable<Place> {
     private static final Pattern AMAZONS = Pattern.compile("amazon(-cn|-us-gov)?");
     private static final Pattern MOUNT = Pattern.compile("/\\S* \\(([^\\s()]+)( \\S+)?\\)");
     private static final Pattern STACKED = Pattern.compile("(?:^| )/\\S+ \\((?:overlay|aufs|ecryptfs)[ )]");
-    private static final Pattern URL = Pattern.compile("https?://\\S+");
+    private static final Pattern URL = Pattern.compile("(https?|postgresql|mysql)://\\S+");
     private static final PercentEscaper WORD = new PercentEscaper("/-._:@=,~[]", false);
 
     /** Their sources name the same files on every machine. */
@@ -91,6 +91,13 @@ public record Place(@JsonValue String name) implements Comparable<Place> {
         String url =
                 endpoint.getScheme() + "://" + host + port + endpoint.getPath().replaceFirst("/+$", "");
         return isLoopback(host) ? onThisMachine(url) : new Place(url);
+    }
+
+    /** Of a database server, whose URL ends with its port. */
+    static Place ofServer(String url) {
+        return isLoopback(url.substring(url.lastIndexOf('/') + 1, url.lastIndexOf(':')))
+                ? onThisMachine(url)
+                : new Place(url);
     }
 
     /** Of a folder that lies on these volumes. */

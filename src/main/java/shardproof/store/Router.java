@@ -72,7 +72,7 @@ final class Router implements Store {
 
             private Listing listingOf(String folder) throws IOException {
                 Store store = storeOfFolder(folder);
-                return Stores.isRemote(folder) ? store.listing() : localListing;
+                return (Stores.isRemote(folder) || Stores.isDatabase(folder)) ? store.listing() : localListing;
             }
         };
     }
@@ -212,7 +212,7 @@ final class Router implements Store {
 
     private Store storeOf(String path) throws IOException {
         if (!Stores.isRemote(path)) {
-            return local;
+            return Stores.isDatabase(path) ? new DatabaseFolders() : local;
         }
         Optional<String> profile = profileOf(path);
         Store remote = remoteByProfile.get(profile);

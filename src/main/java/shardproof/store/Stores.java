@@ -19,6 +19,11 @@ public final class Stores {
         return path.startsWith(S3_SCHEME);
     }
 
+    /** Whether the path names a table that is read directly, or one of its slices. */
+    public static boolean isDatabase(String path) {
+        return path.startsWith("postgresql://") || path.startsWith("mysql://");
+    }
+
     /** Whether a listing failed because there is no such place or no right to look there, and not by a fault. */
     public static boolean isOffLimits(IOException failure) {
         return failure instanceof NoSuchBucketException

@@ -125,7 +125,7 @@ final class TrialScan {
         try {
             return whole.withSources(whole.sources().stream()
                             .map(source -> new Job.Source(
-                                    source.path(), null, null, source.settings().forColumns(names)))
+                                    source.path(), null, null, source.settings().forColumns(names), source.database()))
                             .toList())
                     .withArchive(
                             whole.archivePath(),

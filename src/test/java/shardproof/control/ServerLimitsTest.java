@@ -25,6 +25,7 @@ import shardproof.task.DatabaseResult;
 import shardproof.task.DatabaseTask;
 import shardproof.task.JobContext;
 import shardproof.task.Report;
+import shardproof.task.ServerLoad;
 
 /** A database server's limits, as workers see them through the scheduler. */
 class ServerLimitsTest {
@@ -99,7 +100,14 @@ class ServerLimitsTest {
     private void submit(String id, String place, int connections, Long rowsPerSecond) {
         var database = new SourceDatabase("postgresql://reader@" + place, "notes", connections, rowsPerSecond);
         var _ = scheduler.submit(new Assignment(
-                id, id, "revision", new DatabaseTask.ReadSlice(database, 0, NOTES, KeySlice.ALL, 100), false));
+                id,
+                id,
+                "revision",
+                new DatabaseTask.ReadSlice(database, 0, NOTES, KeySlice.ALL, 100),
+                false,
+                false,
+                null,
+                new ServerLoad(database, 100)));
     }
 
     private void finish(String id, long rows) {

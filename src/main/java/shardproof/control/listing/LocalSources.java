@@ -8,7 +8,6 @@ import shardproof.control.session.Session;
 import shardproof.ledger.VerdictCommand;
 import shardproof.manifest.Page;
 import shardproof.rules.Decision;
-import shardproof.store.Stores;
 import shardproof.task.ScanTask;
 
 /**
@@ -21,7 +20,7 @@ public final class LocalSources {
     /** Voids the shard if a file has other bytes than were verified, and fails if one cannot be read. */
     public static CompletableFuture<Void> confirm(Session session, int shard, Decision.Source source, String caller) {
         List<Page> local = source.pages().stream()
-                .filter(page -> !Stores.isRemote(page.span().first()))
+                .filter(page -> page.span().first().startsWith("/"))
                 .toList();
         return Futures.each(
                         local,

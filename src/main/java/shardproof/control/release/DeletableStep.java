@@ -36,6 +36,9 @@ final class DeletableStep {
 
     private CompletableFuture<List<String>> find(int shard, ListingSnapshot listing) {
         Decision.Source source = candidates.basis(shard).source();
+        if (source.export().readsDatabase()) {
+            return completedFuture(List.of());
+        }
         if (source.files().equals(listing.digest(shard))
                 && source.outsideRows() == 0
                 && !candidates.hasReplacedPages(shard)) {

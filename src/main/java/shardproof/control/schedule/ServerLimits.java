@@ -1,5 +1,6 @@
 package shardproof.control.schedule;
 
+import static java.util.Objects.requireNonNull;
 import static shardproof.control.session.Environment.TICKS_PER_SECOND;
 
 import java.util.ArrayList;
@@ -14,7 +15,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import shardproof.job.SourceDatabase;
 import shardproof.task.DatabaseResult;
-import shardproof.task.DatabaseTask;
+import shardproof.task.ServerLoad;
 
 /**
  * Holds back the tasks of all jobs that read one database server, so that they keep to its limits on connections and rows.
@@ -38,7 +39,7 @@ final class ServerLimits {
     }
 
     static boolean applyTo(OpenTask task) {
-        return task.assignment.task() instanceof DatabaseTask.OnServer;
+        return task.assignment.load() != null;
     }
 
     /** Returns whether the task must wait until {@link #admit} names it. */
@@ -80,8 +81,7 @@ final class ServerLimits {
 
     /** Where jobs give one server different limits, the least of those under way holds. */
     private boolean hasRoom(Server server, OpenTask next) {
-        boolean paid = !(next.assignment.task() instanceof DatabaseTask.ReadSlice)
-                || server.paidAt <= (double) ticks.getAsLong();
+        boolean paid = loadOf(next).rows() == 0 || server.paidAt <= (double) ticks.getAsLong();
         return paid
                 && Stream.concat(Stream.of(next), server.admitted.stream())
                         .allMatch(task ->
@@ -92,11 +92,15 @@ final class ServerLimits {
         server.waiting.remove(task);
         server.admitted.add(task);
         Long rowsPerSecond = databaseOf(task).rowsPerSecond();
-        if (rowsPerSecond != null && task.assignment.task() instanceof DatabaseTask.ReadSlice slice) {
+        long booked = loadOf(task).rows();
+        if (rowsPerSecond != null && booked > 0) {
             double ticksPerRow = TICKS_PER_SECOND / (double) rowsPerSecond;
-            server.paidAt = Math.max(server.paidAt, (double) ticks.getAsLong()) + slice.expectedRows() * ticksPerRow;
-            var _ = task.future.thenAccept(result ->
-                    server.paidAt += (((DatabaseResult.SliceRead) result).rows() - slice.expectedRows()) * ticksPerRow);
+            server.paidAt = Math.max(server.paidAt, (double) ticks.getAsLong()) + booked * ticksPerRow;
+            var _ = task.future.thenAccept(result -> {
+                if (result instanceof DatabaseResult.SliceRead read) {
+                    server.paidAt += (read.rows() - booked) * ticksPerRow;
+                }
+            });
         }
     }
 
@@ -105,6 +109,10 @@ final class ServerLimits {
     }
 
     private static SourceDatabase databaseOf(OpenTask task) {
-        return ((DatabaseTask.OnServer<?>) task.assignment.task()).database();
+        return loadOf(task).database();
+    }
+
+    private static ServerLoad loadOf(OpenTask task) {
+        return requireNonNull(task.assignment.load());
     }
 }

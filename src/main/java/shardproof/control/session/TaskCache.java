@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import shardproof.common.Json;
 import shardproof.control.schedule.WorkerChoice;
+import shardproof.job.FileRole;
 import shardproof.ledger.KeptResult;
 import shardproof.ledger.TaskCommand;
 import shardproof.task.Assignment;
@@ -18,6 +19,7 @@ import shardproof.task.CompareResult;
 import shardproof.task.Report;
 import shardproof.task.Result;
 import shardproof.task.ScanResult;
+import shardproof.task.ServerLoad;
 import shardproof.task.Task;
 
 /** Runs a task only if the ledger lacks its result, which is all there is to resuming a run. */
@@ -75,12 +77,13 @@ public final class TaskCache {
         }
         CompletableFuture<Result> result = underWay.get(id);
         if (result == null) {
-            result = submit(id, task).whenComplete((value, failure) -> {
-                underWay.remove(id);
-                if (failure == null) {
-                    keep(id, owner, value);
-                }
-            });
+            result = counted(task, schedule(id, owner, task, WorkerChoice.any()))
+                    .whenComplete((value, failure) -> {
+                        underWay.remove(id);
+                        if (failure == null) {
+                            keep(id, owner, value);
+                        }
+                    });
             if (!result.isDone()) {
                 underWay.put(id, result);
             }
@@ -91,19 +94,29 @@ public final class TaskCache {
     /** Like {@link Session#run(Task)}, with a say in which worker runs it. */
     @SuppressWarnings("unchecked") // Each type of task has one type of result.
     public <R extends Result> CompletableFuture<R> run(Task<R> task, WorkerChoice choice) {
-        return (CompletableFuture<R>) counted(task, schedule(session.environment.randomId(), task, choice));
+        return (CompletableFuture<R>)
+                counted(task, schedule(session.environment.randomId(), FileRole.NO_SHARD, task, choice));
     }
 
     CompletableFuture<Result> submit(String id, Task<?> task) {
-        return counted(task, schedule(id, task, WorkerChoice.any()));
+        return counted(task, schedule(id, FileRole.NO_SHARD, task, WorkerChoice.any()));
     }
 
-    private CompletableFuture<Result> schedule(String id, Task<?> task, WorkerChoice choice) {
+    private CompletableFuture<Result> schedule(String id, int owner, Task<?> task, WorkerChoice choice) {
         if (session.ended()) {
             return CompletableFuture.failedFuture(new CancellationException());
         }
         return session.scheduler.submit(
-                new Assignment(id, session.job.name(), session.revision, task, false, light.include(task)), choice);
+                new Assignment(
+                        id,
+                        session.job.name(),
+                        session.revision,
+                        task,
+                        false,
+                        light.include(task),
+                        null,
+                        ServerLoad.of(session.job, owner, task)),
+                choice);
     }
 
     private CompletableFuture<Result> counted(Task<?> task, CompletableFuture<Result> running) {
