@@ -97,13 +97,11 @@ class Pipeline:
             self.archive(table, options.year, "backfill")
 
     def late(self, options: argparse.Namespace) -> None:
-        """Adds backdated rows to the databases and the archive, exports only those, and prints their counts."""
-        print("shard,rows", flush=True)
+        """Adds backdated rows to the databases and the archive, and exports only those."""
         for shard in SHARDS:
             table = insert(shard, f"{options.year}-12-30", 1)
             self.archive(table, options.year, "late")
             self.write(table, f"export/{options.year}/shard={shard}/late")
-            print(f"{shard},{len(table)}", flush=True)
 
     def stream(self, options: argparse.Namespace) -> None:
         """Keeps adding rows of a year to both the databases and the archive."""

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Caller;
 import shardproof.api.Reply;
@@ -26,6 +27,7 @@ import shardproof.control.session.Session;
 import shardproof.job.Job;
 import shardproof.job.Locations;
 import shardproof.job.ShardSet;
+import shardproof.job.SideSettings;
 import shardproof.ledger.Command;
 import shardproof.ledger.JobState;
 import shardproof.ledger.Ledger;
@@ -38,6 +40,8 @@ import shardproof.rules.Placing;
 import shardproof.rules.Release;
 import shardproof.rules.custody.AuditRule;
 import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.Home;
+import shardproof.rules.custody.MoveRule;
 import shardproof.store.Place;
 import shardproof.store.Stores;
 import shardproof.task.JobContext;
@@ -69,12 +73,13 @@ final class Audits {
         this.intake = intake;
     }
 
-    CompletableFuture<Reply.Auditing> start(Caller caller, Request.Audit request) {
+    CompletableFuture<Reply.Auditing> start(Caller caller, Request.Audit asked) {
         // A bundle is audited from a temporary job, which cannot record anything.
-        JobState kept = request.detached()
-                ? ledger.state(request.job().name())
-                : Views.require(ledger, request.job().name());
-        List<Integer> shards = auditedShards(kept, request.shards());
+        JobState kept = asked.detached()
+                ? ledger.state(asked.job().name())
+                : Views.require(ledger, asked.job().name());
+        List<Integer> shards = auditedShards(kept, asked.shards());
+        Request.Audit request = followingMove(asked, kept, shards);
         if (request.detached() || Placing.of(kept.job()).equals(Placing.of(request.job()))) {
             return start(caller, request, kept, shards, List.of());
         }
@@ -115,6 +120,33 @@ final class Audits {
                                             AuditName.of(ledger.state(job.name()), job.archivePath(), run, audit.id());
                                     return new Reply.Auditing(job.withName(name.toString()), shards, run, null, own);
                                 }));
+    }
+
+    /** An archive that was released as a source is meant to be empty, so its job's audit reads the one that the rows went to. */
+    private Request.Audit followingMove(Request.Audit asked, JobState kept, List<Integer> shards) {
+        Job job = asked.job();
+        Home home = MoveRule.destination(
+                job,
+                shards.stream()
+                        .flatMap(shard -> kept.custody().open(shard).stream())
+                        .toList(),
+                ledger.custodies());
+        if (home == null || !job.archivePath().equals(kept.job().archivePath())) {
+            return asked;
+        }
+        try {
+            SideSettings settings = home.settings().at().isEmpty()
+                    ? home.settings().withAt(Stream.ofNullable(home.place()).toList())
+                    : home.settings();
+            return new Request.Audit(
+                    job.withArchive(home.path(), job.live(), job.keptUntil(), settings),
+                    asked.map(),
+                    asked.shards(),
+                    asked.detached());
+        } catch (BadInputException otherColumns) {
+            // The finding at the old path names the new one.
+            return asked;
+        }
     }
 
     /** The job that runs the audit of this name, or the name itself if it is a job's. */

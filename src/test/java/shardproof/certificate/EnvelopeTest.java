@@ -144,8 +144,8 @@ class EnvelopeTest {
     @Test
     void aReceiptOrALaterVersionIsNoCertificate() {
         assertThatThrownBy(() -> Certificate.parse(receipt())).hasMessageContaining("not a certificate");
-        assertThatThrownBy(() -> Certificate.parse(CERTIFICATE.statement().replace("certificate:v1", "certificate:v3")))
-                .hasMessageContaining("certificate:v3");
+        assertThatThrownBy(() -> Certificate.parse(CERTIFICATE.statement().replace("certificate:v1", "certificate:v4")))
+                .hasMessageContaining("certificate:v4");
     }
 
     private static String receipt() throws BadEvidenceException {

@@ -74,6 +74,7 @@ class WalkThroughTest {
                             "Columns that differ: body",
                             "revisions-2024: 2 VERIFIED.",
                             "revisions-2024: 2 VERIFIED; 2 released",
+                            "a top-up",
                             "revisions-2025: 2 VERIFIED.",
                             "revisions-2024: 2 VERIFIED; 2 released",
                             "covered 2 of the job's 2 shards",
@@ -81,7 +82,7 @@ class WalkThroughTest {
                             "covered 2 of the job's 2 shards",
                             "revisions-2024: 2 VERIFIED; 2 released",
                             "genuine receipt");
-            assertThat(result.err()).contains("deleted 366 rows", "deleted 364 rows");
+            assertThat(result.err()).contains("deleted 366 rows", "deleted 2 rows", "deleted 364 rows");
 
             assertThat(Manual.bash(
                                     "psql -At shard0 -c 'SELECT DISTINCT extract(year FROM created_at) FROM revisions ORDER BY 1'",

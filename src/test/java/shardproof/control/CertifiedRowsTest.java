@@ -266,8 +266,9 @@ class CertifiedRowsTest extends OnSite {
             site.call(new Request.Import(export));
 
             assertThat(verdicts(site.verifyAs(first))).containsOnly(VERIFIED);
-            assertThat(verdicts(audit())).containsOnly(VERIFIED);
-            assertThat(auditor().findings(auditor().bundle())).allMatch(found -> found.endsWith("VERIFIED"));
+            assertThat(verdicts(audit())).containsExactly(VERIFIED, VERIFIED, VERIFIED);
+            assertThat(auditor().findings(auditor().bundle()))
+                    .containsExactly("0 VERIFIED", "1 VERIFIED", "2 VERIFIED");
         }
     }
 
@@ -336,8 +337,8 @@ class CertifiedRowsTest extends OnSite {
         requireVerified(site.verifyAndRelease());
         site.delete("source");
 
-        assertThat(verdicts(audit())).containsOnly(VERIFIED);
-        assertThat(auditor().findings(auditor().bundle())).allMatch(found -> found.endsWith("VERIFIED"));
+        assertThat(verdicts(audit())).containsExactly(VERIFIED, VERIFIED, VERIFIED);
+        assertThat(auditor().findings(auditor().bundle())).containsExactly("0 VERIFIED", "1 VERIFIED", "2 VERIFIED");
     }
 
     @Test
@@ -464,7 +465,7 @@ class CertifiedRowsTest extends OnSite {
         site.verify(0);
         requirePassed(site.release(0, null));
 
-        assertThat(auditor().findings(auditor().bundle())).allMatch(found -> found.endsWith("VERIFIED"));
+        assertThat(auditor().findings(auditor().bundle())).containsExactly("0 VERIFIED", "2 VERIFIED");
     }
 
     @Test
@@ -514,6 +515,26 @@ class CertifiedRowsTest extends OnSite {
 
         assertThat(cancelled).succeedsWithin(Duration.ofMinutes(1));
         assertThat(codes(result)).containsOnly(Code.TRY_AGAIN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesItDecideAnOpenCheck(boolean listed) throws Exception {
+        releaseOneAndCheckAnother();
+        site.write(source(2) + ".late", Row.range(2, 4, 4));
+        site.verify(0);
+        var cancelled = new CompletableFuture<Reply.Done>();
+        site.store.once(
+                listed ? Moment.BEFORE_READ : Moment.BEFORE_LISTING,
+                listed ? archive(2) : "source",
+                1,
+                () -> cancelled.complete(site.call(new Request.Cancel("notes"))));
+
+        List<String> findings = auditor().findings();
+
+        assertThat(cancelled).succeedsWithin(Duration.ofMinutes(1));
+        assertThat(findings).containsExactly("0 try-again", "2 try-again");
+        assertFindings("0 VERIFIED", "2 VERIFIED");
     }
 
     @Test

@@ -38,9 +38,10 @@ record RandomOperatorMigration(RandomOperatorFiles files, RandomOperatorData dat
         }
         if (pick / 2 % 4 == 0) {
             data.copy(Objects.requireNonNull(job.sourceFolder(shard)), COLD);
-            require(!isCertified(migration(job, COLD, job.sourceFolder(shard), true)), OTHER_COPY, "%s", source);
+            boolean certified = isCertified(migration(job, COLD, job.sourceFolder(shard), true));
+            require(!certified || custody.model().inRangePaths(job, shard).isEmpty(), OTHER_COPY, "%s", source);
             files.below(COLD).forEach(files::remove);
-            return "swapped sides refused";
+            return certified ? "swapped sides certified, since no file may go" : "swapped sides refused";
         }
         source.forEach(files::remove);
         data.deleteFromDatabase(rowsOf(source));

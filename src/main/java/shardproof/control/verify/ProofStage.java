@@ -23,6 +23,8 @@ import shardproof.reconcile.Verdict;
 import shardproof.rules.Decision;
 import shardproof.rules.Release;
 import shardproof.rules.custody.AuditRule;
+import shardproof.rules.custody.Home;
+import shardproof.rules.custody.MoveRule;
 import shardproof.rules.custody.Proofs;
 import shardproof.rules.custody.Provable;
 import shardproof.task.Result;
@@ -114,6 +116,16 @@ final class ProofStage {
 
     private CompletableFuture<ShardComparison> audited(
             CompletableFuture<ShardComparison> compared, ArchiveProofs.Found found) {
+        Home moved = found.rows().unproved().isEmpty()
+                ? null
+                : MoveRule.destination(
+                        job.job(), found.rows().open(), sides.session().ledger.custodies());
+        if (moved != null && !job.temporary()) {
+            throw TaskFailedException.finding(
+                    Code.ARCHIVE_ABSENT,
+                    "this archive was released as a source, and the shard's rows were proved in " + moved.path()
+                            + ". Give that as archive.path, or run audit, which follows them");
+        }
         whateverTheVerdict.put(found.rows().shard(), found.proofs());
         Refusal absent = absence(compared);
         if (absent != null) {
