@@ -16,6 +16,8 @@ import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.certificate.Certificate;
+import shardproof.certificate.Envelope;
 import shardproof.input.Inputs;
 import shardproof.input.delta.EditableDelta;
 import shardproof.input.iceberg.EditableIceberg;
@@ -67,11 +69,14 @@ class TableStoriesTest {
     }
 
     @Test
-    void verifiesCertifiesReleasesAndAudits() throws IOException {
+    void verifiesCertifiesReleasesAndAudits() throws Exception {
         write("table/data/uncommitted.parquet", EditableTable.query(ODD));
         verify(0);
         Path certificate = site.saveCertificate(0);
         check(0, certificate).expect(0);
+        JsonNode terms = Certificate.parse(Envelope.claimed(Files.readString(certificate)))
+                .terms();
+        assertThat(terms.at("/archive/format").asString()).isEqualTo(format);
         assertThat(site.run("release", "--shard", 0, certificate).expect(0).out())
                 .contains("source/shard=0/part.parquet");
         release();
@@ -230,6 +235,24 @@ class TableStoriesTest {
         assertThat(each(verify(3), "code")).containsOnly("table-damaged");
         Files.move(aside, oddFile);
         verify(0);
+    }
+
+    @Test
+    void noFileIsReachedThroughASymbolicLink() throws IOException {
+        Path elsewhere = Files.move(oddFile.getParent(), site.root().resolve("elsewhere"));
+        Files.createSymbolicLink(oddFile.getParent(), elsewhere);
+
+        assertThat(each(verify(3), "code")).containsOnly("table-damaged");
+    }
+
+    @Test
+    void anAbsentTableIsRefusedAndAnEmptyOneLacksEveryRow() throws IOException {
+        Path folder = site.data().resolve("table");
+        MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+        assertThat(each(verify(3), "code")).containsOnly("archive-absent");
+
+        table = format.equals("iceberg") ? new EditableIceberg(folder) : new EditableDelta(folder);
+        assertThat(each(verify(1), "verdict")).containsOnly("MISMATCH");
     }
 
     @Test

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -144,6 +145,15 @@ class TableOnNodesTest extends OnNodes {
         });
 
         assertThat(site.release(0, null).refusal()).isNull();
+    }
+
+    @Test
+    void aVersionHintThatIsBeingReplacedVoidsNothing() {
+        site.verify();
+        AtomicBoolean absent = new AtomicBoolean(true);
+        sound.hides = path -> path.endsWith("version-hint.text") && absent.getAndSet(false);
+
+        assertThat(site.fetch(0).refusal()).isNull();
     }
 
     @Test

@@ -1,7 +1,9 @@
 package shardproof.input.archive;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -29,6 +31,7 @@ import shardproof.job.TableSettings;
 import shardproof.store.FileChangedException;
 import shardproof.store.ListedButAbsentException;
 import shardproof.store.Store;
+import shardproof.store.StoreAccessException;
 import shardproof.store.StoredFile;
 import tools.jackson.databind.JsonNode;
 
@@ -39,6 +42,9 @@ import tools.jackson.databind.JsonNode;
 public final class ArchiveTable implements Input<JsonNode> {
     /** An expiry or a vacuum that removes a file under a reader looks like damage, until the table is resolved again. */
     private static final int MOST_RESOLUTIONS = 4;
+
+    /** A writer removes the version hint before it puts the next one in place, and a catalog may be busy. */
+    private static final Duration PAUSE = Duration.ofMillis(200);
 
     private final Typed<?> table;
 
@@ -97,9 +103,10 @@ public final class ArchiveTable implements Input<JsonNode> {
                         .toList();
                 return new Snapshot<>(found.name(), parts, found.metadata(), found.totals());
             } catch (IOException e) {
-                if (attempt == MOST_RESOLUTIONS || !mayBeRace(e)) {
+                if (attempt == MOST_RESOLUTIONS || e instanceof StoreAccessException) {
                     throw e;
                 }
+                Uninterruptibles.sleepUninterruptibly(PAUSE.multipliedBy(attempt));
             }
         }
     }

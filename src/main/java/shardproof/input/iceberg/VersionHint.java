@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
 import shardproof.input.InputException;
 import shardproof.input.table.TableFaults;
 import shardproof.input.table.TableFolder;
@@ -24,6 +25,9 @@ final class VersionHint {
         StoredFile hint = table.find(folder + "version-hint.text");
         Long version =
                 hint == null || !hint.regular() ? null : Longs.tryParse(new String(table.read(hint), UTF_8).strip());
+        if (hint == null && table.list(folder, PathRange.ALL).isEmpty()) {
+            throw new InputException(Code.ARCHIVE_ABSENT, folder + ": it holds no metadata of an Iceberg table");
+        }
         if (version == null) {
             throw needsCatalog(folder, "it has no version-hint.text with a number");
         }

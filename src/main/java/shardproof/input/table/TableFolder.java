@@ -1,22 +1,16 @@
 package shardproof.input.table;
 
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toCollection;
-
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import shardproof.input.InputException;
-import shardproof.job.Layout;
 import shardproof.store.Listing;
 import shardproof.store.PathRange;
 import shardproof.store.Store;
@@ -34,6 +28,8 @@ public record TableFolder(Store store, Listing listing, String root) {
 
     /** A listing passes over this many other files before it starts again at the next wanted one: one page of S3. */
     private static final int REMOTE_GAP_FILES = 1000;
+
+    private static final int LOCAL_GAP_FILES = 16;
 
     private static final Pattern S3_SCHEMES = Pattern.compile("^s3[an]://");
     private static final Pattern FILE_SCHEME = Pattern.compile("^file:(//(localhost)?)?(?=/)");
@@ -69,12 +65,10 @@ public record TableFolder(Store store, Listing listing, String root) {
     /** The files that exist, by their paths. It takes at most one request for each, and one for a thousand neighbours. */
     public Map<String, StoredFile> find(Collection<String> paths) throws IOException {
         Map<String, StoredFile> found = new HashMap<>();
-        Map<String, TreeSet<String>> byFolder = paths.stream()
-                .collect(groupingBy(Layout::folderOf, toCollection(() -> new TreeSet<>(PathRange.FOLDER_ORDER))));
-        for (Map.Entry<String, TreeSet<String>> folder : byFolder.entrySet()) {
-            while (!folder.getValue().isEmpty()) {
-                findFirst(folder.getKey(), folder.getValue(), found);
-            }
+        TreeSet<String> wanted = new TreeSet<>(PathRange.FOLDER_ORDER);
+        wanted.addAll(paths);
+        while (!wanted.isEmpty()) {
+            findFirst(wanted, found);
         }
         return found;
     }
@@ -121,24 +115,26 @@ public record TableFolder(Store store, Listing listing, String root) {
         return new byte[(int) length];
     }
 
-    /** Settles the first wanted path of a folder, and as many more as follow it closely. */
-    private void findFirst(String folder, TreeSet<String> wanted, Map<String, StoredFile> found) throws IOException {
+    /**
+     * Settles the first wanted path, and as many more as follow it closely. It lists from the root, so that neighbouring
+     * folders share a request, and no symbolic link leads out of the table.
+     */
+    private void findFirst(TreeSet<String> wanted, Map<String, StoredFile> found) throws IOException {
         String first = wanted.first();
         String justBefore = first.substring(0, first.offsetByCodePoints(first.length(), -1));
-        int mostGap = Stores.isRemote(folder) ? REMOTE_GAP_FILES : 1;
-        Set<String> seen = new HashSet<>();
+        int mostGap = Stores.isRemote(root) ? REMOTE_GAP_FILES : LOCAL_GAP_FILES;
         int[] gap = {0};
-        PathRange range = new PathRange(justBefore.length() > folder.length() ? justBefore : null, wanted.last());
-        listing.visit(folder, range, file -> {
-            boolean isWanted = wanted.contains(file.path());
+        PathRange range = new PathRange(
+                justBefore.length() > root.length() ? justBefore : null,
+                PathRange.precedes(first, wanted.last()) ? wanted.last() : first);
+        listing.visit(root, range, file -> {
+            boolean isWanted = wanted.remove(file.path());
             if (isWanted) {
                 found.put(file.path(), file);
-                seen.add(file.path());
             }
             gap[0] = isWanted ? 0 : gap[0] + 1;
             return gap[0] <= mostGap || !PathRange.precedes(first, file.path());
         });
-        wanted.removeAll(seen);
         wanted.remove(first);
     }
 }

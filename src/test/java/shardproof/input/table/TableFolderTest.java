@@ -46,7 +46,7 @@ class TableFolderTest {
     void findsExactlyTheFilesThatExistInEitherOrderOfListing() throws IOException {
         Random random = new Random(45);
         for (int round = 0; round < 500; round++) {
-            List<String> stored = new ArrayList<>(names(random));
+            List<String> stored = new ArrayList<>(names(random, round % 3 == 0 ? 20 : 70));
             if (round % 2 == 0) {
                 stored.sort(PathRange.FOLDER_ORDER);
             }
@@ -59,7 +59,7 @@ class TableFolderTest {
                                     && path.compareTo(range.upTo()) <= 0)
                     .takeWhile(path -> visitor.test(new StoredFile(path, 1, "v", true)))
                     .forEach(_ -> {});
-            Set<String> wanted = names(random);
+            Set<String> wanted = names(random, round % 3 == 0 ? 20 : 4);
             assertThat(new TableFolder(Inputs.LOCAL, listing, "/t/")
                             .find(wanted)
                             .keySet())
@@ -72,7 +72,7 @@ class TableFolderTest {
     @CsvSource({"1, 1", "500, 1", "5000, 4"})
     void neighboursInS3ShareAListing(int step, int listings) throws IOException {
         List<String> stored = IntStream.range(0, 20_000)
-                .mapToObj("s3://lake/t/%05d.parquet"::formatted)
+                .mapToObj("s3://lake/t/%05d/part.parquet"::formatted)
                 .toList();
         List<String> wanted = IntStream.iterate(0, at -> at < stored.size(), at -> at + step)
                 .mapToObj(stored::get)
@@ -94,9 +94,9 @@ class TableFolderTest {
     }
 
     /** The dash and the digit lie on either side of the slash. */
-    private static Set<String> names(Random random) {
+    private static Set<String> names(Random random, int count) {
         Set<String> names = new TreeSet<>();
-        while (names.size() < 20) {
+        while (names.size() < count) {
             StringBuilder name = new StringBuilder("/t/a");
             random.ints(random.nextInt(4), 0, 4)
                     .forEach(pick -> name.append(List.of("-", "/a", "0", "a").get(pick)));
