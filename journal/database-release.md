@@ -47,3 +47,11 @@ Pauses lie between slices, so with a million rows in each, a rate would not slow
 
 From the release archive, three control nodes and three workers released 3 million rows at 150,000 a second. A worker was killed after 8 s, and the leader after 12 s.
 The command took 24.6 s, where the rate alone needs 19. It counted 20 finished tasks for 20 slices, and counted and cut the table twice. 350 samples of `pg_stat_activity` never showed more than one connection.
+
+## What a fresh test found
+
+- **A lossy exporter still passed.** It had typed the text `00501` as a decimal, and the reader parsed the database's text as it parses a file's. A file's text may be an exporter's spelling of a number,
+  but a text column's spelling is its value. Such text must now be the one spelling of what it parses to. Asking whether the export stores text would not do, since the archive may still hold the number.
+- **A table that was merely out of sight counted as dropped,** after its user had lost the schema. A repeat now asks again under the qualified name, and without a script it licenses only the rows that it has just read.
+- **A stopped replica licensed an unguarded deletion.** The design relies on the script for replicas, so a release without one refuses a read-only server. A writable replica still looks like a primary.
+- The advice for a released row that the application had deleted led in a circle. It now says to put the row back. A rule for any subset of the released rows would need a hash for each row, or a join with the archive.

@@ -42,6 +42,9 @@ public record ComparedTable(
     }
 
     public String describe() {
+        if (rows == 0 && script == null) {
+            return "no row of " + table + " at " + place + ", where none was found to compare.";
+        }
         return "the " + rows + " rows of " + table + " at " + place + " whose content was compared, "
                 + (script == null
                         ? "provided that nothing has written to the table's compared rows since this release began."

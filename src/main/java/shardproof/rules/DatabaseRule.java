@@ -10,6 +10,7 @@ import shardproof.common.Json;
 import shardproof.common.Refusal;
 import shardproof.input.database.DatabaseTable;
 import shardproof.input.database.ReleasedSlices;
+import shardproof.input.database.ServerPosition;
 import shardproof.input.database.TableContent;
 import shardproof.reconcile.Digest;
 
@@ -29,6 +30,15 @@ public record DatabaseRule(
         @Nullable ReleasedSlices repeated,
         List<ReleasedSlices> earlier,
         List<Digest> released) {
+
+    /** Null if a read of this server may license a deletion that no script guards. */
+    public static @Nullable Refusal unguardedRefusal(ServerPosition server) {
+        return server.readOnly()
+                ? new Refusal(
+                        Code.DATABASE_UNSUPPORTED,
+                        "the server is read-only, so it may be a replica that lacks some writes. Name the primary, or on PostgreSQL use --sql, whose script tests the rows there.")
+                : null;
+    }
 
     /** Null unless the count alone shows that the table differs, which spares the server a read. */
     public @Nullable Refusal countRefusal(DatabaseTable table, long rows) {
@@ -111,8 +121,10 @@ public record DatabaseRule(
     private Refusal differs(String finding) {
         return new Refusal(
                 Code.DATABASE_DIFFERS,
-                finding + ". To find the keys, export the shard again with an exporter that keeps every value exactly,"
-                        + " and run verify."
-                        + (repeated == null ? "" : " If released rows have been deleted, export only the later ones."));
+                finding
+                        + (repeated == null
+                                ? ". To find the keys, export the shard again with an exporter that keeps every value exactly, and run verify."
+                                : ". If no released row has been deleted yet, export the shard again, and run verify. Otherwise put back from the"
+                                        + " archive any row that was changed or deleted apart from its slice, and export only the later rows."));
     }
 }

@@ -138,8 +138,19 @@ final class DatabaseStep {
                 .run()
                 .thenCompose(passed -> save(shard, database, passed.slices(), passed.count(), last))
                 .exceptionallyCompose(failure -> last != null && isDropped(failure, database, last.table())
-                        ? save(shard, database, last.slices(), null, last)
+                        ? isHidden(shard, database, last)
+                                .thenCompose(hidden -> hidden
+                                        ? CompletableFuture.failedFuture(failure)
+                                        : save(shard, database, last.slices(), null, last))
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    /** A name without its schema also finds nothing once the user has lost that schema, or has another search path. */
+    private CompletableFuture<Boolean> isHidden(int shard, SourceDatabase database, Licensed released) {
+        String name = released.slices().content().selection().table().qualifiedName();
+        var qualified = new SourceDatabase(database.url(), name, database.connections(), database.rowsPerSecond());
+        return session.run(new DatabaseTask.CountTable(qualified, shard, null))
+                .handle((_, failure) -> failure == null || !isDropped(failure, database, released.table()));
     }
 
     /** A repeat that asks for no script keeps the one that still fits. A dropped table has no {@code count}. */
@@ -160,7 +171,7 @@ final class DatabaseStep {
                 .thenApply(saved -> new ComparedTable(
                         database.address().place(),
                         database.table(),
-                        slices.content().rows(),
+                        (options != null || kept != null) ? slices.content().rows() : count == null ? 0 : count.rows(),
                         (count == null || kept != null) ? null : count.wholeTable(),
                         uncompared,
                         saved.slices(),

@@ -60,6 +60,7 @@ final class TableComparison {
     /** Fails with a {@link TaskFailedException} unless the rows pass. */
     CompletableFuture<Passed> run() {
         return session.run(count).thenCompose(table -> {
+            require(count.script() == null ? DatabaseRule.unguardedRefusal(table.server()) : null);
             require(rule.countRefusal(table.selection().table(), table.rows()));
             return cut(table)
                     .thenCompose(slices -> read(table, slices)

@@ -1,6 +1,8 @@
 package shardproof.input.database;
 
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
 import shardproof.input.InputException;
@@ -22,6 +24,14 @@ public record DatabaseTable(
     /** Its name for a message. */
     public String label() {
         return label(schema, name);
+    }
+
+    /** Its name with its schema, as SQL spells it under any search path. */
+    public String qualifiedName() {
+        String quote = engine == Engine.MYSQL ? "`" : "\"";
+        return Stream.of(schema, name)
+                .map(part -> quote + part.replace(quote, quote + quote) + quote)
+                .collect(Collectors.joining("."));
     }
 
     static String label(String schema, String name) {

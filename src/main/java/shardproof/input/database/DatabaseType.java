@@ -1,6 +1,7 @@
 package shardproof.input.database;
 
 import java.util.List;
+import java.util.Set;
 
 /**
  * The type of a column, or of a part of one. A domain has the name and format of its base type.
@@ -17,6 +18,11 @@ public record DatabaseType(String qualifier, String name, int oid, WireFormat fo
     /** For a field that the server computes. */
     static DatabaseType of(WireFormat format) {
         return new DatabaseType("", "", 0, format, List.of());
+    }
+
+    /** Whether the server spells this text from a value: a computed field, or one of those types that MySQL sends as text. */
+    boolean isPrinted() {
+        return oid == 0 && Set.of("", "time", "json", "uuid").contains(name);
     }
 
     boolean readable() {

@@ -6,14 +6,18 @@ import static shardproof.row.Encoding.longAt;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
+import shardproof.row.Encoder;
 import shardproof.row.Encoding;
 import shardproof.row.ExactNumber;
 import shardproof.row.InvalidValueException;
 import shardproof.row.ValueWriter;
+import shardproof.row.Values;
 
 /**
  * Turns a value from the server into a job's type, by the rules for a Parquet file that holds the same value. So a row
@@ -49,10 +53,11 @@ interface FieldDecoder {
                 number ? (bytes, at, length, out) -> ExactNumber.putFloat(column, real(bytes, at, length), out) : null;
             case NUMERIC -> number ? new NumericDecoder(column) : null;
             case DECIMAL_TEXT -> number ? decimalText(column) : type == ColumnType.STRING ? text(column) : null;
-            case TEXT -> text(column);
+            case TEXT -> stored.isPrinted() ? text(column) : freeText(column);
             case JSONB -> jsonb(text(column));
-            case BYTES -> type == ColumnType.UUID ? uuidOrItsText() : number ? null : text(column);
-            case UUID -> type == ColumnType.UUID ? uuidOrItsText() : type == ColumnType.BYTES ? text(column) : null;
+            case BYTES -> type == ColumnType.UUID ? uuidOrItsText(column) : number ? null : freeText(column);
+            case UUID ->
+                type == ColumnType.UUID ? uuidOrItsText(column) : type == ColumnType.BYTES ? text(column) : null;
             case DATE -> type == ColumnType.DATE ? FieldDecoder::date : null;
             case TIME -> type == ColumnType.TIME ? (bytes, at, _, out) -> out.putTime(longAt(bytes, at) * 1_000) : null;
             case TIMESTAMP -> type == ColumnType.TIMESTAMP ? FieldDecoder::timestamp : null;
@@ -74,6 +79,31 @@ interface FieldDecoder {
         };
     }
 
+    /**
+     * In a column of text, {@code 00501} and {@code 501} are two values. If both were read as one number, an exporter that
+     * did the same would pass. So the value must give the text back.
+     */
+    private static @Nullable FieldDecoder freeText(Column column) {
+        FieldDecoder parser = text(column);
+        if (parser == null
+                || Set.of(ColumnType.STRING, ColumnType.JSON, ColumnType.BYTES).contains(column.type())) {
+            return parser;
+        }
+        var parsed = new Encoder();
+        return (bytes, at, length, out) -> {
+            parsed.clear();
+            parser.decode(bytes, at, length, parsed);
+            String stored = new String(bytes, at, length, StandardCharsets.UTF_8);
+            String spelling = Values.text(column, parsed.toByteArray());
+            boolean asInSql = column.type() == ColumnType.TIMESTAMP && spelling.equals(stored.replace(' ', 'T') + "Z");
+            if (!spelling.equals(stored) && !asInSql) {
+                throw new InvalidValueException("the value is text, whose exact spelling a " + column.typeText()
+                        + " would lose. Archive the column as text, and give it the type string");
+            }
+            parser.decode(bytes, at, length, out);
+        };
+    }
+
     private static @Nullable FieldDecoder jsonb(@Nullable FieldDecoder text) {
         return text == null
                 ? null
@@ -85,12 +115,13 @@ interface FieldDecoder {
                 };
     }
 
-    private static FieldDecoder uuidOrItsText() {
+    private static FieldDecoder uuidOrItsText(Column column) {
+        FieldDecoder text = Objects.requireNonNull(freeText(column));
         return (bytes, at, length, out) -> {
             if (length == Encoding.UUID_BYTES) {
                 out.putUuid(longAt(bytes, at), longAt(bytes, at + Long.BYTES));
             } else {
-                out.putText(ColumnType.UUID, bytes, at, at + length);
+                text.decode(bytes, at, length, out);
             }
         };
     }

@@ -120,7 +120,7 @@ final class MysqlDialect extends Dialect {
     @Override
     ServerPosition position(Sql sql) throws SQLException {
         String own = isMariaDb(sql) ? "@@server_id, @@gtid_current_pos" : "@@server_uuid, @@gtid_executed";
-        List<String> row = sql.rows("SELECT @@version, IF(@@read_only, 'true', 'false'), " + own)
+        List<String> row = sql.rows("SELECT @@version, IF(@@read_only OR @@innodb_read_only, 'true', 'false'), " + own)
                 .getFirst();
         return new ServerPosition(row.get(0), row.get(2), Boolean.parseBoolean(row.get(1)), row.get(3));
     }

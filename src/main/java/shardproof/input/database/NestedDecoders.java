@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.core.Oid;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
 import shardproof.row.Encoder;
@@ -19,6 +20,9 @@ final class NestedDecoders {
 
     /** A length and a lower bound. */
     private static final int DIMENSION_BYTES = 8;
+
+    private static final DatabaseType TEXT =
+            new DatabaseType("pg_catalog", "text", Oid.TEXT, WireFormat.TEXT, List.of());
 
     private NestedDecoders() {}
 
@@ -79,10 +83,8 @@ final class NestedDecoders {
         if (column.type() != ColumnType.MAP) {
             return null;
         }
-        FieldDecoder key = FieldDecoder.of(
-                DatabaseType.of(WireFormat.TEXT), column.children().get(0));
-        FieldDecoder value = FieldDecoder.of(
-                DatabaseType.of(WireFormat.TEXT), column.children().get(1));
+        FieldDecoder key = FieldDecoder.of(TEXT, column.children().get(0));
+        FieldDecoder value = FieldDecoder.of(TEXT, column.children().get(1));
         if (key == null || value == null) {
             return null;
         }

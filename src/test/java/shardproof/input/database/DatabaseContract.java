@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
 import shardproof.format.RowReader;
@@ -26,6 +28,29 @@ import shardproof.scan.RowScanner;
 /** What holds on every server. */
 abstract class DatabaseContract extends OnDatabase {
     private static final String EXPORT = "SELECT n AS id, 'note ' || n AS body FROM range(10) r(n)";
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "decimal | 501 | 00501 | 501::DECIMAL(9, 1)",
+                "decimal | 1.1 | 1.10 | 1.1",
+                "decimal | 49 | +49 | 49::DECIMAL(9, 1)",
+                "bool | true | t | true",
+                "timestamp | 2024-01-01 01:00:00 | 2024-01-01 10:00:00+09 | TIMESTAMP '2024-01-01 01:00:00'",
+                "jsonb | 1.5 | 1.50 | 1.5::VARCHAR"
+            })
+    void textIsReadAsAnotherTypeOnlyIfItsSpellingSurvives(String type, String exact, String lossy, String exported)
+            throws Exception {
+        admin.execute(
+                "CREATE TABLE codes (id int PRIMARY KEY, code text); INSERT INTO codes VALUES (1, '" + exact + "')");
+        Job job = job("code: " + type);
+        Digest certified = certify(job, "SELECT 1 AS id, " + exported + " AS code");
+        assertThat(compare("codes", job, certified).rows()).isOne();
+
+        admin.execute("UPDATE codes SET code = '" + lossy + "'");
+        assertRefused(Code.VALUE_INVALID, () -> compare("codes", job, certified));
+    }
 
     @Test
     void theCertifiedContentPassesAndAnyOtherDiffers() throws Exception {

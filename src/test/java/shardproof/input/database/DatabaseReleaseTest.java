@@ -2,50 +2,27 @@ package shardproof.input.database;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.SQLException;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import shardproof.api.Api;
 import shardproof.api.Request;
-import shardproof.certificate.Envelope;
 import shardproof.certificate.License;
 import shardproof.certificate.Receipt;
-import shardproof.cli.Result;
 import shardproof.common.Sha256;
-import shardproof.control.LocalService;
-import shardproof.input.database.DatabaseServer.Product;
-import shardproof.oracle.DuckDb;
+import shardproof.task.DatabaseTask;
 import tools.jackson.databind.JsonNode;
 
-/** Releases as an operator makes them. The job's rate cuts the table's 250 rows into three slices. */
-class DatabaseReleaseTest extends OnDatabase {
-
-    private static final int PSQL_SCRIPT_FAILED = 3;
-
-    private Path jobFile;
-    private Path script;
-
-    @Override
-    Product product() {
-        return Product.POSTGRES;
-    }
+/** Releases of an export, which compare its table. */
+class DatabaseReleaseTest extends OnNotes {
 
     @BeforeEach
-    void certifyAnExport() throws Exception {
-        admin.execute("CREATE TABLE notes (id int PRIMARY KEY, body text)");
-        addRows("first", "generate_series(0, 498, 2)");
-        jobFile = root.resolve("job.yaml");
-        script = root.resolve("evidence/shard-0.sql");
+    void certifyTheExport() throws Exception {
         describe("rowsPerSecond: 100");
         certify();
     }
@@ -104,6 +81,31 @@ class DatabaseReleaseTest extends OnDatabase {
         assertThat(script).hasContent(first);
         Files.writeString(jobFile, Files.readString(jobFile).replace("table: notes", "table: misspelt"));
         assertThat(refusal("--sql", "drop")).isEqualTo("source-absent");
+    }
+
+    @Test
+    void aTableThatIsOnlyOutOfSightIsNotTakenForDroppedAndADroppedOneLicensesNoRow() throws Exception {
+        describe("");
+        release(0);
+        admin.execute("ALTER DATABASE " + name + " SET search_path = elsewhere");
+        assertThat(refusal()).isEqualTo("source-absent");
+
+        admin.execute("DROP TABLE public.notes");
+        assertThat(release(0).at("/database/rows").asInt()).isZero();
+    }
+
+    @Test
+    void aReplicaLicensesOnlyAGuardedScript() throws Exception {
+        try (DatabaseServer replica = server.replica()) {
+            jobWithSource(
+                    "body: string",
+                    "table: notes, database: 'postgresql://postgres@127.0.0.1:%d/%s?sslmode=disable'"
+                            .formatted(replica.port, name));
+            assertThat(refusal()).isEqualTo("database-unsupported");
+            release(0, "--sql", "delete");
+        }
+        runScript(0);
+        assertThat(rowsLeft()).isZero();
     }
 
     @Test
@@ -186,7 +188,7 @@ class DatabaseReleaseTest extends OnDatabase {
     void onlyAScriptGoesOnWithTheSlicesOfAnInterruptedCommand() throws Exception {
         interruptAfterASlice(new ScriptOptions(ScriptOptions.Action.DELETE, List.of()));
         release(0, "--sql", "delete");
-        assertThat(slicesRead()).isEqualTo(3);
+        assertThat(finished(DatabaseTask.ReadSlice.class)).isEqualTo(3);
 
         interruptAfterASlice(null);
         admin.execute("UPDATE notes SET body = 'edited' WHERE id = 0");
@@ -194,87 +196,14 @@ class DatabaseReleaseTest extends OnDatabase {
         assertThat(refusal()).isEqualTo("database-differs");
     }
 
-    /** Ends the service as a crash would, while the rate holds the last slice back. */
     private void interruptAfterASlice(ScriptOptions options) throws Exception {
-        long before = slicesRead();
-        var request = new Request.Check(null, List.of(new Request.Claim(0, null, null)), true).withSql(options);
-        try (LocalService service = LocalService.open(root.resolve("state"))) {
-            var _ = inBackground(() -> service.call(request));
-            Instant deadline = Instant.now().plus(Duration.ofMinutes(1));
-            while (slicesRead(service) == before) {
-                assertThat(Instant.now()).isBefore(deadline);
-                Thread.sleep(10);
-            }
-        }
-    }
-
-    private long slicesRead() throws IOException {
-        return slicesRead(LocalService.read(root.resolve("state")));
-    }
-
-    private static long slicesRead(Api service) {
-        return service.call(new Request.Status("notes", null, List.of(), false))
-                .counters()
-                .getOrDefault("readSliceTasks", 0L);
-    }
-
-    private void deleteOnlyTheFirstSlice() throws Exception {
-        admin.execute("INSERT INTO notes VALUES (301, 'in the way')");
-        runScript(PSQL_SCRIPT_FAILED);
-        admin.execute("DELETE FROM notes WHERE id = 301");
-        assertThat(rowsLeft()).isEqualTo(150);
-    }
-
-    /** Adds rows to the table, and a file of them to the export and to the archive. */
-    private void addRows(String file, String ids) throws Exception {
-        String query = "SELECT n AS id, 'note ' || n AS body FROM " + ids + " AS ids(n)";
-        admin.execute("INSERT INTO notes " + query);
-        try (var duck = new DuckDb(1)) {
-            for (String folder : List.of("source/shard=0", "archive")) {
-                Path parquet = Files.createDirectories(root.resolve(folder)).resolve(file + ".parquet");
-                duck.execute("COPY (" + query + ") TO " + DuckDb.quote(parquet));
-            }
-        }
+        interruptAfter(
+                DatabaseTask.ReadSlice.class,
+                new Request.Check(null, List.of(new Request.Claim(0, null, null)), true).withSql(options));
     }
 
     private void describe(String settings) throws IOException {
         String url = url("postgres", "127.0.0.1", "?sslrootcert=" + server.certificate());
         jobWithSource("body: string", "database: '" + url + "', table: notes, " + settings);
-    }
-
-    private void certify() {
-        run("verify", jobFile).expect(0);
-        run("certificate", jobFile, "--shards", 0, "--out", script.getParent()).expect(0);
-    }
-
-    private JsonNode release(int exitCode, Object... options) {
-        Path folder = script.getParent();
-        Object[] fixed = {"release", folder, "--job", jobFile, "--shards", 0, "--out", folder, "--json"};
-        return run(ObjectArrays.concat(fixed, options, Object.class))
-                .expect(exitCode)
-                .json()
-                .at("/shards/0");
-    }
-
-    private String refusal(Object... options) {
-        return release(1, options).path("code").asString();
-    }
-
-    private Result run(Object... arguments) {
-        return Result.run(ObjectArrays.concat(arguments, "--state=" + root.resolve("state")));
-    }
-
-    private Receipt receipt() throws Exception {
-        return Receipt.parse(Envelope.open(
-                Files.readString(root.resolve("evidence/shard-0.receipt.json")),
-                run("public-key").out()));
-    }
-
-    private void runScript(int exitCode) throws Exception {
-        Result.of(server.psql(name, script)).expect(exitCode);
-    }
-
-    private int rowsLeft() throws SQLException {
-        return admin.values("SELECT id FROM notes").size();
     }
 }

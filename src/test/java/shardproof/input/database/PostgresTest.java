@@ -62,7 +62,7 @@ class PostgresTest extends DatabaseContract {
                 money[] | '{1.5}' | list<decimal> | [1.5]
                 text | 'é😀' | string | 'é😀'
                 text | '' | string | ''
-                text | '2024-01-01 01:00:00+01' | timestamp | TIMESTAMP '2024-01-01'
+                text | '2024-01-01 00:00:00' | timestamp | TIMESTAMP '2024-01-01'
                 varchar(9) | 'a ' | string | 'a '
                 char(3) | 'a' | string | 'a  '
                 name | 'n' | string | 'n'
