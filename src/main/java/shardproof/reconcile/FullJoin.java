@@ -26,9 +26,11 @@ public final class FullJoin {
     /** The source rows from other shards' folders, each under its key followed by the number of that shard. */
     private KeyTable strays = new KeyTable(0);
 
-    /** What a misplaced source row means for the repair of a key. */
+    /** What a key's kind does not say about its repair. */
     public enum Reliance {
         NONE,
+        /** The key is extra, although it may be listed as duplicate or misplaced. */
+        NO_SOURCE_ROW,
         /** A misplaced source row, of which the archive has an equal copy. */
         ARCHIVED,
         /** A misplaced source row without one, or an archive row that only a misplaced source row accounts for. */
@@ -102,16 +104,21 @@ public final class FullJoin {
         }
     }
 
+    private Reliance relianceOn(int key, byte[] bytes) {
+        if (own.hasSourceRow(key)) {
+            return Reliance.NONE;
+        }
+        return strays.startingWith(own.fingerprint(key), bytes, 0, bytes.length).isEmpty()
+                ? Reliance.NO_SOURCE_ROW
+                : Reliance.ONLY_COPY;
+    }
+
     private void collect() throws IOException {
         for (int key = 0; key < own.size(); key++) {
             Offender.Kind kind = own.kind(key);
             if (kind != null) {
                 byte[] bytes = own.bytes(key);
-                boolean reliedOn = strays.size() > 0
-                        && !own.hasSourceRow(key)
-                        && !strays.startingWith(own.fingerprint(key), bytes, 0, bytes.length)
-                                .isEmpty();
-                sink.accept(shard, kind, reliedOn ? Reliance.ONLY_COPY : Reliance.NONE, bytes);
+                sink.accept(shard, kind, relianceOn(key, bytes), bytes);
             }
         }
         for (int key = 0; key < strays.size(); key++) {

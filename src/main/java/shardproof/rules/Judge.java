@@ -1,13 +1,16 @@
 package shardproof.rules;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.reconcile.Comparison;
 import shardproof.reconcile.Digest;
+import shardproof.reconcile.Offender;
 import shardproof.reconcile.Verdict;
+import shardproof.rules.custody.AdviceRule;
 import shardproof.rules.custody.AuditReport;
 import shardproof.rules.custody.AuditRule;
 import shardproof.rules.custody.Obligation;
@@ -114,11 +117,16 @@ public final class Judge {
         public static final Drilled NOTHING = new Drilled(Digest.EMPTY, Digest.EMPTY, 0, 0);
     }
 
-    /** {@code keepsRows} is as in a {@link Decision}. */
+    /** {@code kept} are the kinds of keys whose archive rows the reason says to keep. */
     public record Ruling(
-            Verdict verdict, @Nullable Code code, @Nullable String reason, boolean keepsRows) {
+            Verdict verdict, @Nullable Code code, @Nullable String reason, Set<Offender.Kind> kept) {
         public Ruling(Verdict verdict, @Nullable Code code, @Nullable String reason) {
-            this(verdict, code, reason, false);
+            this(verdict, code, reason, Set.of());
+        }
+
+        /** As in a {@link Decision}. */
+        public boolean keepsRows() {
+            return kept.containsAll(AdviceRule.IN_THE_ARCHIVE);
         }
 
         static Ruling of(Verdict verdict, @Nullable Refusal cause) {

@@ -17,15 +17,16 @@ import shardproof.reconcile.Offender;
 public record KeepRule(Map<Integer, Set<Offender.Kind>> keptKinds, Set<String> misplacedValues) {
     /** {@code value} is that of the shard column, as text. */
     public boolean keeps(int shard, Offender.Kind kind, FullJoin.Reliance reliance, Supplier<String> value) {
-        return requireNonNull(keptKinds.get(shard)).contains(kind)
+        Set<Offender.Kind> kept = requireNonNull(keptKinds.get(shard));
+        return kept.contains(kind)
                 || switch (reliance) {
                     case ONLY_COPY -> true;
                     // Once this row is purged, only the ledger's record stops a later list from giving up its copy.
                     case ARCHIVED -> !misplacedValues.contains(value.get());
-                    case NONE ->
-                        kind == Offender.Kind.EXTRA
-                                && !misplacedValues.isEmpty()
-                                && misplacedValues.contains(value.get());
+                    case NO_SOURCE_ROW ->
+                        kept.contains(Offender.Kind.EXTRA)
+                                || (!misplacedValues.isEmpty() && misplacedValues.contains(value.get()));
+                    case NONE -> false;
                 };
     }
 }

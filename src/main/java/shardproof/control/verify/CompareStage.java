@@ -50,6 +50,7 @@ final class CompareStage {
     private final boolean audit;
     private final Supplier<CompletableFuture<List<Refusal>>> folder;
 
+    private boolean judgesAgain;
     private @Nullable CompletableFuture<ScanStage.Archive> archive;
 
     CompareStage(ScanStage sides, boolean audit) {
@@ -60,6 +61,13 @@ final class CompareStage {
         failures = sides.failures();
         layout = new Layout(session.job);
         folder = Suppliers.memoize(() -> failures.watch(ArchiveFolder.objections(session, listing)));
+    }
+
+    /** Gathers all the facts even for a shard whose verdict stands. */
+    static CompareStage judgingAgain(ScanStage sides) {
+        var stage = new CompareStage(sides, false);
+        stage.judgesAgain = true;
+        return stage;
     }
 
     /** The archive, which is not read until a shard has a source to compare it with. */
@@ -235,7 +243,9 @@ final class CompareStage {
         ShardState state = listing.state().shard(shard);
         ReleasedShard released = ReleasedShard.of(session, listing, shard);
         // A verdict of today's reader that stands is only held against its manifest.
-        return released == null || standIn != null || (state.standing() != null && !state.isProvisional())
+        return released == null
+                        || standIn != null
+                        || (state.standing() != null && !state.isProvisional() && !judgesAgain)
                 ? CompletableFuture.completedFuture(Optional.empty())
                 : failures.watch(released.remainingSource(source.scans()));
     }

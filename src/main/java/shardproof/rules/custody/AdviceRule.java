@@ -2,11 +2,11 @@ package shardproof.rules.custody;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.job.Job;
@@ -29,6 +29,10 @@ import shardproof.rules.Terms;
  * @param tables see {@link #isAnotherTable}
  */
 public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> tables) {
+    /** The kinds of keys that may have a row in the archive. */
+    public static final Set<Offender.Kind> IN_THE_ARCHIVE =
+            Set.copyOf(EnumSet.complementOf(EnumSet.of(Offender.Kind.MISSING)));
+
     public static final String KEEP_IN_A_COPY =
             "if this archive is a rewritten copy of that job's, an extra row may be one of them, so keep it";
 
@@ -89,7 +93,7 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> ta
 
     /** A key that is {@code duplicate} or {@code misplaced} may be extra or altered too, and is listed only once. */
     public static boolean listsArchiveRows(Decision.Offences offences) {
-        return Stream.of(Offender.Kind.values()).anyMatch(kind -> kind != Offender.Kind.MISSING && offences.has(kind));
+        return IN_THE_ARCHIVE.stream().anyMatch(offences::has);
     }
 
     /**
@@ -128,9 +132,11 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> ta
             advice.add(doubts.vanished()
                     + ": an extra row may be the only copy of one that was once VERIFIED, so keep it");
         }
+        Set<Offender.Kind> kept =
+                why != null ? IN_THE_ARCHIVE : advice.isEmpty() ? Set.of() : Set.of(Offender.Kind.EXTRA);
         advice.addAll(underRange(offences));
         return new Judge.Ruling(
-                Verdict.MISMATCH, null, advice.isEmpty() ? null : String.join(". Also, ", advice), why != null);
+                Verdict.MISMATCH, null, advice.isEmpty() ? null : String.join(". Also, ", advice), kept);
     }
 
     /** The reason for {@link #KEEP_IN_A_COPY}. */
