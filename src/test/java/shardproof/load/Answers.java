@@ -145,7 +145,8 @@ record Answers(Estate estate, Set<Integer> damaged, Map<String, List<Page>> page
             case CustodyTask.FindTraits _ -> new CustodyResult.Traits(SourceTraits.NONE);
             case CustodyTask.FindTables _ -> new CustodyResult.Tables(Set.of(), false);
             case ProbeTask.Identify _ -> new ProbeResult.Identified(List.of(), null);
-            case CustodyTask.Match _ -> throw new UnsupportedOperationException("the load loses no manifest");
+
+            default -> throw new UnsupportedOperationException("the load has no model of " + any.getClass());
         };
     }
 

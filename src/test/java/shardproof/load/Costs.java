@@ -189,7 +189,7 @@ record Costs(Answers answers, double compression) {
             case ScratchTask.Delete task -> onObjects(task.names().size(), 0);
             case CustodyTask.FingerprintFiles task ->
                 onObjects(task.pages().size(), (long) Answers.files(task) * PAGE_LINE_BYTES);
-            case ManifestTask.Diff _, CustodyTask.Match _ -> Cost.UNKNOWN;
+            default -> Cost.UNKNOWN;
         };
     }
 
