@@ -1,5 +1,8 @@
 package shardproof.reconcile;
 
+import java.util.Arrays;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Set;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -27,9 +30,16 @@ public final class Uniqueness {
 
     private static final int TABLE_BYTES_PER_ROW = 32;
 
+    /** More repeats than this in one slice are not traced to their runs. */
+    private static final int MOST_TRACED = 64;
+
     private final int mostNamed;
     private final int rotation;
     private final SortedSet<Long> named = new TreeSet<>();
+    
+    /** The first few repeated values, as they are stored. */
+    private final Set<Long> firstRepeats = new TreeSet<>();
+
     private final RepeatSearch search = new RepeatSearch(this::noteRepeat);
     private long rows;
     private long repeats;
@@ -40,8 +50,13 @@ public final class Uniqueness {
      * @param rows the fingerprints seen, by which the caller checks that slices and runs left none out
      * @param repeats how many of them had been seen before
      * @param repeated the first of those, if there are any
+     * @param runs the numbers of the runs that hold every repeated fingerprint; null if they were not looked for
      */
-    public record Finding(long rows, long repeats, @Nullable Ref repeated) {}
+    public record Finding(long rows, long repeats, @Nullable Ref repeated, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Integer> runs) {
+        public Finding(long rows, long repeats, @Nullable Ref repeated) {
+            this(rows, repeats, repeated, null);
+        }
+    }
 
     private Uniqueness(int mostNamed, int rotation) {
         this.mostNamed = mostNamed;
@@ -82,8 +97,9 @@ public final class Uniqueness {
         SourceIndex copy = new SourceIndex(own, budgetBytes / 2);
         long[] waiting = new long[KeyIndex.MOST_SEGMENT_ROWS];
         int[] size = {0};
+int[] number = {0};
         Runnable flush = () -> {
-            copy.encode(new KeyIndex.Place(0, 0), 0, waiting, size[0]);
+            copy.encode(new KeyIndex.Place(number[0], 0), 0, waiting, size[0]);
             copy.storeIfFull();
             size[0] = 0;
         };
@@ -102,11 +118,32 @@ public final class Uniqueness {
                         runs,
                         run -> run.indexBytes() + slice.share(budgetBytes / 2),
                         run -> SourceIndex.read(scratch.open(run), firstGroup(slice), lastGroup(slice)),
-                        (_, blocks) -> SourceIndex.forEach(blocks, firstGroup(slice), lastGroup(slice), sink));
-        flush.run();
-        return new Uniqueness(mostNamed(shardRows, cap), Byte.SIZE)
-                .search(own, copy.finish(), slice.share(shardRows), Slice.ALL, budgetBytes)
-                .finding(scratch);
+                        (_, blocks) -> {
+ SourceIndex.forEach(blocks, firstGroup(slice), lastGroup(slice), sink);
+ flush.run();
+ number[0]++;
+ });
+        List<Ref> copies = copy.finish();
+        Uniqueness searched = new Uniqueness(mostNamed(shardRows, cap), Byte.SIZE)
+                .search(own, copies, slice.share(shardRows), Slice.ALL, budgetBytes);
+        Finding found = searched.finding(scratch);
+        return new Finding(found.rows(), found.repeats(), found.repeated(), found.repeats() <= MOST_TRACED ? searched.trace(own, copies) : null);
+    }
+
+    /** Finds the runs that hold the repeats, in a copy that has each run's number in the place of a file's. */
+    private List<Integer> trace(Scratch own, List<Ref> copies) throws IOException {
+        SortedSet<Integer> runs = new TreeSet<>();
+        for (long repeat : firstRepeats) {
+            int group = (int) (repeat >>> (Long.SIZE - Byte.SIZE));
+            for (Ref copy : copies) {
+                SourceIndex.forEach(SourceIndex.read(own.open(copy), group, group), group, group, (segment, values, size) -> {
+                    if (Arrays.stream(values, 0, size).anyMatch(value -> value == repeat)) {
+                        runs.add(segment.serial);
+                    }
+                });
+            }
+        }
+        return List.copyOf(runs);
     }
 
     /** The short fingerprints that some findings name. */
@@ -187,7 +224,9 @@ public final class Uniqueness {
     }
 
     private void noteRepeat(long value) {
-        repeats++;
+        if (++repeats <= MOST_TRACED) {
+firstRepeats.add(value);
+}
         if (named.size() < mostNamed) {
             named.add(DifferenceTable.shortFingerprint(Long.rotateRight(value, rotation)));
         }

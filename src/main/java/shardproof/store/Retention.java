@@ -6,6 +6,20 @@ import org.jspecify.annotations.Nullable;
 
 /** One look at a store's plans to delete files, which many threads may share. */
 public interface Retention {
+    /** That of a store which deletes nothing by itself. */
+    Retention FOR_GOOD = new Retention() {
+        @Override
+        public @Nullable Instant expires(StoredFile file) {
+            return null;
+        }
+
+        @Override
+        public boolean mayDeleteIn(String folder) {
+            return false;
+        }
+    };
+
+
     /**
      * When the store will delete the file, or null if it is known to have no such plan.
      *
@@ -15,4 +29,9 @@ public interface Retention {
      */
     @Nullable
     Instant expires(StoredFile file) throws IOException;
+
+    /** False if it is known, without a question about any file, that none in the folder will be deleted. */
+    default boolean mayDeleteIn(String folder) throws IOException {
+        return true;
+    }
 }

@@ -1,5 +1,6 @@
 package shardproof.task;
 
+import com.google.common.hash.Hashing;
 import shardproof.manifest.Span;
 
 /**
@@ -7,4 +8,9 @@ import shardproof.manifest.Span;
  *
  * @param owner the shard whose source they are, or {@code FileRole.ARCHIVE}
  */
-public record Chunk(int owner, Span span, long bytes) {}
+public record Chunk(int owner, Span span, long bytes) {
+    /** Its lowest bits choose the group with whose summaries that of its scan is merged. */
+    public int groupHash() {
+        return Hashing.murmur3_32_fixed().hashUnencodedChars(span.first()).asInt();
+    }
+}

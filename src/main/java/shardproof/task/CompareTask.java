@@ -12,10 +12,18 @@ import shardproof.workstore.Ref;
 
 /** Compares the scanned sides, and names the keys on which they differ. */
 public sealed interface CompareTask<R extends Result> extends Task<R> {
-    /** Looks for repeated fingerprints in a slice of a shard's source. */
+    /** Looks for repeated fingerprints in a slice of a shard's source. The {@code packs} have indexes of its runs. */
     @JsonTypeName("check-unique")
-    record CheckUnique(int shard, long shardRows, List<Ref> runs, Slice slice, int cap)
-            implements CompareTask<CompareResult.Checked>, Kept<CompareResult.Checked> {}
+    record CheckUnique(int shard, long shardRows, List<Ref> runs, Slice slice, int cap, List<Ref> packs)
+            implements CompareTask<CompareResult.Checked>, Kept<CompareResult.Checked> {
+        public CheckUnique(int shard, long shardRows, List<Ref> runs, Slice slice, int cap) {
+            this(shard, shardRows, runs, slice, cap, List.of());
+        }
+    }
+
+    /** Copies objects that many tasks need, or only their indexes, into one. */
+    @JsonTypeName("pack")
+    record Pack(List<Ref> objects, boolean whole) implements CompareTask<CompareResult.Collected> {}
 
     /** Reads the source rows of the {@code repeated} fingerprints again, to count those that different keys share. */
     @JsonTypeName("count-collisions")
@@ -66,6 +74,10 @@ public sealed interface CompareTask<R extends Result> extends Task<R> {
 
     /** Its result is not kept, since a shard's offenders go to the ledger once, with its verdict. */
     @JsonTypeName("join")
-    record Join(int shard, long shardBytes, List<Input> inputs, Slice slice, int cap)
-            implements CompareTask<CompareResult.Joined> {}
+    record Join(int shard, long shardBytes, List<Input> inputs, Slice slice, int cap, List<Ref> packs)
+            implements CompareTask<CompareResult.Joined> {
+        public Join(int shard, long shardBytes, List<Input> inputs, Slice slice, int cap) {
+            this(shard, shardBytes, inputs, slice, cap, List.of());
+        }
+    }
 }

@@ -1,5 +1,6 @@
 package shardproof.task;
 
+import java.nio.file.Files;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,9 +19,21 @@ public sealed interface ManifestTask<R extends Result> extends Task<R> {
     @JsonTypeName("seal")
     record Seal(Node node) implements ManifestTask<ManifestResult.Sealed>, Kept<ManifestResult.Sealed> {}
 
-    /** Checks that a manifest node, and every {@code parts}th of its pages, is intact. */
+    /**
+     * Checks that a manifest node, and every {@code parts}th of its pages, is intact.
+     *
+     * @param findsExport whether it names a file that lies as one of a database's export would, if there is any
+     */
     @JsonTypeName("inspect")
-    record Inspect(String node, int part, int parts) implements ManifestTask<Result.Done> {}
+    record Inspect(String node, int part, int parts, boolean findsExport) implements ManifestTask<Result.Named> {
+        public Inspect(String node, int part, int parts) {
+            this(node, part, parts, false);
+        }
+    }
+
+    /** Checks that some nodes and pages are intact, but not what they lead to. */
+    @JsonTypeName("inspect-objects")
+    record InspectObjects(List<String> names) implements ManifestTask<Result.Done> {}
 
     /**
      * Names files that differ from those of a manifest node, or if that is null, from those of {@code pages}.

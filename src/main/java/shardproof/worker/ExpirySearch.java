@@ -91,6 +91,9 @@ final class ExpirySearch {
                     Code.ARCHIVE_NOT_DURABLE, archive + " lies on " + memory.get() + ", which is lost at a restart");
         }
         Retention retention = ask(() -> store.retention(archive));
+        if (!ask(() -> retention.mayDeleteIn(archive))) {
+            return;
+        }
         EvidenceStore evidence = context.evidence;
         Node node = Node.parse(evidence.get(task.node()));
         String below = node.facts().get(Node.ARCHIVE);

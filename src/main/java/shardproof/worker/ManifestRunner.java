@@ -15,7 +15,8 @@ final class ManifestRunner {
                 new Reconciliations(context, stores.scratch(), stores.evidence()).writePages(task);
             case ManifestTask.Seal task -> manifests.seal(task);
             case ManifestTask.Inspect task -> manifests.inspect(task);
-            case ManifestTask.Diff task -> manifests.diff(task);
+            case ManifestTask.InspectObjects task -> manifests.inspect(task);
+case ManifestTask.Diff task -> manifests.diff(task);
             case ManifestTask.CrossCheck task -> new CrossCheck(context, manifests).run(task);
         };
     }

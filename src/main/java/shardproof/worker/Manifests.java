@@ -1,5 +1,7 @@
 package shardproof.worker;
 
+import shardproof.job.ExportedTables;
+import java.util.Optional;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Bytes;
@@ -41,14 +43,24 @@ record Manifests(TaskContext context, Scratch scratch) {
         return new ManifestResult.Sealed(context.evidence.put(task.node().bytes()));
     }
 
-    Result.Done inspect(ManifestTask.Inspect task) throws IOException {
+    Result.Named inspect(ManifestTask.Inspect task) throws IOException {
         EvidenceStore evidence = context.evidence;
         List<Page> pages = Node.parse(evidence.get(task.node())).pages();
         List<String> names = IntStream.iterate(
                         task.part(), index -> index < pages.size(), index -> index + task.parts())
                 .mapToObj(index -> pages.get(index).sha256())
                 .toList();
-        evidence.readAhead().forEach(names, name -> 0, name -> evidence.get(name).length, (name, length) -> {});
+        List<String> exported = new ArrayList<>();
+        evidence.readAhead().forEach(names, _ -> 0, name -> {
+            byte[] page = evidence.get(name);
+            return task.findsExport() ? FileEntry.parsePage(page).stream().map(FileEntry::path).filter(ExportedTables::mayBeExported).findFirst() : Optional.<String>empty();
+        }, (_, path) -> path.filter(_ -> exported.isEmpty()).ifPresent(exported::add));
+        return new Result.Named(exported);
+    }
+
+    Result.Done inspect(ManifestTask.InspectObjects task) throws IOException {
+        EvidenceStore evidence = context.evidence;
+        evidence.readAhead().forEach(task.names(), name -> 0, name -> evidence.get(name).length, (name, length) -> {});
         return new Result.Done();
     }
 

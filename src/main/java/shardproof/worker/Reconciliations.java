@@ -1,5 +1,6 @@
 package shardproof.worker;
 
+import com.google.common.collect.Lists;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -47,7 +48,8 @@ record Reconciliations(TaskContext context, Scratch scratch, EvidenceStore evide
         List<Ref> runs = task.runs();
         long rows = task.shardRows();
         long budget = context.budgetBytes;
-        if (!Uniqueness.tooScattered(scratch, runs, rows, task.slice(), budget)) {
+        scratch.unpack(task.packs(), Set.copyOf(runs), budget / 8);
+if (!Uniqueness.tooScattered(scratch, runs, rows, task.slice(), budget)) {
             return new CompareResult.Checked(Uniqueness.check(scratch, runs, rows, task.slice(), task.cap(), budget));
         }
         try (SpillDirectory own = context.newOwnDisk()) {
@@ -129,7 +131,8 @@ record Reconciliations(TaskContext context, Scratch scratch, EvidenceStore evide
 
     CompareResult.Joined join(CompareTask.Join task) throws IOException {
         List<Join.Input> inputs = task.inputs();
-        if (!Join.tooScattered(scratch, inputs, task.shardBytes(), task.slice(), context.budgetBytes)) {
+        scratch.unpack(task.packs(), Set.copyOf(Lists.transform(inputs, Join.Input::run)), context.budgetBytes / 8);
+if (!Join.tooScattered(scratch, inputs, task.shardBytes(), task.slice(), context.budgetBytes)) {
             Join join = runJoin(task, scratch, inputs);
             return result(task, join, paths(join.offences(), join::run));
         }

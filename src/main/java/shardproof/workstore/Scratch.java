@@ -1,5 +1,11 @@
 package shardproof.workstore;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ConcurrentHashMap;
+import shardproof.common.Json;
+import com.google.common.collect.Lists;
+import java.util.Map;
+import java.util.Set;
 import com.google.common.base.Preconditions;
 import java.io.EOFException;
 import java.io.IOException;
@@ -24,7 +30,8 @@ import shardproof.store.Store;
  */
 public final class Scratch {
     private static final int VERSION = 1;
-    private static final int MAX_DEAD = 100_000;
+    private static final int PACKS_AT_ONCE = 4;
+ private static final int MAX_DEAD = 100_000;
     private static final int ENTRY_BYTES = 2 * Integer.BYTES + Sha256.BYTES;
 
     private final Store store;
@@ -32,6 +39,9 @@ public final class Scratch {
     private final String folder;
     private final LongConsumer onRead;
     private final LongAdder writtenBytes;
+
+    /** The first bytes, or all, of the objects that have been unpacked. */
+    private final Map<Ref, byte[]> unpacked = new ConcurrentHashMap<>();
 
     public Scratch(Store store, String workFolder, String jobId) {
         this(store, store::write, workFolder, jobId, _ -> {});
@@ -97,7 +107,10 @@ public final class Scratch {
 
     /** Reads one block that must exist. */
     public byte[] readBlock(Ref ref, int id) throws IOException {
-        ByteBuffer block = open(ref).read(id);
+        return copy(open(ref).read(id));
+    }
+
+    private static byte[] copy(ByteBuffer block) {
         byte[] content = new byte[block.remaining()];
         block.get(content);
         return content;
@@ -111,17 +124,49 @@ public final class Scratch {
 
     /** Reads an object's index, or throws {@link LostObjectException}. */
     public Index open(Ref ref) throws IOException {
-        return new Index(ref, read(ref, 0, ref.indexBytes()), null);
+        byte[] start = unpacked.get(ref);
+        return start == null ? new Index(ref, read(ref, 0, ref.indexBytes()), null)
+            : new Index(ref, Arrays.copyOf(start, ref.indexBytes()), start.length > ref.indexBytes() ? start : null);
     }
 
     /** The same, but one request fetches the blocks too. They stay in memory as long as the index does. */
     public Index load(Ref ref) throws IOException {
+        if (unpacked.containsKey(ref)) {
+            return open(ref);
+        }
         try {
             byte[] object = WorkObjects.read(store, folder, ref.sha256(), store::read);
             onRead.accept(object.length);
             return new Index(ref, Arrays.copyOf(object, ref.indexBytes()), object);
         } catch (NoSuchFileException e) {
             throw lost(ref);
+        }
+    }
+
+    /**
+     * Copies many objects into one <i>pack</i>, so that each task that needs them makes one request.
+     *
+     * @param whole false to copy only their indexes
+     */
+    public Ref pack(List<Ref> refs, boolean whole) throws IOException {
+        List<Block> blocks = new ArrayList<>(List.of(new Block(-1, ByteBuffer.wrap(Json.bytes(refs)))));
+        readAhead().forEach(refs, Ref::indexBytes, whole ? this::load : this::open,
+                (Ref _, Index index) -> blocks.add(new Block(blocks.size() - 1, ByteBuffer.wrap(index.loaded != null ? index.loaded : index.entries))));
+        return put(blocks);
+    }
+
+    /** Keeps up to {@code budgetBytes} of the {@code wanted} objects of some packs in memory. They are checked like any other read. */
+    public void unpack(List<Ref> packs, Set<Ref> wanted, long budgetBytes) throws IOException {
+        AtomicLong room = new AtomicLong(budgetBytes);
+        for (List<Ref> batch : Lists.partition(packs, PACKS_AT_ONCE)) {
+            readAhead().forEach(room.get() > 0 ? batch : List.<Ref>of(), _ -> 0, this::load, (_, pack) -> {
+                Ref[] refs = Json.parse(copy(pack.read(-1)), Ref[].class);
+                for (int id = 0; id < refs.length; id++) {
+                    if (wanted.contains(refs[id]) && room.addAndGet(-pack.bytes(id, id)) >= 0) {
+                        unpacked.put(refs[id], copy(pack.read(id)));
+                    }
+                }
+            });
         }
     }
 

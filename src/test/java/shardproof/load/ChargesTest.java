@@ -87,7 +87,7 @@ class ChargesTest {
                 seal,
                 new ManifestTask.Inspect(node, 0, 3),
                 new CustodyTask.FindTables(Estate.ARCHIVE_ROOT, List.of(), node, 1, 3),
-                new ProbeTask.Expiry(node, List.of(0), 2, 3, false))) {
+                new ManifestTask.InspectObjects(List.of(node)))) {
             store.requests.reset();
             Result result = StepTimes.run(task, context);
 

@@ -27,7 +27,7 @@ import shardproof.workstore.Ref;
 final class ModelledLister {
     private static final int MAX_NEW_FILES = 7980;
     private static final int REST_PARTS = 16;
-    private static final int MAX_CHUNK_FILES = 2000;
+    static final int MAX_CHUNK_FILES = 2000;
 
     private final Estate.Side side;
     private final ListingTask.ListFiles task;

@@ -134,7 +134,22 @@ class UniquenessTest {
 
         assertThat(direct.repeats()).isPositive();
         assertThat(Uniqueness.gatherAndCheck(scratch, runs, rows.size(), slice, CAP, 20_000, own))
-                .isEqualTo(direct);
+                .usingRecursiveComparison().ignoringFields("runs").isEqualTo(direct);
+    }
+
+    @Test
+    void aGatheredSliceNamesTheRunsThatHoldItsFewRepeats() throws IOException {
+        List<Ref> runs = new ArrayList<>();
+        for (int run = 0; run < 10; run++) {
+            List<Long> rows = spread(3000);
+            rows.set(7, run == 2 || run == 8 ? 0x1234_5678_9abc_def0L : rows.get(7));
+            runs.addAll(write(rows, AMPLE));
+        }
+
+        Uniqueness.Finding found = Uniqueness.gatherAndCheck(scratch, runs, 30_000, Slice.ALL, CAP, 100_000, new Scratch(store, "/own/", "job"));
+
+        assertThat(found.repeats()).isOne();
+        assertThat(found.runs()).containsExactly(2, 8);
     }
 
     @Test

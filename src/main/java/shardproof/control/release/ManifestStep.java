@@ -35,9 +35,9 @@ final class ManifestStep {
                 .toList();
         return Futures.each(repeated, shard -> {
             Decision.Basis basis = candidates.standing(shard);
-            return evidence.lost(basis.manifest(), basis.source().pages().size())
+            return evidence.lostOfSource(basis)
                     .thenCombine(
-                            evidence.lost(basis.archiveNode(), basis.archivePages()),
+                            evidence.lostOfArchive(basis),
                             (source, archive) ->
                                     !source.isEmpty() && !source.contains(basis.manifest()) && archive.isEmpty())
                     .thenCompose(onlyPages -> onlyPages

@@ -86,7 +86,12 @@ public final class TableNames {
                         pages -> session.run(new CustodyTask.FindTables(Locations.topFolder(path), pages, null, 0, 1)));
     }
 
+    /** A gate inspects the archive's manifest at the same time, so most need no read of their own. */
     private CompletableFuture<Set<String>> ofArchive(Decision.Basis basis, String path) {
+        return session.inspections.ofArchive(basis).thenCompose(found -> found.mayHoldExport() ? search(basis, path) : completedFuture(Set.of()));
+    }
+
+    private CompletableFuture<Set<String>> search(Decision.Basis basis, String path) {
         int parts = ManifestInspector.parts(basis.archivePages());
         return Futures.each(
                         IntStream.range(0, parts).boxed().toList(),

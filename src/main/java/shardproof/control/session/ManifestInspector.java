@@ -1,5 +1,9 @@
 package shardproof.control.session;
 
+import java.util.LinkedHashSet;
+import com.google.common.collect.Lists;
+import shardproof.manifest.Page;
+import java.util.Set;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,8 +18,18 @@ public final class ManifestInspector {
     private static final int PAGES_PER_TASK = 16;
     private static final int MAX_TASKS = 64;
 
+    /** Pages are read ahead once so many wait. */
+    private static final int PAGES_AHEAD = 256;
+
     private final Session session;
+
+    /** By node, what is lost of it and its pages. */
     private final Map<String, CompletableFuture<List<String>>> lostByNode = new HashMap<>();
+
+    /** By node or page, what is lost of the objects that were read with it. */
+    private final Map<String, CompletableFuture<List<String>>> lostBeside = new HashMap<>();
+
+    private final Set<String> waiting = new LinkedHashSet<>();
 
     public ManifestInspector(Session session) {
         this.session = session;
@@ -27,26 +41,47 @@ public final class ManifestInspector {
     }
 
     public CompletableFuture<Boolean> intact(Decision.Basis basis) {
-        return lost(basis.manifest(), basis.source().pages().size())
-                .thenCombine(
-                        lost(basis.archiveNode(), basis.archivePages()),
-                        (source, archive) -> source.isEmpty() && archive.isEmpty());
+        return lostOfSource(basis).thenCombine(lostOfArchive(basis), (source, archive) -> source.isEmpty() && archive.isEmpty());
     }
 
-    /** The names of what is absent or damaged among a node and its pages. It fails if the store cannot say. */
-    public CompletableFuture<List<String>> lost(String node, int pages) {
-        int parts = parts(pages);
-        return lostByNode.computeIfAbsent(
-                node,
-                _ -> Futures.each(IntStream.range(0, parts).boxed().toList(), part -> inspect(node, part, parts))
-                        .thenApply(names -> names.stream().flatMap(List::stream).toList()));
+    /** The names of what is absent or damaged among the root and its pages. It fails if the store cannot say. */
+    public CompletableFuture<List<String>> lostOfSource(Decision.Basis basis) {
+        return lostByNode.computeIfAbsent(basis.manifest(), _ -> session.inspections.ofSource(basis).thenApply(NodeInspections.NodeState::lost));
     }
 
-    private CompletableFuture<List<String>> inspect(String node, int part, int parts) {
-        return session.run(new ManifestTask.Inspect(node, part, parts))
+    /** The same for the archive's node. */
+    public CompletableFuture<List<String>> lostOfArchive(Decision.Basis basis) {
+        return lostByNode.computeIfAbsent(basis.archiveNode(), _ -> session.inspections.ofArchive(basis).thenApply(NodeInspections.NodeState::lost));
+    }
+
+    /** The same for a node whose pages the caller knows. Those that were read ahead are not read again. */
+    public CompletableFuture<List<String>> lost(String node, List<Page> pages) {
+        return lostByNode.computeIfAbsent(node, _ -> {
+            Set<String> names = new LinkedHashSet<>(List.of(node));
+            pages.forEach(page -> names.add(page.sha256()));
+            List<String> unread = names.stream().filter(name -> !lostBeside.containsKey(name)).toList();
+            Lists.partition(unread, Math.max(1, Math.ceilDiv(unread.size(), parts(unread.size())))).forEach(this::read);
+            return Futures.each(names.stream().map(lostBeside::get).distinct().toList(), read -> read)
+                    .thenApply(lost -> lost.stream().flatMap(List::stream).filter(names::contains).toList());
+        });
+    }
+
+    /** Has a page of a node that is yet to be sealed read while scans still run, so that no verdict waits for it. */
+    public void readAhead(String page) {
+        if (!lostBeside.containsKey(page) && waiting.add(page) && waiting.size() == PAGES_AHEAD) {
+            read(List.copyOf(waiting));
+        }
+    }
+
+    private void read(List<String> names) {
+        CompletableFuture<List<String>> lost = session.run(new ManifestTask.InspectObjects(List.copyOf(names)))
                 .thenApply(done -> List.<String>of())
-                .exceptionallyCompose(failure -> TaskFailedException.of(failure) instanceof Result.Lost lost
-                        ? CompletableFuture.completedFuture(lost.names())
+                .exceptionallyCompose(failure -> TaskFailedException.of(failure) instanceof Result.Lost found
+                        ? CompletableFuture.completedFuture(found.names())
                         : CompletableFuture.failedFuture(failure));
+        for (String name : names) {
+            waiting.remove(name);
+            lostBeside.put(name, lost);
+        }
     }
 }

@@ -117,6 +117,12 @@ record DrillDown(Session session, TaskFailures failures, ScanStage.Scans archive
                 Json.sha256(leads),
                 Suppliers.memoize(
                         () -> session.run(new CompareTask.Collect(leads)).thenApply(CompareResult.Collected::leads)));
+        // Each of the archive's runs has records of many shards.
+        CompletableFuture<List<Ref>> packed = fromArchive.thenCompose(written -> {
+            List<Ref> reads = written.values().stream().map(Written::input).filter(Join.Input::small).map(Join.Input::run).toList();
+            List<Ref> runs = reads.stream().distinct().toList();
+            return failures.watch(Packs.of(session, runs, true, reads.size() / Math.max(1, runs.size())).get());
+        });
         return goOn(shards, progress -> {
             int shard = progress.subject().shard();
             Ref own = progress.next().leads();
@@ -132,7 +138,7 @@ record DrillDown(Session session, TaskFailures failures, ScanStage.Scans archive
                     })
                     .thenCompose(written -> progress.next().kind() == Attempt.Kind.BUILD_TABLES
                             ? decode(progress, written)
-                            : join(progress, written));
+                            : packed.thenCompose(packs -> join(progress, written, packs.size() < written.size() ? packs : List.of())));
         });
     }
 
@@ -170,13 +176,13 @@ record DrillDown(Session session, TaskFailures failures, ScanStage.Scans archive
                 .thenApply(found -> progress.afterAttempt(found.leads()));
     }
 
-    private CompletableFuture<Progress> join(Progress progress, List<Written> records) {
+    private CompletableFuture<Progress> join(Progress progress, List<Written> records, List<Ref> packs) {
         Subject subject = progress.subject();
         int cap = session.job.offenderCap();
         List<Join.Input> inputs = records.stream().map(Written::input).toList();
         long bytes = records.stream().mapToLong(Written::bytes).sum();
         return failures.all(slices(bytes, LEAST_JOIN_BYTES).stream()
-                        .map(slice -> session.run(new CompareTask.Join(subject.shard(), bytes, inputs, slice, cap)))
+                        .map(slice -> session.run(new CompareTask.Join(subject.shard(), bytes, inputs, slice, cap, packs)))
                         .toList())
                 .thenApply(parts -> afterJoin(progress, parts));
     }

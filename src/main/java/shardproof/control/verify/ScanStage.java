@@ -44,30 +44,10 @@ import shardproof.workstore.Ref;
 /** Brings each side of a listing to its summaries: the scans, then the source's uniqueness and the archive's merge. */
 public record ScanStage(
         Session session, ListingSnapshot listing, TaskFailures failures, ManifestInspector evidence, Meter meter) {
-    /** A shard's fingerprints are shared among this many tasks, within the two bounds below. Each makes two requests for every run of the shard's index, so more tasks would need more than one prefix of S3. */
-    private static final int CHECKS = 8;
-
-    private static final long LEAST_CHECK_ROWS = 2_000_000;
-    private static final long MOST_CHECK_ROWS = 2_000_000_000;
-
     /** A second read of the whole job is cut into this many tasks at most, each with at least the bytes below. */
     private static final int SECOND_READS = 8192;
 
     private static final long LEAST_SECOND_READ_BYTES = 32 << 20;
-
-    /** A merged summary has nearly the same size for few files as for many, and every comparison opens each one. */
-    private static final long LEAST_GROUP_BYTES = 256 << 20;
-
-    /** A frozen archive seldom changes, so it has this many times fewer groups than its bytes would give a live one. */
-    private static final int FROZEN_GROUP_FACTOR = 16;
-
-    /** Every verdict waits for the merges, so few groups are cut by shard into about so many tasks. */
-    private static final int MERGES = 16;
-
-    private static final long LEAST_MERGE_BYTES = 16 << 20;
-
-    /** A live archive's summaries list its files, so each file weighs on a merge like this many bytes. */
-    private static final long LIVE_FILE_BYTES = 4096;
 
     /** The scans of one side. */
     public record Scans(List<ScanResult.Scanned> all) {
@@ -132,30 +112,6 @@ public record ScanStage(
                     .map(scan -> new Page(scan.page(), scan.chunk().span()))
                     .toList();
         }
-
-        /**
-         * About as many groups as each has scans. A scan's group follows from its first path, so one changed scan
-         * changes two groups at most.
-         */
-        List<Scans> groups(boolean live) {
-            long weight = live
-                    ? bytes() + LIVE_FILE_BYTES * sum(ScanResult.Scanned::dataFiles)
-                    : bytes() / FROZEN_GROUP_FACTOR;
-            // Large chunks have large summaries, and every verdict waits for the slowest merge.
-            long units = Math.max(all.size(), bytes() / (2 * LEAST_GROUP_BYTES));
-            int most = Math.clamp(weight / LEAST_GROUP_BYTES, 1, (int) Math.sqrt((double) units) + 1);
-            int mask = Integer.highestOneBit(most) - 1;
-            Map<Integer, List<ScanResult.Scanned>> groups = all.stream()
-                    .collect(Collectors.groupingBy(
-                            scan -> Hashing.murmur3_32_fixed()
-                                            .hashUnencodedChars(
-                                                    scan.chunk().span().first())
-                                            .asInt()
-                                    & mask,
-                            TreeMap::new,
-                            Collectors.toList()));
-            return groups.values().stream().map(Scans::new).toList();
-        }
     }
 
     /**
@@ -164,9 +120,10 @@ public record ScanStage(
      * @param fingerprints how many keys were checked for repeats
      * @param repeats how many of those had been seen before
      * @param repeated the objects that name the first of them
+     * @param summaries add up to those of its scans
      */
-    public record Source(Scans scans, long fingerprints, long repeats, List<Ref> repeated) {
-        public static final Source NONE = new Source(Scans.NONE, 0, 0, List.of());
+    public record Source(Scans scans, long fingerprints, long repeats, List<Ref> repeated, List<Ref> summaries) {
+        public static final Source NONE = new Source(Scans.NONE, 0, 0, List.of(), List.of());
     }
 
     /** The merged summary of a group of scans, for the shards from {@code fromShard} to before {@code toShard}. */
@@ -206,52 +163,15 @@ public record ScanStage(
 
     CompletableFuture<Source> source(int shard) {
         return scan(shard).thenCompose(scans -> {
-            long rows = scans.sum(ScanResult.Scanned::rows);
-            List<Ref> runs = scans.index();
-            int cap = session.job.offenderCap();
-            String runsId = Json.sha256(shard, rows, runs, cap);
-            List<Slice> slices = Uniqueness.slices(rows, Math.clamp(rows / CHECKS, LEAST_CHECK_ROWS, MOST_CHECK_ROWS));
-            return failures.all(slices.stream()
-                            .map(slice -> session.run(
-                                    shard,
-                                    new CompareTask.CheckUnique(shard, rows, runs, slice, cap),
-                                    List.of(runsId, slice)))
-                            .toList())
-                    .thenApply(checks -> new Source(
-                            scans,
-                            checks.stream()
-                                    .mapToLong(check -> check.finding().rows())
-                                    .sum(),
-                            checks.stream()
-                                    .mapToLong(check -> check.finding().repeats())
-                                    .sum(),
-                            checks.stream()
-                                    .flatMap(check ->
-                                            Stream.ofNullable(check.finding().repeated()))
-                                    .toList()))
-                    .thenCompose(checked -> withoutCollisions(shard, checked));
+            CompletableFuture<KeyCheck.Repeats> keys = new KeyCheck(session, failures, shard, scans).run();
+            CompletableFuture<List<Ref>> sums = new SummaryMerges(session, failures).ofSource(shard, scans);
+            return keys.thenCombine(sums, (found, summaries) -> new Source(scans, found.fingerprints(), found.count(), found.first(), summaries));
         });
-    }
-
-    /**
-     * Every large shard has a few repeated fingerprints by chance. Settling them now, while the archive is still being
-     * scanned, spares a clean run its drill-down.
-     */
-    private CompletableFuture<Source> withoutCollisions(int shard, Source source) {
-        if (!Collisions.couldExplain(source.repeats(), source.fingerprints())) {
-            return CompletableFuture.completedFuture(source);
-        }
-        CompareTask.CountCollisions task =
-                new CompareTask.CountCollisions(shard, source.scans().stored(), source.repeated());
-        return failures.watch(session.scans.watchSecondRead(shard, session.run(shard, task, task)))
-                .thenApply(counted -> counted.collisions() == source.repeats()
-                        ? new Source(source.scans(), source.fingerprints(), 0, List.of())
-                        : source);
     }
 
     public CompletableFuture<Archive> archive() {
         return scan(FileRole.ARCHIVE).thenCompose(scans -> {
-            CompletableFuture<List<Sum>> merged = merge(scans);
+            CompletableFuture<List<Sum>> merged = new SummaryMerges(session, failures).ofArchive(scans);
             List<ScanResult.Deferred> deferred = scans.all().stream()
                     .flatMap(scan -> scan.deferredFaults().stream())
                     .toList();
@@ -265,28 +185,10 @@ public record ScanStage(
         });
     }
 
-    private CompletableFuture<List<Sum>> merge(Scans scans) {
-        List<Scans> groups = scans.groups(session.job.live());
-        int shards = session.job.shardCount();
-        List<CompletableFuture<Sum>> sums = new ArrayList<>();
-        for (Scans group : groups) {
-            // A power of two, so that a group's tasks seldom change with the other groups or its own size.
-            int parts = Integer.highestOneBit(
-                    Math.clamp(group.bytes() / LEAST_MERGE_BYTES, 1, Math.clamp(MERGES / groups.size(), 1, shards)));
-            for (int part = 0; part < parts; part++) {
-                CompareTask.Merge task =
-                        new CompareTask.Merge(group.summaries(), shards * part / parts, shards * (part + 1) / parts);
-                sums.add(session.run(FileRole.ARCHIVE, task, task)
-                        .thenApply(merged -> new Sum(task.fromShard(), task.toShard(), merged)));
-            }
-        }
-        return failures.all(sums);
-    }
-
     public CompletableFuture<Comparison> compare(int shard, Source source, Archive archive) {
         CompareTask.Compare task = new CompareTask.Compare(
                 shard,
-                source.scans().summaries(),
+                source.summaries(),
                 archive.summariesOf(shard),
                 source.repeats(),
                 source.repeated(),
@@ -353,7 +255,7 @@ public record ScanStage(
         return !whole
                 ? sealed
                 : sealed.thenCompose(
-                        name -> evidence.lost(name, node.pages().size()).thenApply(lost -> {
+                        name -> evidence.lost(name, node.pages()).thenApply(lost -> {
                             failures.requireNoneLost(lost);
                             return name;
                         }));
@@ -400,6 +302,15 @@ public record ScanStage(
         List<CompletableFuture<ScanResult.ScanOutcome>> started = listing.chunks().get(owner).stream()
                 .map(files -> meter.count(files.chunk(), scan(files)))
                 .toList();
+        // A live archive's scans keep their pages in scratch, and its groups depend on what the scans find.
+        if (owner != FileRole.ARCHIVE || !session.job.live()) {
+            started.forEach(scan -> {
+                var _ = scan.thenAccept(outcome -> evidence.readAhead(outcome.scan().page()));
+            });
+            if (owner == FileRole.ARCHIVE) {
+                new SummaryMerges(session, failures).mergeAhead(Lists.transform(listing.chunks().get(owner), Task.Files::chunk), started);
+            }
+        }
         // Faulty files are reported together with those that could not be read.
         CompletableFuture<List<ScanResult.Scanned>> sound = Futures.each(
                         started, scan -> scan.exceptionally(failure -> null))

@@ -95,7 +95,7 @@ public final class LocalStore implements Store {
     /** A file system has no rules that delete files. What lies behind a FUSE mount may, so the gate refuses those. */
     @Override
     public Retention retention(String folder) {
-        return _ -> null;
+        return Retention.FOR_GOOD;
     }
 
     @Override

@@ -66,6 +66,12 @@ final class S3Retention implements Retention {
                 .orElse(null);
     }
 
+    @Override
+    public boolean mayDeleteIn(String folder) throws IOException {
+        String prefix = S3Path.parse(folder).key();
+        return !amazon || lifecycle == null || lifecycle.rules().stream().anyMatch(rule -> rule.mayCoverAny(prefix));
+    }
+
     private final class Asked implements LifecycleRule.Subject {
         private final StoredFile file;
         private final Response head;

@@ -1,0 +1,27 @@
+package shardproof.control.verify;
+
+import shardproof.task.CompareResult;
+import shardproof.task.CompareTask;
+import java.util.concurrent.CompletableFuture;
+import shardproof.control.session.Futures;
+import java.util.List;
+import com.google.common.collect.Lists;
+import shardproof.workstore.Ref;
+import shardproof.control.session.Session;
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
+/** Has small objects that many tasks will read copied into a few large ones, since a remote store charges by the request. */
+final class Packs {
+    private static final int OBJECTS = 64;
+    private static final int LEAST_READERS = 4;
+
+    private Packs() {}
+
+    /** Packs when it is first asked, and only if that saves requests. */
+    static Supplier<CompletableFuture<List<Ref>>> of(Session session, List<Ref> objects, boolean whole, int readers) {
+        List<Ref> packed = readers >= LEAST_READERS && objects.size() >= OBJECTS ? objects : List.of();
+        return Suppliers.memoize(() -> Futures.each(
+                Lists.partition(packed, OBJECTS),
+                some -> session.run(new CompareTask.Pack(some, whole)).thenApply(CompareResult.Collected::leads)));
+    }
+}
