@@ -482,7 +482,7 @@ final class JobLedger {
         listings.observe(command, job(), shards, version);
         if (command.sources() != null) {
             tasks.dropFingerprints(Objects.requireNonNullElse(command.emptied(), Set.of()), shards);
-            custody.settleBlanks(job().shards());
+            custody.settleBlanks(Objects.requireNonNullElse(command.shards(), job().shards()));
         }
         return Outcome.APPLIED;
     }

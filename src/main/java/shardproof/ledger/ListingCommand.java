@@ -1,6 +1,8 @@
 package shardproof.ledger;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,6 +26,7 @@ public sealed interface ListingCommand extends Command.OfJob {
      * @param causes what changed, by owner, where that is known
      * @param emptied the released shards whose source has no data file left; absent in format 1
      * @param live null unless the job says {@code archive.live} and the listing's new files were read
+     * @param shards in ascending order, those that {@code sources} and {@code dataFiles} tell of; null for all
      */
     @JsonTypeName("Observe")
     record Observe(
@@ -36,8 +39,40 @@ public sealed interface ListingCommand extends Command.OfJob {
             @Nullable Set<Integer> emptied,
             @Nullable LiveArchive live,
             Strays strays,
-            Stamp stamp)
-            implements ListingCommand {}
+            Stamp stamp,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            List<Integer> shards)
+            implements ListingCommand {
+        public Observe(
+                String job,
+                String revision,
+                Digest archive,
+                @Nullable List<Digest> sources,
+                @Nullable List<Long> dataFiles,
+                Map<Integer, String> causes,
+                @Nullable Set<Integer> emptied,
+                @Nullable LiveArchive live,
+                Strays strays,
+                Stamp stamp) {
+            this(job, revision, archive, sources, dataFiles, causes, emptied, live, strays, stamp, null);
+        }
+
+        /** Null if the shard's source was not listed. */
+        public @Nullable Digest sourceOf(int shard) {
+            return of(shard, sources);
+        }
+
+        @Nullable
+        Long dataFilesOf(int shard) {
+            return of(shard, dataFiles);
+        }
+
+        private <T> @Nullable T of(int shard, @Nullable List<T> values) {
+            int index = shards == null ? shard : Collections.binarySearch(shards, shard);
+            return values == null || index < 0 ? null : values.get(index);
+        }
+    }
 
     /**
      * What reading a live archive's new files gave.

@@ -51,8 +51,8 @@ final class Listings {
         List<Digest> ownFiles = command.live() == null ? null : command.live().files();
         for (int shard = 0; shard < job.shardCount(); shard++) {
             ShardState state = shards.get(shard);
-            Digest source = at(command.sources(), shard, state.sourceFiles());
-            Long dataFiles = at(command.dataFiles(), shard, state.dataFiles());
+            Digest source = or(command.sourceOf(shard), state.sourceFiles());
+            Long dataFiles = or(command.dataFilesOf(shard), state.dataFiles());
             String cause = switch (InvalidationRule.byListing(state, shard, source, archiveChanged, live, ownFiles)) {
                 case NONE ->
                     version >= Entry.FENCED && InvalidationRule.byReturn(state, dataFiles)
@@ -66,16 +66,21 @@ final class Listings {
                 shards.raise(shard, cause, command.stamp());
             }
             shards.set(
-                    shard, shards.get(shard).withListing(source, at(ownFiles, shard, state.archiveFiles()), dataFiles));
+                    shard,
+                    shards.get(shard)
+                            .withListing(
+                                    source, ownFiles == null ? state.archiveFiles() : ownFiles.get(shard), dataFiles));
         }
         archiveFiles = command.archive();
-        comparedAt = command.stamp().at();
-        unlisted = null;
+        if (command.shards() == null) {
+            comparedAt = command.stamp().at();
+            unlisted = null;
+        }
         if (command.live() != null) {
             unread = command.live().unread();
             rowsCompared = ownFiles != null;
         }
-        if (command.sources() != null) {
+        if (command.sources() != null && command.shards() == null) {
             strays = command.strays();
         }
     }
@@ -91,7 +96,7 @@ final class Listings {
         return ReleaseRule.ledgerRefusal(shard, state, doubt, unread) == null;
     }
 
-    private static <T> @Nullable T at(@Nullable List<T> byShard, int shard, @Nullable T otherwise) {
-        return byShard == null ? otherwise : byShard.get(shard);
+    private static <T> @Nullable T or(@Nullable T listed, @Nullable T otherwise) {
+        return listed == null ? otherwise : listed;
     }
 }

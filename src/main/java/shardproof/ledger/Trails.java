@@ -1,5 +1,7 @@
 package shardproof.ledger;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableSortedMap;
 import java.util.Collection;
 import java.util.List;
@@ -23,14 +25,14 @@ public record Trails(Map<Integer, Trail> shards) {
     }
 
     Trails observed(ListingCommand.Observe command, Job job, List<ShardState> before) {
-        List<Long> dataFiles = command.dataFiles();
-        if (dataFiles == null) {
-            return this;
-        }
         return with(
-                job.shards(),
-                (shard, trail) ->
-                        trail.listed(job.sources().get(shard).path(), before.get(shard), dataFiles.get(shard)));
+                job.shards().stream()
+                        .filter(shard -> command.dataFilesOf(shard) != null)
+                        .toList(),
+                (shard, trail) -> trail.listed(
+                        job.sources().get(shard).path(),
+                        before.get(shard),
+                        requireNonNull(command.dataFilesOf(shard))));
     }
 
     Trails decided(Collection<Integer> decided, List<ShardState> before, List<ShardState> after) {

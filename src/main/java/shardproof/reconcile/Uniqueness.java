@@ -1,13 +1,13 @@
 package shardproof.reconcile;
 
-import java.util.Arrays;
 import com.fasterxml.jackson.annotation.JsonInclude;
-import java.util.Set;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +36,7 @@ public final class Uniqueness {
     private final int mostNamed;
     private final int rotation;
     private final SortedSet<Long> named = new TreeSet<>();
-    
+
     /** The first few repeated values, as they are stored. */
     private final Set<Long> firstRepeats = new TreeSet<>();
 
@@ -52,7 +52,13 @@ public final class Uniqueness {
      * @param repeated the first of those, if there are any
      * @param runs the numbers of the runs that hold every repeated fingerprint; null if they were not looked for
      */
-    public record Finding(long rows, long repeats, @Nullable Ref repeated, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Integer> runs) {
+    public record Finding(
+            long rows,
+            long repeats,
+            @Nullable Ref repeated,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            List<Integer> runs) {
         public Finding(long rows, long repeats, @Nullable Ref repeated) {
             this(rows, repeats, repeated, null);
         }
@@ -97,7 +103,7 @@ public final class Uniqueness {
         SourceIndex copy = new SourceIndex(own, budgetBytes / 2);
         long[] waiting = new long[KeyIndex.MOST_SEGMENT_ROWS];
         int[] size = {0};
-int[] number = {0};
+        int[] number = {0};
         Runnable flush = () -> {
             copy.encode(new KeyIndex.Place(number[0], 0), 0, waiting, size[0]);
             copy.storeIfFull();
@@ -119,15 +125,19 @@ int[] number = {0};
                         run -> run.indexBytes() + slice.share(budgetBytes / 2),
                         run -> SourceIndex.read(scratch.open(run), firstGroup(slice), lastGroup(slice)),
                         (_, blocks) -> {
- SourceIndex.forEach(blocks, firstGroup(slice), lastGroup(slice), sink);
- flush.run();
- number[0]++;
- });
+                            SourceIndex.forEach(blocks, firstGroup(slice), lastGroup(slice), sink);
+                            flush.run();
+                            number[0]++;
+                        });
         List<Ref> copies = copy.finish();
         Uniqueness searched = new Uniqueness(mostNamed(shardRows, cap), Byte.SIZE)
                 .search(own, copies, slice.share(shardRows), Slice.ALL, budgetBytes);
         Finding found = searched.finding(scratch);
-        return new Finding(found.rows(), found.repeats(), found.repeated(), found.repeats() <= MOST_TRACED ? searched.trace(own, copies) : null);
+        return new Finding(
+                found.rows(),
+                found.repeats(),
+                found.repeated(),
+                found.repeats() <= MOST_TRACED ? searched.trace(own, copies) : null);
     }
 
     /** Finds the runs that hold the repeats, in a copy that has each run's number in the place of a file's. */
@@ -136,11 +146,12 @@ int[] number = {0};
         for (long repeat : firstRepeats) {
             int group = (int) (repeat >>> (Long.SIZE - Byte.SIZE));
             for (Ref copy : copies) {
-                SourceIndex.forEach(SourceIndex.read(own.open(copy), group, group), group, group, (segment, values, size) -> {
-                    if (Arrays.stream(values, 0, size).anyMatch(value -> value == repeat)) {
-                        runs.add(segment.serial);
-                    }
-                });
+                SourceIndex.forEach(
+                        SourceIndex.read(own.open(copy), group, group), group, group, (segment, values, size) -> {
+                            if (Arrays.stream(values, 0, size).anyMatch(value -> value == repeat)) {
+                                runs.add(segment.serial);
+                            }
+                        });
             }
         }
         return List.copyOf(runs);
@@ -225,8 +236,8 @@ int[] number = {0};
 
     private void noteRepeat(long value) {
         if (++repeats <= MOST_TRACED) {
-firstRepeats.add(value);
-}
+            firstRepeats.add(value);
+        }
         if (named.size() < mostNamed) {
             named.add(DifferenceTable.shortFingerprint(Long.rotateRight(value, rotation)));
         }

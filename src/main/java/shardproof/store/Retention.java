@@ -19,7 +19,6 @@ public interface Retention {
         }
     };
 
-
     /**
      * When the store will delete the file, or null if it is known to have no such plan.
      *

@@ -1,7 +1,7 @@
 package shardproof.task;
 
-import java.nio.file.Files;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import java.nio.file.Files;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import shardproof.manifest.Node;

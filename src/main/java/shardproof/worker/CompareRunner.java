@@ -1,7 +1,7 @@
 package shardproof.worker;
 
-import shardproof.task.CompareResult;
 import java.io.IOException;
+import shardproof.task.CompareResult;
 import shardproof.task.CompareTask;
 import shardproof.task.Result;
 
@@ -22,8 +22,9 @@ final class CompareRunner {
             case CompareTask.Merge task -> reconciliations.merge(task);
             case CompareTask.Compare task -> reconciliations.compare(task);
             case CompareTask.Decode task -> reconciliations.decode(task);
-            case CompareTask.Pack task -> new CompareResult.Collected(stores.scratch().pack(task.objects(), task.whole()));
-case CompareTask.Collect task -> reconciliations.collect(task);
+            case CompareTask.Pack task ->
+                new CompareResult.Collected(stores.scratch().pack(task.objects(), task.whole()));
+            case CompareTask.Collect task -> reconciliations.collect(task);
             case CompareTask.Join task -> reconciliations.join(task);
         };
     }

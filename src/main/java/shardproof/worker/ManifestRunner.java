@@ -16,7 +16,7 @@ final class ManifestRunner {
             case ManifestTask.Seal task -> manifests.seal(task);
             case ManifestTask.Inspect task -> manifests.inspect(task);
             case ManifestTask.InspectObjects task -> manifests.inspect(task);
-case ManifestTask.Diff task -> manifests.diff(task);
+            case ManifestTask.Diff task -> manifests.diff(task);
             case ManifestTask.CrossCheck task -> new CrossCheck(context, manifests).run(task);
         };
     }

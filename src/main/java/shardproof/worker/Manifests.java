@@ -1,7 +1,5 @@
 package shardproof.worker;
 
-import shardproof.job.ExportedTables;
-import java.util.Optional;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Bytes;
@@ -11,10 +9,12 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import shardproof.job.ExportedTables;
 import shardproof.job.FileRole;
 import shardproof.manifest.Changes;
 import shardproof.manifest.FileEntry;
@@ -51,10 +51,20 @@ record Manifests(TaskContext context, Scratch scratch) {
                 .mapToObj(index -> pages.get(index).sha256())
                 .toList();
         List<String> exported = new ArrayList<>();
-        evidence.readAhead().forEach(names, _ -> 0, name -> {
-            byte[] page = evidence.get(name);
-            return task.findsExport() ? FileEntry.parsePage(page).stream().map(FileEntry::path).filter(ExportedTables::mayBeExported).findFirst() : Optional.<String>empty();
-        }, (_, path) -> path.filter(_ -> exported.isEmpty()).ifPresent(exported::add));
+        evidence.readAhead()
+                .forEach(
+                        names,
+                        _ -> 0,
+                        name -> {
+                            byte[] page = evidence.get(name);
+                            return task.findsExport()
+                                    ? FileEntry.parsePage(page).stream()
+                                            .map(FileEntry::path)
+                                            .filter(ExportedTables::mayBeExported)
+                                            .findFirst()
+                                    : Optional.<String>empty();
+                        },
+                        (_, path) -> path.filter(_ -> exported.isEmpty()).ifPresent(exported::add));
         return new Result.Named(exported);
     }
 

@@ -1,8 +1,8 @@
 package shardproof.worker;
 
-import com.google.common.collect.Lists;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -49,7 +49,7 @@ record Reconciliations(TaskContext context, Scratch scratch, EvidenceStore evide
         long rows = task.shardRows();
         long budget = context.budgetBytes;
         scratch.unpack(task.packs(), Set.copyOf(runs), budget / 8);
-if (!Uniqueness.tooScattered(scratch, runs, rows, task.slice(), budget)) {
+        if (!Uniqueness.tooScattered(scratch, runs, rows, task.slice(), budget)) {
             return new CompareResult.Checked(Uniqueness.check(scratch, runs, rows, task.slice(), task.cap(), budget));
         }
         try (SpillDirectory own = context.newOwnDisk()) {
@@ -132,7 +132,7 @@ if (!Uniqueness.tooScattered(scratch, runs, rows, task.slice(), budget)) {
     CompareResult.Joined join(CompareTask.Join task) throws IOException {
         List<Join.Input> inputs = task.inputs();
         scratch.unpack(task.packs(), Set.copyOf(Lists.transform(inputs, Join.Input::run)), context.budgetBytes / 8);
-if (!Join.tooScattered(scratch, inputs, task.shardBytes(), task.slice(), context.budgetBytes)) {
+        if (!Join.tooScattered(scratch, inputs, task.shardBytes(), task.slice(), context.budgetBytes)) {
             Join join = runJoin(task, scratch, inputs);
             return result(task, join, paths(join.offences(), join::run));
         }

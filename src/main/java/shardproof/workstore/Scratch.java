@@ -1,12 +1,7 @@
 package shardproof.workstore;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.ConcurrentHashMap;
-import shardproof.common.Json;
-import com.google.common.collect.Lists;
-import java.util.Map;
-import java.util.Set;
 import com.google.common.base.Preconditions;
+import com.google.common.collect.Lists;
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -16,10 +11,15 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Json;
 import shardproof.common.Sha256;
 import shardproof.store.PathRange;
 import shardproof.store.Store;
@@ -31,7 +31,7 @@ import shardproof.store.Store;
 public final class Scratch {
     private static final int VERSION = 1;
     private static final int PACKS_AT_ONCE = 4;
- private static final int MAX_DEAD = 100_000;
+    private static final int MAX_DEAD = 100_000;
     private static final int ENTRY_BYTES = 2 * Integer.BYTES + Sha256.BYTES;
 
     private final Store store;
@@ -125,8 +125,10 @@ public final class Scratch {
     /** Reads an object's index, or throws {@link LostObjectException}. */
     public Index open(Ref ref) throws IOException {
         byte[] start = unpacked.get(ref);
-        return start == null ? new Index(ref, read(ref, 0, ref.indexBytes()), null)
-            : new Index(ref, Arrays.copyOf(start, ref.indexBytes()), start.length > ref.indexBytes() ? start : null);
+        return start == null
+                ? new Index(ref, read(ref, 0, ref.indexBytes()), null)
+                : new Index(
+                        ref, Arrays.copyOf(start, ref.indexBytes()), start.length > ref.indexBytes() ? start : null);
     }
 
     /** The same, but one request fetches the blocks too. They stay in memory as long as the index does. */
@@ -150,8 +152,14 @@ public final class Scratch {
      */
     public Ref pack(List<Ref> refs, boolean whole) throws IOException {
         List<Block> blocks = new ArrayList<>(List.of(new Block(-1, ByteBuffer.wrap(Json.bytes(refs)))));
-        readAhead().forEach(refs, Ref::indexBytes, whole ? this::load : this::open,
-                (Ref _, Index index) -> blocks.add(new Block(blocks.size() - 1, ByteBuffer.wrap(index.loaded != null ? index.loaded : index.entries))));
+        readAhead()
+                .forEach(
+                        refs,
+                        Ref::indexBytes,
+                        whole ? this::load : this::open,
+                        (Ref _, Index index) -> blocks.add(new Block(
+                                blocks.size() - 1,
+                                ByteBuffer.wrap(index.loaded != null ? index.loaded : index.entries))));
         return put(blocks);
     }
 

@@ -18,7 +18,9 @@ import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
+import shardproof.control.listing.ChangeDetector;
 import shardproof.control.listing.FinerChunks;
+import shardproof.control.listing.FirstRanges;
 import shardproof.control.listing.ListingPass;
 import shardproof.control.schedule.Scheduler;
 import shardproof.control.session.Environment;
@@ -128,7 +130,8 @@ class SessionTest extends OnSite {
             session = next;
         }
 
-        var _ = new ListingPass(session, session::run, List.of(), true, Map::of).run();
+        var _ = new ListingPass(session, session::run, List.of(), ChangeDetector.Scope.ALL, new FirstRanges(), Map::of)
+                .run();
         assertThat(offLoop).isEmpty();
         majority.complete(null);
         offLoop.forEach(Runnable::run);
@@ -172,7 +175,9 @@ class SessionTest extends OnSite {
 
     @Test
     void aListingsRangesAreCutOffTheLoop() {
-        CompletableFuture<Void> listing = new ListingPass(session, session::run, List.of(), true, Map::of).run();
+        CompletableFuture<Void> listing = new ListingPass(
+                        session, session::run, List.of(), ChangeDetector.Scope.ALL, new FirstRanges(), Map::of)
+                .run();
         Request.Poll poll = new Request.Poll("worker", "worker", "", 1, 4, 4, List.of(), Map.of(), null);
         CompletableFuture<Reply.Assigned> reply = scheduler.poll(poll);
         assertThat(reply).isNotDone();
@@ -191,7 +196,14 @@ class SessionTest extends OnSite {
                 .map(path -> new Chunk(FileRole.ARCHIVE, new Span(path, 1500, path + "a", path + "z"), 9))
                 .toList();
         session.commit(new TaskCommand.Plan("notes", List.of(), chunks)).join();
-        var _ = new ListingPass(session, session::run, List.of(), false, Map::of).run();
+        var _ = new ListingPass(
+                        session,
+                        session::run,
+                        List.of(),
+                        new ChangeDetector.Scope(false, false),
+                        new FirstRanges(),
+                        Map::of)
+                .run();
         offLoop.forEach(Runnable::run);
 
         var reply = scheduler.poll(new Request.Poll("worker", "worker", "", 1, 9, 9, List.of(), Map.of(), null));
@@ -271,7 +283,12 @@ class SessionTest extends OnSite {
         var listed =
                 new ListingResult.Listed(chunks, Map.of(), List.of(), 0, List.of(), Map.of(), ListingFindings.NONE);
         CompletableFuture<Void> listing = new ListingPass(
-                        session, _ -> CompletableFuture.completedFuture(listed), List.of(), false, () -> otherListings)
+                        session,
+                        _ -> CompletableFuture.completedFuture(listed),
+                        List.of(),
+                        new ChangeDetector.Scope(false, false),
+                        new FirstRanges(),
+                        () -> otherListings)
                 .run();
         while (!offLoop.isEmpty()) {
             offLoop.removeFirst().run();

@@ -55,8 +55,9 @@ import shardproof.workstore.Ref;
  *
  * @param damaged the shards whose archive has {@link #DAMAGED_KEYS} altered rows
  * @param pagesByNode of each manifest node that has been sealed
+ * @param merged the summaries that merges have given
  */
-record Answers(Estate estate, Set<Integer> damaged, Map<String, List<Page>> pagesByNode) {
+record Answers(Estate estate, Set<Integer> damaged, Map<String, List<Page>> pagesByNode, Set<Ref> merged) {
     static final int DAMAGED_KEYS = 1000;
 
     /** A worker with 8 GB and 24 tasks stores a run of a source's index whenever it holds this many rows. */
@@ -77,7 +78,7 @@ record Answers(Estate estate, Set<Integer> damaged, Map<String, List<Page>> page
     private static final long ODD = 0x5851_f42d_4c95_7f2dL;
 
     Answers(Estate estate, Set<Integer> damaged) {
-        this(estate, damaged, new ConcurrentHashMap<>());
+        this(estate, damaged, new ConcurrentHashMap<>(), ConcurrentHashMap.newKeySet());
     }
 
     static Digest digest(long count) {
@@ -95,14 +96,18 @@ record Answers(Estate estate, Set<Integer> damaged, Map<String, List<Page>> page
             case ListingTask.ListFiles task -> new ModelledLister(estate, task).run();
             case ListingTask.Split task -> ModelledLister.split(estate, task);
             case ScanTask.Scan task -> scanned(task.chunk());
-            case CompareTask.CheckUnique task ->
-                new CompareResult.Checked(new Uniqueness.Finding(
-                        share(task.shardRows(), task.slice()), task.slice().first() == 0 ? collisions() : 0, null));
+            case CompareTask.CheckUnique task -> checked(task);
+            case CompareTask.Pack task ->
+                new CompareResult.Collected(ref(task, 0, 1 + task.objects().size()));
             case CompareTask.CountCollisions _ -> new CompareResult.Counted(collisions());
-            case CompareTask.Merge task ->
-                new CompareResult.Merged(
-                        ref(task.summaries().getFirst(), rows(task.summaries()), estate.shards()),
-                        task.fromShard() == 0 ? rows(task.summaries()) : 0);
+            case CompareTask.Merge task -> {
+                Ref sum = ref(
+                        List.of(task.summaries().getFirst(), task.fromShard()),
+                        rows(task.summaries()),
+                        estate.shards());
+                merged.add(sum);
+                yield new CompareResult.Merged(sum, task.fromShard() == 0 ? rows(task.summaries()) : 0);
+            }
             case CompareTask.Compare task -> compared(task);
             case CompareTask.Collect task ->
                 new CompareResult.Collected(ref(task, 0, task.leads().size()));
@@ -123,8 +128,8 @@ record Answers(Estate estate, Set<Integer> damaged, Map<String, List<Page>> page
                 pagesByNode.put(name, task.node().pages());
                 yield new ManifestResult.Sealed(name);
             }
-            case ScratchTask.Sweep _ -> new Result.Named(List.of());
-            case ManifestTask.Inspect _, ScratchTask.Delete _ -> new Result.Done();
+            case ManifestTask.Inspect _, ScratchTask.Sweep _ -> new Result.Named(List.of());
+            case ManifestTask.InspectObjects _, ScratchTask.Delete _ -> new Result.Done();
             case ManifestTask.Diff _ -> new ManifestResult.Differences(List.of(), List.of(), List.of(), 0);
             case CustodyTask.FingerprintFiles task -> fingerprints(task);
             case CustodyTask.CountDeletable _ -> new CustodyResult.FileCount(0);
@@ -158,6 +163,17 @@ record Answers(Estate estate, Set<Integer> damaged, Map<String, List<Page>> page
     long collisions() {
         long rows = estate.rows() / estate.shards();
         return Collisions.couldExplain(1, rows) ? (long) Math.ceil(Math.scalb((double) rows * (double) rows, -65)) : 0;
+    }
+
+    /** The first slice has all collisions, each between two runs. */
+    private CompareResult.Checked checked(CompareTask.CheckUnique task) {
+        long repeats = task.slice().first() == 0 ? collisions() : 0;
+        List<Integer> runs = new SplittableRandom(task.shard())
+                .ints(2 * repeats, 0, task.runs().size())
+                .boxed()
+                .toList();
+        return new CompareResult.Checked(
+                new Uniqueness.Finding(share(task.shardRows(), task.slice()), repeats, null, runs));
     }
 
     private ScanResult.Scanned scanned(Chunk chunk) {

@@ -37,20 +37,20 @@ class ControlPlaneLoadTest {
         // of replies.
         assertThat(load.figures.get("listings for the run").intValue()).isEqualTo(2);
         assertThat(load.figures.get("listing and probing requests for the run").intValue())
-                .isBetween(240, 2500);
+                .isBetween(240, 2000);
         assertThat(load.figures.get("tasks for the run").intValue()).isLessThan(4500);
         assertThat(load.figures.get("requests to the work store for the run").intValue())
-                .isLessThan(50_000);
-        // One listing, and each page of the manifests once for its check and once for its files' expiry.
+                .isLessThan(36_000);
+        // One listing, and each page of the manifests once.
         assertThat(load.figures
                         .get("listing and probing requests for the release")
                         .intValue())
-                .isBetween(120, 1200);
-        assertThat(load.figures.get("tasks for the release").intValue()).isLessThan(400);
+                .isBetween(120, 600);
+        assertThat(load.figures.get("tasks for the release").intValue()).isLessThan(250);
         assertThat(load.figures
                         .get("requests to the work store for the release")
                         .intValue())
-                .isBetween(2000, 4000);
+                .isBetween(1000, 1700);
     }
 
     @ParameterizedTest

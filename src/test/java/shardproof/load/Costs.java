@@ -58,9 +58,9 @@ record Costs(Answers answers, double compression) {
     private static final int ARCHIVE_SHARD_SUMMARY_BYTES = 200_000;
 
     private static final int SHARDS_PER_MERGE_PASS = 50;
- private static final int PACK_BYTES = 64 * Answers.RUN_INDEX_BYTES;
- private static final int PACKS_AT_ONCE = 4;
-private static final double SEARCHED_ROW_CORE_SECONDS = 3e-9;
+    private static final int PACK_BYTES = 64 * Answers.RUN_INDEX_BYTES;
+    private static final int PACKS_AT_ONCE = 4;
+    private static final double SEARCHED_ROW_CORE_SECONDS = 3e-9;
 
     /**
      * A task waits for the store, and computes on cores that it shares with the worker's other tasks.
@@ -94,7 +94,8 @@ private static final double SEARCHED_ROW_CORE_SECONDS = 3e-9;
                         (double) lists);
             }
             case ListingTask.Locate _, ProbeTask.Identify _ -> new Cost(0, 0, 0);
-            case CustodyTask.FindTables task -> task.node() == null ? onPages(task.pages(), 0) : onPartOf(task.node(), task.part(), task.parts());
+            case CustodyTask.FindTables task ->
+                task.node() == null ? onPages(task.pages(), 0) : onPartOf(task.node(), task.part(), task.parts());
             // No rule covers the archive, so its manifest is not read.
             case ProbeTask.Expiry _ -> new Cost(0, 0, 0);
             case CustodyTask.Covered task -> onPages(task.pages(), task.now().size());
@@ -107,7 +108,8 @@ private static final double SEARCHED_ROW_CORE_SECONDS = 3e-9;
             case CompareTask.CheckUnique task -> {
                 long rows = Answers.share(task.shardRows(), task.slice());
                 long runs = task.runs().size();
-long requests = runs + (task.packs().isEmpty() ? runs : task.packs().size());
+                long requests =
+                        runs + (task.packs().isEmpty() ? runs : task.packs().size());
                 long bytes = (long) ((double) rows * Answers.SOURCE_INDEX_ROW_BYTES) + runs * Answers.RUN_INDEX_BYTES;
                 double coreSeconds = (double) rows * CHECKED_ROW_CORE_SECONDS
                         + (double) requests * REQUEST_CORE_SECONDS
@@ -150,7 +152,9 @@ long requests = runs + (task.packs().isEmpty() ? runs : task.packs().size());
                 long scans = task.summaries().size();
                 int shards = task.toShard() - task.fromShard();
                 boolean again = answers.merged().contains(task.summaries().getFirst());
-                Cost cost = onScratch(scans * (1 + Math.ceilDiv(shards, SHARDS_PER_MERGE_PASS)), scans * shards * (again || shards == 1 ? SHARD_SUMMARY_BYTES : ARCHIVE_SHARD_SUMMARY_BYTES));
+                Cost cost = onScratch(
+                        scans * (1 + Math.ceilDiv(shards, SHARDS_PER_MERGE_PASS)),
+                        scans * shards * (again || shards == 1 ? SHARD_SUMMARY_BYTES : ARCHIVE_SHARD_SUMMARY_BYTES));
                 yield again ? cost : cost.over(compression);
             }
             case CompareTask.Compare task -> {
@@ -174,11 +178,21 @@ long requests = runs + (task.packs().isEmpty() ? runs : task.packs().size());
                     CompareTask.Decode _,
                     CompareTask.SumLater _,
                     CompareTask.NameKeys _ -> Cost.UNKNOWN;
-            case CompareTask.Pack task -> onObjects(1L + task.objects().size(), 2L * PACK_BYTES).over(task.whole() ? 1 : compression);
-            case CompareTask.Join task when !task.packs().isEmpty() -> {
-                long unpacked = task.inputs().stream().mapToLong(input -> !input.small() ? 3 : input.side() == Side.SOURCE ? 1 : 0).sum();
-                Cost cost = onScratch(unpacked + task.packs().size(), (long) task.packs().size() * PACK_BYTES + 10 * Answers.share(task.shardBytes(), task.slice()));
-                yield new Cost(cost.waitSeconds() + Math.ceilDiv(task.packs().size(), PACKS_AT_ONCE) * REQUEST_SECONDS, cost.coreSeconds(), cost.workRequests(), cost.scratchBytes());
+            case CompareTask.Pack task ->
+                onObjects(1L + task.objects().size(), 2L * PACK_BYTES).over(task.whole() ? 1 : compression);
+            case CompareTask.Join task
+            when !task.packs().isEmpty() -> {
+                long unpacked = task.inputs().stream()
+                        .mapToLong(input -> !input.small() ? 3 : input.side() == Side.SOURCE ? 1 : 0)
+                        .sum();
+                Cost cost = onScratch(
+                        unpacked + task.packs().size(),
+                        (long) task.packs().size() * PACK_BYTES + 10 * Answers.share(task.shardBytes(), task.slice()));
+                yield new Cost(
+                        cost.waitSeconds() + Math.ceilDiv(task.packs().size(), PACKS_AT_ONCE) * REQUEST_SECONDS,
+                        cost.coreSeconds(),
+                        cost.workRequests(),
+                        cost.scratchBytes());
             }
             case CompareTask.Join task ->
                 onScratch(
@@ -188,8 +202,11 @@ long requests = runs + (task.packs().isEmpty() ? runs : task.packs().size());
                         10 * Answers.share(task.shardBytes(), task.slice()));
             case ManifestTask.Seal task -> onObjects(1, 5L * task.node().pages().size() * NODE_LINE_BYTES);
             case ManifestTask.Inspect task -> onPartOf(task.node(), task.part(), task.parts());
-            case ManifestTask.InspectObjects task -> onObjects(task.names().size(), task.names().stream().mapToLong(this::bytes).sum());
-case ScratchTask.Sweep task ->
+            case ManifestTask.InspectObjects task ->
+                onObjects(
+                        task.names().size(),
+                        task.names().stream().mapToLong(this::bytes).sum());
+            case ScratchTask.Sweep task ->
                 new Cost(
                         pages(task.live().size()) * REQUEST_SECONDS,
                         0,
@@ -225,7 +242,9 @@ case ScratchTask.Sweep task ->
     /** Of a node, or else of a page of a full chunk. */
     private long bytes(String name) {
         List<Page> pages = answers.pagesByNode().get(name);
-        return pages != null ? (long) pages.size() * NODE_LINE_BYTES : (long) ModelledLister.MAX_CHUNK_FILES * PAGE_LINE_BYTES;
+        return pages != null
+                ? (long) pages.size() * NODE_LINE_BYTES
+                : (long) ModelledLister.MAX_CHUNK_FILES * PAGE_LINE_BYTES;
     }
 
     private static long bytes(List<Page> pages) {

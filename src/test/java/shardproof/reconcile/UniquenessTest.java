@@ -134,7 +134,9 @@ class UniquenessTest {
 
         assertThat(direct.repeats()).isPositive();
         assertThat(Uniqueness.gatherAndCheck(scratch, runs, rows.size(), slice, CAP, 20_000, own))
-                .usingRecursiveComparison().ignoringFields("runs").isEqualTo(direct);
+                .usingRecursiveComparison()
+                .ignoringFields("runs")
+                .isEqualTo(direct);
     }
 
     @Test
@@ -146,7 +148,8 @@ class UniquenessTest {
             runs.addAll(write(rows, AMPLE));
         }
 
-        Uniqueness.Finding found = Uniqueness.gatherAndCheck(scratch, runs, 30_000, Slice.ALL, CAP, 100_000, new Scratch(store, "/own/", "job"));
+        Uniqueness.Finding found = Uniqueness.gatherAndCheck(
+                scratch, runs, 30_000, Slice.ALL, CAP, 100_000, new Scratch(store, "/own/", "job"));
 
         assertThat(found.repeats()).isOne();
         assertThat(found.runs()).containsExactly(2, 8);

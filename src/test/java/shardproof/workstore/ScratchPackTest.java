@@ -1,15 +1,17 @@
 package shardproof.workstore;
 
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.io.IOException;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Set;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 class ScratchPackTest {
     private final MemoryStore store = new MemoryStore();
     private final Scratch scratch = new Scratch(store, "/work/", "job");
@@ -49,6 +51,7 @@ class ScratchPackTest {
         byte[] stored = store.objects.get(Scratch.folder("/work/", "job") + pack.sha256());
         stored[stored.length - 1] ^= 1;
 
-        assertThatThrownBy(() -> scratch.unpack(List.of(pack), Set.copyOf(objects), 1000)).isInstanceOf(LostObjectException.class);
+        assertThatThrownBy(() -> scratch.unpack(List.of(pack), Set.copyOf(objects), 1000))
+                .isInstanceOf(LostObjectException.class);
     }
 }

@@ -2,6 +2,7 @@ package shardproof.control.listing;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Sets;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,7 @@ public final class ChangeDetector {
 
     private final Session session;
     private final RangeDealer dealer;
+    private final FirstRanges ranges = new FirstRanges();
     private final Supplier<Map<String, Long>> listingHeaps;
     private final Set<Integer> keep = new TreeSet<>();
     private final Set<String> callers = new TreeSet<>();
@@ -59,9 +61,22 @@ public final class ChangeDetector {
      *
      * @param sources whether it lists the sources
      * @param newFiles whether it reads the new files of a live archive, without which it can pass no shard
+     * @param shards those whose sources it must list, unless all; it may pass over the folders of the others
      */
-    public record Scope(boolean sources, boolean newFiles) {
+    public record Scope(
+            boolean sources, boolean newFiles, @Nullable Set<Integer> shards) {
         public static final Scope ALL = new Scope(true, true);
+
+        public Scope(boolean sources, boolean newFiles) {
+            this(sources, newFiles, sources ? null : Set.of());
+        }
+
+        Scope and(Scope other) {
+            return new Scope(
+                    sources || other.sources,
+                    newFiles || other.newFiles,
+                    shards == null || other.shards == null ? null : Set.copyOf(Sets.union(shards, other.shards)));
+        }
     }
 
     /** {@code listingHeaps} gives the {@link ListingPass#heapBytes} of each job's listing. */
@@ -96,7 +111,7 @@ public final class ChangeDetector {
         CompletableFuture<ListingSnapshot> listing = next;
         keep.addAll(owners);
         callers.add(caller);
-        wanted = new Scope(wanted.sources() || scope.sources(), wanted.newFiles() || scope.newFiles());
+        wanted = wanted.and(scope);
         if (busy.isDone()) {
             start();
         }
@@ -166,7 +181,8 @@ public final class ChangeDetector {
                 session,
                 task -> deal.apply(task).thenCompose(found -> pin(task, found)),
                 owners,
-                scope.sources(),
+                scope,
+                ranges,
                 listingHeaps);
         pass = started;
         CompletableFuture<Void> listed = session.places
@@ -207,8 +223,15 @@ public final class ChangeDetector {
 
     private CompletableFuture<ListingSnapshot> record(ListingPass listed, Scope scope, String by) {
         ListingSnapshot listing = new ListingSnapshot(
-                listed.chunks, listed.digests, listed.refusals(), scope.sources(), session.state(), Map.of(), null);
-        List<Integer> shards = scope.sources() ? session.job.shards() : List.of();
+                listed.chunks,
+                listed.digests,
+                listed.refusals(),
+                scope.sources(),
+                session.state(),
+                Map.of(),
+                null,
+                listed.tableSnapshot());
+        List<Integer> shards = listed.shards();
         Map<Integer, String> causes = new TreeMap<>();
         CompletableFuture<Digest> counts = new LinkedArchive(session, listing).digest();
         CompletableFuture<Optional<ListingCommand.LiveArchive>> archive = session.job.live()
@@ -238,10 +261,11 @@ public final class ChangeDetector {
                                         .collect(Collectors.toCollection(TreeSet::new)),
                                 live.orElse(null),
                                 listed.strays(),
-                                stamp));
+                                stamp,
+                                scope.sources() && shards.size() < session.job.shardCount() ? shards : null));
         return observed.thenCompose(session::commit)
                 .thenCompose(recorded -> voidRefused(listing, stamp))
-                .thenCompose(voided -> DeletableCounts.record(session, listing))
+                .thenCompose(voided -> DeletableCounts.record(session, listing, shards))
                 .thenCompose(counted ->
                         archive.join().map(ListingCommand.LiveArchive::files).isPresent()
                                 ? Findings.resolve(session, listing.state())

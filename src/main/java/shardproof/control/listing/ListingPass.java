@@ -1,7 +1,10 @@
 package shardproof.control.listing;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.MultimapBuilder;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,12 +16,11 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Refusal;
+import shardproof.control.listing.FirstRanges.Part;
 import shardproof.control.session.Futures;
 import shardproof.control.session.HeapBudget;
 import shardproof.control.session.Session;
@@ -26,6 +28,7 @@ import shardproof.job.FileRole;
 import shardproof.job.Layout;
 import shardproof.job.ListingRefusals;
 import shardproof.job.Locations;
+import shardproof.job.SourceScope;
 import shardproof.ledger.Strays;
 import shardproof.reconcile.Digest;
 import shardproof.store.PathRange;
@@ -37,14 +40,7 @@ import shardproof.task.Task;
 
 /** Lists both sides once, in ranges that workers share: known chunks give the first ranges, and workers split them. */
 public final class ListingPass {
-    private static final int LEAST_RANGE_FILES = 2000;
-    private static final int MOST_RANGE_FILES = 20_000;
-    private static final int MOST_RANGE_PATH_CHARS = 4 << 20;
-    private static final int RANGES_PER_SLOT = 4;
     private static final int MAX_STRAYS = 1000;
-
-    private static final Comparator<ListingTask.Known> BY_END =
-            Comparator.comparing(each -> each.span().last());
 
     final ListMultimap<Integer, Task.Files> chunks =
             MultimapBuilder.treeKeys().arrayListValues().build();
@@ -56,7 +52,10 @@ public final class ListingPass {
     private final Session session;
     private final Function<ListingTask.ListFiles, CompletableFuture<ListingResult.Listed>> lister;
     private final List<Integer> keep;
-    private final boolean withSources;
+    private final ChangeDetector.Scope scope;
+    private final FirstRanges ranges;
+    private final Layout layout;
+    private final @Nullable SourceScope needed;
     private final String id;
     private final ListingMemory memory;
     private final Map<Integer, Integer> dataFiles = new TreeMap<>();
@@ -71,28 +70,26 @@ public final class ListingPass {
     private long freeHeapBytes;
     private int busyRanges;
     private boolean scansAhead;
+    private boolean anyPassedOver;
     private int archiveChunksOffered;
     private Consumer<Task.Files> listener = files -> {};
 
-    /** A range, and known chunks that start in it and in no other. */
-    private record Part(PathRange range, List<ListingTask.Known> own) {}
-
-    /** A folder's first ranges, and the known chunks that are no part's own. */
-    private record Cut(String folder, List<Part> parts, List<ListingTask.Known> unplaced) {}
-
     /**
-     * {@code keep} names the owners whose unscanned chunks get a list of files. Without {@code withSources}, only the archive
-     * is listed. {@code underWay} gives the {@link #heapBytes} of each job's listing.
+     * {@code keep} names the owners whose unscanned chunks get a list of files.  {@code underWay} gives the {@link #heapBytes} of each job's listing.
      */
     public ListingPass(
             Session session,
             Function<ListingTask.ListFiles, CompletableFuture<ListingResult.Listed>> lister,
             List<Integer> keep,
-            boolean withSources,
+            ChangeDetector.Scope scope,
+            FirstRanges ranges,
             Supplier<Map<String, Long>> underWay) {
         memory = new ListingMemory(session, underWay);
         this.lister = lister;
-        this.withSources = withSources;
+        this.scope = scope;
+        this.ranges = ranges;
+        layout = new Layout(session.job);
+        needed = scope.shards() == null ? null : new SourceScope(layout, scope.shards());
         this.session = session;
         this.keep = keep;
         this.id = session.environment.randomId();
@@ -123,18 +120,13 @@ public final class ListingPass {
         knownBytes = known.stream().mapToLong(Chunk::bytes).sum();
         knownChunks = Set.copyOf(known);
         memory.begin(known);
-        long knownFiles =
-                known.stream().mapToLong(chunk -> chunk.span().files()).sum();
-        int rangeFiles = Math.clamp(knownFiles / wantedRanges(), LEAST_RANGE_FILES, MOST_RANGE_FILES);
-        Layout layout = new Layout(session.job);
-        List<String> folders = withSources ? layout.roots() : List.of(layout.archiveRoot());
-        Predicate<Chunk> scanned = session.scans.scannedSoFar();
-        // Sorting 150,000 chunks into ranges takes seconds, in which no poll would be answered.
-        return session.offLoop(() -> folders.stream()
-                        .map(folder -> cut(folder, known, scanned, rangeFiles))
-                        .toList())
+        List<String> folders = scope.sources() ? layout.roots() : List.of(layout.archiveRoot());
+        return session.offLoop(
+                        ranges.cutter(folders, known, session.scans.scannedSoFar(), session.scheduler.slots())::get)
                 .thenCompose(cuts -> Futures.each(cuts, cut -> list(cut.folder(), cut.parts(), cut.unplaced())))
                 .thenRun(memory::end)
+                .thenRun(() -> Stream.of(chunks.keySet(), digests.keySet())
+                        .forEach(owners -> owners.removeIf(owner -> !isWhole(owner))))
                 // The archive is scanned last, so only its chunks can leave workers idle.
                 .thenCompose(listed -> FinerChunks.of(session, chunks.get(FileRole.ARCHIVE), knownChunks, bytes))
                 .thenAccept(archive -> {
@@ -144,6 +136,7 @@ public final class ListingPass {
                         chunks.get(owner)
                                 .sort(Comparator.comparing(
                                         each -> each.chunk().span().first()));
+                        ranges.remember(owner, Lists.transform(chunks.get(owner), Task.Files::chunk), knownChunks);
                     }
                 });
     }
@@ -183,51 +176,24 @@ public final class ListingPass {
 
     /** What the listing alone refuses, by shard, or under {@code FileRole.ARCHIVE} for every shard. */
     Map<Integer, Refusal> refusals() {
-        return refusals.byOwner();
+        return new TreeMap<>(Maps.filterKeys(refusals.byOwner(), this::isWhole));
+    }
+
+    /** The shards whose sources were listed whole, in ascending order. */
+    List<Integer> shards() {
+        return scope.sources()
+                ? session.job.shards().stream().filter(this::isWhole).toList()
+                : List.of();
+    }
+
+    private boolean isWhole(int owner) {
+        return !anyPassedOver
+                || owner == FileRole.ARCHIVE
+                || requireNonNull(scope.shards()).contains(owner);
     }
 
     Strays strays() {
         return new Strays(strays.stream().sorted().toList(), strayCount);
-    }
-
-    private static Cut cut(String folder, List<Chunk> allKnown, Predicate<Chunk> scanned, int rangeFiles) {
-        List<ListingTask.Known> known = allKnown.stream()
-                .filter(chunk -> chunk.span().first().startsWith(folder))
-                .map(chunk -> new ListingTask.Known(chunk.span(), scanned.test(chunk)))
-                .sorted(BY_END)
-                .toList();
-        List<Part> parts = new ArrayList<>();
-        List<ListingTask.Known> unplaced = new ArrayList<>();
-        List<ListingTask.Known> since = new ArrayList<>();
-        String after = null;
-        int count = 0;
-        long pathChars = 0;
-        for (ListingTask.Known each : known) {
-            count += each.span().files();
-            since.add(each);
-            String bound = each.span().last();
-            pathChars += (long) each.span().files() * bound.length();
-            if ((count >= rangeFiles || pathChars >= MOST_RANGE_PATH_CHARS)
-                    && bound.startsWith(folder)
-                    && (after == null || PathRange.precedes(after, bound))) {
-                parts.add(place(new PathRange(after, bound), since, unplaced));
-                since.clear();
-                after = bound;
-                count = 0;
-                pathChars = 0;
-            }
-        }
-        parts.add(place(new PathRange(after, null), since, unplaced));
-        return new Cut(folder, parts, unplaced);
-    }
-
-    /** Nearly every chunk starts in the range that it ends in, which saves searching 150,000 of them among 6,000 ranges. */
-    private static Part place(PathRange range, List<ListingTask.Known> endingIn, List<ListingTask.Known> unplaced) {
-        Map<Boolean, List<ListingTask.Known>> sure = endingIn.stream()
-                .collect(Collectors.partitioningBy(
-                        each -> range.surelyHolds(each.span().first())));
-        unplaced.addAll(sure.getOrDefault(false, List.of()));
-        return new Part(range, sure.getOrDefault(true, List.of()));
     }
 
     /** Lists adjacent ranges, each with its own chunks and those of the {@code unplaced} that may start in it. */
@@ -240,18 +206,19 @@ public final class ListingPass {
                     .thenRun(() -> {});
         }
         Part part = parts.getFirst();
+        PathRange paths = needed == null || folder.equals(layout.archiveRoot())
+                ? part.range()
+                : needed.trim(folder, part.range());
+        anyPassedOver |= !part.range().equals(paths);
+        if (paths == null) {
+            return Futures.done();
+        }
         List<ListingTask.Known> known = Stream.concat(part.own().stream(), unplaced.stream())
-                .sorted(BY_END)
+                .sorted(FirstRanges.BY_END)
                 .toList();
         busyRanges++;
         return lister.apply(new ListingTask.ListFiles(
-                        id,
-                        folder,
-                        part.range(),
-                        known,
-                        keep,
-                        Math.max(bytes, knownBytes),
-                        runsOf(folder, part.range())))
+                        id, folder, paths, known, keep, Math.max(bytes, knownBytes), runsOf(folder, part.range())))
                 .thenCompose(listed -> {
                     busyRanges--;
                     add(listed);
@@ -262,7 +229,9 @@ public final class ListingPass {
                     return list(
                             folder,
                             Lists.transform(
-                                    busyRanges < wantedRanges() ? listed.rest() : List.of(rest),
+                                    busyRanges < FirstRanges.atOnce(session.scheduler.slots())
+                                            ? listed.rest()
+                                            : List.of(rest),
                                     range -> new Part(range, List.of())),
                             startingIn(rest, known));
                 });
@@ -271,7 +240,7 @@ public final class ListingPass {
     private void add(ListingResult.Listed listed) {
         listed.chunks().stream()
                 .map(Task.Files::chunk)
-                .filter(chunk -> !knownChunks.contains(chunk))
+                .filter(chunk -> !knownChunks.contains(chunk) && isWhole(chunk.owner()))
                 .forEach(chunk -> withUnknownChunks.add(chunk.owner()));
         listed.digests().forEach((owner, digest) -> digests.merge(owner, digest, Digest::plus));
         memory.add(Lists.transform(listed.chunks(), Task.Files::chunk));
@@ -307,10 +276,6 @@ public final class ListingPass {
         return table != null && folder.equals(Locations.topFolder(session.job.archivePath()))
                 ? table.runsOf(range)
                 : null;
-    }
-
-    private int wantedRanges() {
-        return RANGES_PER_SLOT * Math.max(1, session.scheduler.slots());
     }
 
     private static PathRange whole(List<PathRange> ranges) {

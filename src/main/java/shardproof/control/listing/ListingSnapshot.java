@@ -23,6 +23,7 @@ import shardproof.task.Task;
  * @param state the job just after the listing was recorded, with the generations that these files have
  * @param scans of a live archive's chunks, as they were by then. A later listing's scans may take their place in the ledger.
  * @param observed what this listing has told the ledger; null until it is recorded
+ * @param tableSnapshot the state of the archive that was listed, if it is a table
  */
 public record ListingSnapshot(
         ListMultimap<Integer, Task.Files> chunks,
@@ -31,7 +32,8 @@ public record ListingSnapshot(
         boolean sourcesListed,
         JobState state,
         Map<Chunk, ScanResult.Scanned> scans,
-        ListingCommand.@Nullable Observe observed) {
+        ListingCommand.@Nullable Observe observed,
+        @Nullable String tableSnapshot) {
 
     public long bytes() {
         return chunks.values().stream()
@@ -62,6 +64,6 @@ public record ListingSnapshot(
     }
 
     ListingSnapshot recorded(JobState after, Map<Chunk, ScanResult.Scanned> finished, ListingCommand.Observe sent) {
-        return new ListingSnapshot(chunks, digests, refusals, sourcesListed, after, finished, sent);
+        return new ListingSnapshot(chunks, digests, refusals, sourcesListed, after, finished, sent, tableSnapshot);
     }
 }

@@ -26,13 +26,13 @@ public final class DeletableCounts {
     private DeletableCounts() {}
 
     /** Call it once the listing is recorded. A count that cannot be made stays unknown. */
-    public static CompletableFuture<Void> record(Session session, ListingSnapshot listing) {
-        if (!listing.sourcesListed() || session.job.range() == null) {
+    public static CompletableFuture<Void> record(Session session, ListingSnapshot listing, List<Integer> shards) {
+        if (session.job.range() == null) {
             return Futures.done();
         }
         JobState job = session.state();
         Map<Integer, Trail.Deletable> counts = new TreeMap<>();
-        return Futures.each(session.job.shards(), shard -> {
+        return Futures.each(shards, shard -> {
                     Decision.Source source = provenSource(job.shard(shard));
                     Long dataFiles = job.shard(shard).dataFiles();
                     if (source == null

@@ -3,7 +3,9 @@ package shardproof.control.release;
 import static java.util.Objects.requireNonNull;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import shardproof.api.Request;
 import shardproof.common.Refusal;
 import shardproof.control.listing.ChangeDetector;
 import shardproof.control.listing.ListingSnapshot;
@@ -12,10 +14,16 @@ import shardproof.ledger.JobState;
 import shardproof.ledger.ListingCommand;
 import shardproof.rules.ReleaseRule;
 
-/** Lists the stores afresh, and holds what they show against the candidates' verdicts. */
+/** Lists the archive and the claimed shards' sources afresh, and holds what they show against the candidates' verdicts. */
 record ListingStep(Candidates candidates, ChangeDetector detector) {
     CompletableFuture<ListingSnapshot> list() {
-        var scope = new ChangeDetector.Scope(true, !candidates.before.standing().isEmpty());
+        var scope = new ChangeDetector.Scope(
+                true,
+                !candidates.before.standing().isEmpty(),
+                candidates.request.claims().stream()
+                        .map(Request.Claim::shard)
+                        .filter(candidates::isShard)
+                        .collect(Collectors.toSet()));
         return detector.listForGate(scope, candidates.caller, !candidates.request.certificateOnly())
                 .thenApply(listing -> {
                     candidates.shards().forEach(shard -> candidates.object(shard, change(shard, listing)));
@@ -34,7 +42,7 @@ record ListingStep(Candidates candidates, ChangeDetector detector) {
                 : ReleaseRule.listingRefusal(
                         before.shard(shard),
                         shard,
-                        requireNonNull(listed.sources()).get(shard),
+                        requireNonNull(listed.sourceOf(shard)),
                         !listed.archive().equals(before.archiveFiles()),
                         live == null ? null : live.files());
     }

@@ -88,7 +88,9 @@ public final class TableNames {
 
     /** A gate inspects the archive's manifest at the same time, so most need no read of their own. */
     private CompletableFuture<Set<String>> ofArchive(Decision.Basis basis, String path) {
-        return session.inspections.ofArchive(basis).thenCompose(found -> found.mayHoldExport() ? search(basis, path) : completedFuture(Set.of()));
+        return session.inspections
+                .ofArchive(basis)
+                .thenCompose(found -> found.mayHoldExport() ? search(basis, path) : completedFuture(Set.of()));
     }
 
     private CompletableFuture<Set<String>> search(Decision.Basis basis, String path) {

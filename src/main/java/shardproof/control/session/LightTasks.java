@@ -33,10 +33,11 @@ record LightTasks(boolean remote) {
                     case CompareTask.Compare compare ->
                         compare.source().size() + compare.archive().size() <= MOST_OBJECTS && compare.cap() <= MOST_CAP;
                     case CompareTask.Extract extract -> extract.bytes() <= MOST_REREAD_BYTES;
-                    case CompareTask.Join join -> join.shardBytes() <= MOST_JOINED_BYTES && join.packs().isEmpty();
+                    case CompareTask.Join join ->
+                        join.shardBytes() <= MOST_JOINED_BYTES && join.packs().isEmpty();
                     case ManifestTask.Inspect inspect -> inspect.parts() <= MOST_OBJECTS;
                     case ManifestTask.InspectObjects inspect -> inspect.names().size() <= MOST_OBJECTS;
-case ManifestTask.Seal _ -> true;
+                    case ManifestTask.Seal _ -> true;
                     default -> false;
                 };
     }

@@ -1,14 +1,13 @@
 package shardproof.control.session;
 
-import java.util.LinkedHashSet;
 import com.google.common.collect.Lists;
-import shardproof.manifest.Page;
-import java.util.Set;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import shardproof.manifest.Page;
 import shardproof.rules.Decision;
 import shardproof.task.ManifestTask;
 import shardproof.task.Result;
@@ -41,17 +40,21 @@ public final class ManifestInspector {
     }
 
     public CompletableFuture<Boolean> intact(Decision.Basis basis) {
-        return lostOfSource(basis).thenCombine(lostOfArchive(basis), (source, archive) -> source.isEmpty() && archive.isEmpty());
+        return lostOfSource(basis)
+                .thenCombine(lostOfArchive(basis), (source, archive) -> source.isEmpty() && archive.isEmpty());
     }
 
     /** The names of what is absent or damaged among the root and its pages. It fails if the store cannot say. */
     public CompletableFuture<List<String>> lostOfSource(Decision.Basis basis) {
-        return lostByNode.computeIfAbsent(basis.manifest(), _ -> session.inspections.ofSource(basis).thenApply(NodeInspections.NodeState::lost));
+        return lostByNode.computeIfAbsent(
+                basis.manifest(), _ -> session.inspections.ofSource(basis).thenApply(NodeInspections.NodeState::lost));
     }
 
     /** The same for the archive's node. */
     public CompletableFuture<List<String>> lostOfArchive(Decision.Basis basis) {
-        return lostByNode.computeIfAbsent(basis.archiveNode(), _ -> session.inspections.ofArchive(basis).thenApply(NodeInspections.NodeState::lost));
+        return lostByNode.computeIfAbsent(
+                basis.archiveNode(),
+                _ -> session.inspections.ofArchive(basis).thenApply(NodeInspections.NodeState::lost));
     }
 
     /** The same for a node whose pages the caller knows. Those that were read ahead are not read again. */
@@ -59,10 +62,15 @@ public final class ManifestInspector {
         return lostByNode.computeIfAbsent(node, _ -> {
             Set<String> names = new LinkedHashSet<>(List.of(node));
             pages.forEach(page -> names.add(page.sha256()));
-            List<String> unread = names.stream().filter(name -> !lostBeside.containsKey(name)).toList();
-            Lists.partition(unread, Math.max(1, Math.ceilDiv(unread.size(), parts(unread.size())))).forEach(this::read);
+            List<String> unread =
+                    names.stream().filter(name -> !lostBeside.containsKey(name)).toList();
+            Lists.partition(unread, Math.max(1, Math.ceilDiv(unread.size(), parts(unread.size()))))
+                    .forEach(this::read);
             return Futures.each(names.stream().map(lostBeside::get).distinct().toList(), read -> read)
-                    .thenApply(lost -> lost.stream().flatMap(List::stream).filter(names::contains).toList());
+                    .thenApply(lost -> lost.stream()
+                            .flatMap(List::stream)
+                            .filter(names::contains)
+                            .toList());
         });
     }
 

@@ -1,15 +1,17 @@
 package shardproof.control.session;
 
-import java.util.concurrent.CompletableFuture;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.common.collect.ContiguousSet;
-import shardproof.rules.Decision;
-import java.util.function.Function;
 import java.util.HashMap;
 import java.util.List;
-import shardproof.task.ManifestTask;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import shardproof.rules.Decision;
+import shardproof.task.ManifestTask;
 import shardproof.task.Result;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+
 /** Has workers read a manifest node and its pages. Callers that ask while that is under way share it. */
 public final class NodeInspections {
     private final Function<ManifestTask.Inspect, CompletableFuture<Result.Named>> workers;
@@ -30,7 +32,8 @@ public final class NodeInspections {
     /** It fails if the store cannot say. */
     public CompletableFuture<NodeState> ofArchive(Decision.Basis basis) {
         String node = basis.archiveNode();
-        CompletableFuture<NodeState> shared = underWay.computeIfAbsent(node, _ -> inspect(node, basis.archivePages(), true));
+        CompletableFuture<NodeState> shared =
+                underWay.computeIfAbsent(node, _ -> inspect(node, basis.archivePages(), true));
         return shared.whenComplete((_, _) -> underWay.remove(node, shared));
     }
 
@@ -41,7 +44,9 @@ public final class NodeInspections {
 
     private CompletableFuture<NodeState> inspect(String node, int pages, boolean findsExport) {
         int parts = ManifestInspector.parts(pages);
-        return Futures.each(ContiguousSet.closedOpen(0, parts), part -> inspect(new ManifestTask.Inspect(node, part, parts, findsExport)))
+        return Futures.each(
+                        ContiguousSet.closedOpen(0, parts),
+                        part -> inspect(new ManifestTask.Inspect(node, part, parts, findsExport)))
                 .thenApply(found -> new NodeState(
                         found.stream().flatMap(part -> part.lost().stream()).toList(),
                         found.stream().anyMatch(NodeState::mayHoldExport)));
@@ -49,7 +54,8 @@ public final class NodeInspections {
 
     private CompletableFuture<NodeState> inspect(ManifestTask.Inspect task) {
         return workers.apply(task)
-                .thenApply(exported -> new NodeState(List.of(), !task.findsExport() || !exported.names().isEmpty()))
+                .thenApply(exported -> new NodeState(
+                        List.of(), !task.findsExport() || !exported.names().isEmpty()))
                 .exceptionallyCompose(failure -> TaskFailedException.of(failure) instanceof Result.Lost lost
                         ? completedFuture(new NodeState(lost.names(), true))
                         : CompletableFuture.failedFuture(failure));

@@ -54,7 +54,7 @@ public final class Session {
     public final TaskCache tasks;
     public final ScanCache scans;
     public final JobPlaces places;
- public final NodeInspections inspections = new NodeInspections(this::run);
+    public final NodeInspections inspections = new NodeInspections(this::run);
 
     private final String jobId;
     private final LedgerWriter writer;

@@ -119,9 +119,14 @@ record DrillDown(Session session, TaskFailures failures, ScanStage.Scans archive
                         () -> session.run(new CompareTask.Collect(leads)).thenApply(CompareResult.Collected::leads)));
         // Each of the archive's runs has records of many shards.
         CompletableFuture<List<Ref>> packed = fromArchive.thenCompose(written -> {
-            List<Ref> reads = written.values().stream().map(Written::input).filter(Join.Input::small).map(Join.Input::run).toList();
+            List<Ref> reads = written.values().stream()
+                    .map(Written::input)
+                    .filter(Join.Input::small)
+                    .map(Join.Input::run)
+                    .toList();
             List<Ref> runs = reads.stream().distinct().toList();
-            return failures.watch(Packs.of(session, runs, true, reads.size() / Math.max(1, runs.size())).get());
+            return failures.watch(Packs.of(session, runs, true, reads.size() / Math.max(1, runs.size()))
+                    .get());
         });
         return goOn(shards, progress -> {
             int shard = progress.subject().shard();
@@ -138,7 +143,8 @@ record DrillDown(Session session, TaskFailures failures, ScanStage.Scans archive
                     })
                     .thenCompose(written -> progress.next().kind() == Attempt.Kind.BUILD_TABLES
                             ? decode(progress, written)
-                            : packed.thenCompose(packs -> join(progress, written, packs.size() < written.size() ? packs : List.of())));
+                            : packed.thenCompose(packs ->
+                                    join(progress, written, packs.size() < written.size() ? packs : List.of())));
         });
     }
 
@@ -182,7 +188,8 @@ record DrillDown(Session session, TaskFailures failures, ScanStage.Scans archive
         List<Join.Input> inputs = records.stream().map(Written::input).toList();
         long bytes = records.stream().mapToLong(Written::bytes).sum();
         return failures.all(slices(bytes, LEAST_JOIN_BYTES).stream()
-                        .map(slice -> session.run(new CompareTask.Join(subject.shard(), bytes, inputs, slice, cap, packs)))
+                        .map(slice ->
+                                session.run(new CompareTask.Join(subject.shard(), bytes, inputs, slice, cap, packs)))
                         .toList())
                 .thenApply(parts -> afterJoin(progress, parts));
     }

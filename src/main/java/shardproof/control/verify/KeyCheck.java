@@ -1,23 +1,25 @@
 package shardproof.control.verify;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Lists;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import shardproof.common.Json;
+import shardproof.control.session.Session;
+import shardproof.control.session.TaskFailures;
 import shardproof.reconcile.Collisions;
+import shardproof.reconcile.Slice;
+import shardproof.reconcile.Uniqueness;
 import shardproof.task.CompareResult;
 import shardproof.task.CompareTask;
-import java.util.concurrent.CompletableFuture;
-import java.util.HashSet;
-import shardproof.common.Json;
-import java.util.List;
-import com.google.common.collect.Lists;
-import shardproof.workstore.Ref;
 import shardproof.task.ScanResult;
-import shardproof.control.session.Session;
-import java.util.Set;
-import shardproof.reconcile.Slice;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import shardproof.control.session.TaskFailures;
-import shardproof.reconcile.Uniqueness;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import shardproof.workstore.Ref;
+
 /** Searches the scans of a shard's source for repeated keys. */
 record KeyCheck(Session session, TaskFailures failures, int shard, ScanStage.Scans scans) {
     /**
@@ -44,7 +46,9 @@ record KeyCheck(Session session, TaskFailures failures, int shard, ScanStage.Sca
                                 shard,
                                 CompareTask.CheckUnique.class,
                                 List.of(runsId, slice),
-                                () -> indexes.get().thenApply(packs -> new CompareTask.CheckUnique(shard, rows, runs, slice, cap, packs))))
+                                () -> indexes.get()
+                                        .thenApply(packs ->
+                                                new CompareTask.CheckUnique(shard, rows, runs, slice, cap, packs))))
                         .toList())
                 .thenCompose(checks -> withoutCollisions(Lists.transform(checks, CompareResult.Checked::finding)));
     }
@@ -57,13 +61,17 @@ record KeyCheck(Session session, TaskFailures failures, int shard, ScanStage.Sca
         var found = new Repeats(
                 slices.stream().mapToLong(Uniqueness.Finding::rows).sum(),
                 slices.stream().mapToLong(Uniqueness.Finding::repeats).sum(),
-                slices.stream().flatMap(slice -> Stream.ofNullable(slice.repeated())).toList());
+                slices.stream()
+                        .flatMap(slice -> Stream.ofNullable(slice.repeated()))
+                        .toList());
         if (!Collisions.couldExplain(found.count(), found.fingerprints())) {
             return completedFuture(found);
         }
         var task = new CompareTask.CountCollisions(shard, withRepeats(slices).stored(), found.first());
         return failures.watch(session.scans.watchSecondRead(shard, session.run(shard, task, task)))
-                .thenApply(counted -> counted.collisions() == found.count() ? new Repeats(found.fingerprints(), 0, List.of()) : found);
+                .thenApply(counted -> counted.collisions() == found.count()
+                        ? new Repeats(found.fingerprints(), 0, List.of())
+                        : found);
     }
 
     /** The scans that may hold a repeated fingerprint. One that is wrongly left out can only lower the count of collisions. */
@@ -75,6 +83,8 @@ record KeyCheck(Session session, TaskFailures failures, int shard, ScanStage.Sca
                 holding.addAll(slice.runs() == null ? runs : Lists.transform(slice.runs(), runs::get));
             }
         }
-        return new ScanStage.Scans(scans.all().stream().filter(scan -> scan.index().stream().anyMatch(holding::contains)).toList());
+        return new ScanStage.Scans(scans.all().stream()
+                .filter(scan -> scan.index().stream().anyMatch(holding::contains))
+                .toList());
     }
 }

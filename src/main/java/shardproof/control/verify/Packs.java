@@ -1,15 +1,16 @@
 package shardproof.control.verify;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import shardproof.control.session.Futures;
+import shardproof.control.session.Session;
 import shardproof.task.CompareResult;
 import shardproof.task.CompareTask;
-import java.util.concurrent.CompletableFuture;
-import shardproof.control.session.Futures;
-import java.util.List;
-import com.google.common.collect.Lists;
 import shardproof.workstore.Ref;
-import shardproof.control.session.Session;
-import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
+
 /** Has small objects that many tasks will read copied into a few large ones, since a remote store charges by the request. */
 final class Packs {
     private static final int OBJECTS = 64;

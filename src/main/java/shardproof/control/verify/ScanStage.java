@@ -1,7 +1,6 @@
 package shardproof.control.verify;
 
 import com.google.common.collect.Lists;
-import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -9,10 +8,8 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import shardproof.common.Code;
-import shardproof.common.Json;
 import shardproof.common.Refusal;
 import shardproof.control.listing.ListingSnapshot;
 import shardproof.control.session.Futures;
@@ -25,11 +22,8 @@ import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.manifest.Node;
 import shardproof.manifest.Page;
-import shardproof.reconcile.Collisions;
 import shardproof.reconcile.Comparison;
 import shardproof.reconcile.Digest;
-import shardproof.reconcile.Slice;
-import shardproof.reconcile.Uniqueness;
 import shardproof.rules.Judge;
 import shardproof.scan.RowScanner;
 import shardproof.task.CompareResult;
@@ -165,7 +159,10 @@ public record ScanStage(
         return scan(shard).thenCompose(scans -> {
             CompletableFuture<KeyCheck.Repeats> keys = new KeyCheck(session, failures, shard, scans).run();
             CompletableFuture<List<Ref>> sums = new SummaryMerges(session, failures).ofSource(shard, scans);
-            return keys.thenCombine(sums, (found, summaries) -> new Source(scans, found.fingerprints(), found.count(), found.first(), summaries));
+            return keys.thenCombine(
+                    sums,
+                    (found, summaries) ->
+                            new Source(scans, found.fingerprints(), found.count(), found.first(), summaries));
         });
     }
 
@@ -254,11 +251,10 @@ public record ScanStage(
                 .thenApply(ManifestResult.Sealed::sha256);
         return !whole
                 ? sealed
-                : sealed.thenCompose(
-                        name -> evidence.lost(name, node.pages()).thenApply(lost -> {
-                            failures.requireNoneLost(lost);
-                            return name;
-                        }));
+                : sealed.thenCompose(name -> evidence.lost(name, node.pages()).thenApply(lost -> {
+                    failures.requireNoneLost(lost);
+                    return name;
+                }));
     }
 
     /** The scans, unless any of them met a faulty file. */
@@ -305,10 +301,12 @@ public record ScanStage(
         // A live archive's scans keep their pages in scratch, and its groups depend on what the scans find.
         if (owner != FileRole.ARCHIVE || !session.job.live()) {
             started.forEach(scan -> {
-                var _ = scan.thenAccept(outcome -> evidence.readAhead(outcome.scan().page()));
+                var _ = scan.thenAccept(
+                        outcome -> evidence.readAhead(outcome.scan().page()));
             });
             if (owner == FileRole.ARCHIVE) {
-                new SummaryMerges(session, failures).mergeAhead(Lists.transform(listing.chunks().get(owner), Task.Files::chunk), started);
+                new SummaryMerges(session, failures)
+                        .mergeAhead(Lists.transform(listing.chunks().get(owner), Task.Files::chunk), started);
             }
         }
         // Faulty files are reported together with those that could not be read.

@@ -1,23 +1,24 @@
 package shardproof.control.verify;
 
-import shardproof.task.Chunk;
-import java.util.Collection;
-import java.util.stream.Collectors;
-import shardproof.task.CompareTask;
-import java.util.concurrent.CompletableFuture;
-import shardproof.job.FileRole;
-import shardproof.control.session.Futures;
-import java.util.stream.IntStream;
-import java.util.List;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.common.collect.Lists;
-import shardproof.workstore.Ref;
-import shardproof.task.ScanResult;
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import shardproof.control.session.Futures;
 import shardproof.control.session.Session;
 import shardproof.control.session.TaskFailures;
-import java.util.TreeMap;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import shardproof.control.verify.ScanStage.Scans;
 import shardproof.control.verify.ScanStage.Sum;
+import shardproof.job.FileRole;
+import shardproof.task.Chunk;
+import shardproof.task.CompareTask;
+import shardproof.task.ScanResult;
+import shardproof.workstore.Ref;
 
 /** Adds up the summaries of scans, as early as it can, so that each comparison has only a few to open. */
 record SummaryMerges(Session session, TaskFailures failures) {
@@ -54,9 +55,12 @@ record SummaryMerges(Session session, TaskFailures failures) {
                 : scans.bytes() / FROZEN_GROUP_FACTOR;
         Collection<List<Integer>> groups = groups(Lists.transform(scans.all(), ScanResult.Scanned::chunk), weight);
         return failures.all(groups.stream()
-                        .flatMap(group -> merge(new Scans(Lists.transform(group, scans.all()::get)), groups.size()).stream())
+                        .flatMap(group ->
+                                merge(new Scans(Lists.transform(group, scans.all()::get)), groups.size()).stream())
                         .toList())
-                .thenCompose(sums -> groups.size() <= MOST_COMPARED || session.job.live() ? completedFuture(sums) : mergeAgain(sums));
+                .thenCompose(sums -> groups.size() <= MOST_COMPARED || session.job.live()
+                        ? completedFuture(sums)
+                        : mergeAgain(sums));
     }
 
     /**
@@ -64,10 +68,12 @@ record SummaryMerges(Session session, TaskFailures failures) {
      * whatever has failed.
      */
     void mergeAhead(List<Chunk> chunks, List<CompletableFuture<ScanResult.ScanOutcome>> scans) {
-        Collection<List<Integer>> groups = groups(chunks, chunks.stream().mapToLong(Chunk::bytes).sum() / FROZEN_GROUP_FACTOR);
+        Collection<List<Integer>> groups =
+                groups(chunks, chunks.stream().mapToLong(Chunk::bytes).sum() / FROZEN_GROUP_FACTOR);
         for (List<Integer> group : groups.size() > 1 ? groups : List.<List<Integer>>of()) {
             var _ = Futures.each(group, scans::get)
-                    .thenAccept(outcomes -> merge(new Scans(ScanStage.requireSound(session.job, outcomes)), groups.size()));
+                    .thenAccept(
+                            outcomes -> merge(new Scans(ScanStage.requireSound(session.job, outcomes)), groups.size()));
         }
     }
 
@@ -77,32 +83,39 @@ record SummaryMerges(Session session, TaskFailures failures) {
      */
     private static Collection<List<Integer>> groups(List<Chunk> chunks, long weight) {
         // Large chunks have large summaries, and every verdict waits for the slowest merge.
-        long units = Math.max(chunks.size(), chunks.stream().mapToLong(Chunk::bytes).sum() / (2 * LEAST_GROUP_BYTES));
-        int mask = Integer.highestOneBit(Math.clamp(weight / LEAST_GROUP_BYTES, 1, (int) Math.sqrt((double) units) + 1)) - 1;
+        long units =
+                Math.max(chunks.size(), chunks.stream().mapToLong(Chunk::bytes).sum() / (2 * LEAST_GROUP_BYTES));
+        int mask = Integer.highestOneBit(Math.clamp(weight / LEAST_GROUP_BYTES, 1, (int) Math.sqrt((double) units) + 1))
+                - 1;
         return IntStream.range(0, chunks.size())
                 .boxed()
-                .collect(Collectors.groupingBy(number -> chunks.get(number).groupHash() & mask, TreeMap::new, Collectors.toList()))
+                .collect(Collectors.groupingBy(
+                        number -> chunks.get(number).groupHash() & mask, TreeMap::new, Collectors.toList()))
                 .values();
     }
 
     private List<CompletableFuture<Sum>> merge(Scans group, int groups) {
         // A power of two, so that a group's tasks seldom change with the other groups or its own size.
         int most = Math.clamp(MERGES / groups, 1, session.job.shardCount());
-        return mergeInParts(group.summaries(), Integer.highestOneBit(Math.clamp(group.bytes() / LEAST_MERGE_BYTES, 1, most)));
+        return mergeInParts(
+                group.summaries(), Integer.highestOneBit(Math.clamp(group.bytes() / LEAST_MERGE_BYTES, 1, most)));
     }
 
     /** So many groups are not cut by shard. */
     private CompletableFuture<List<Sum>> mergeAgain(List<Sum> groups) {
         List<Ref> summaries = groups.stream().map(sum -> sum.result().summary()).toList();
         int parts = Math.min(SECOND_LEVEL_PARTS, session.job.shardCount());
-        return failures.all(Lists.partition(summaries, MOST_COMPARED).stream().flatMap(some -> mergeInParts(some, parts).stream()).toList());
+        return failures.all(Lists.partition(summaries, MOST_COMPARED).stream()
+                .flatMap(some -> mergeInParts(some, parts).stream())
+                .toList());
     }
 
     private List<CompletableFuture<Sum>> mergeInParts(List<Ref> summaries, int parts) {
         int shards = session.job.shardCount();
         return IntStream.range(0, parts)
                 .mapToObj(part -> new CompareTask.Merge(summaries, shards * part / parts, shards * (part + 1) / parts))
-                .map(task -> session.run(FileRole.ARCHIVE, task, task).thenApply(merged -> new Sum(task.fromShard(), task.toShard(), merged)))
+                .map(task -> session.run(FileRole.ARCHIVE, task, task)
+                        .thenApply(merged -> new Sum(task.fromShard(), task.toShard(), merged)))
                 .toList();
     }
 }
