@@ -14,6 +14,8 @@ public final class ClientPlaces {
                 switch (request) {
                     case Request.Verify verify ->
                         verify.withPlaces(TopFolders.of(verify.job()).vote(store));
+                    case Request.Erase erase ->
+                        erase.withPlaces(TopFolders.of(erase.job()).vote(store));
                     case Request.Audit audit ->
                         audit.withPlaces(TopFolders.of(audit.job()).vote(store));
                     case Request.Check check

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param counters work committed since the job began: tasks by kind, and bytes and files read
  * @param auditedAt when the last audit started that passed for all shards at the job's own archive
  * @param lastAudit the last one that has ended, wherever it read and whatever it found; in an audit's result, that audit
+ * @param erasures only in an audit's result: those that are still open
  */
 public record JobStatus(
         String job,
@@ -37,7 +38,45 @@ public record JobStatus(
         long strayCount,
         Map<String, Long> counters,
         @Nullable String auditedAt,
-        @Nullable Audit lastAudit) {
+        @Nullable Audit lastAudit,
+        @Nullable List<OpenErasure> erasures) {
+    /** One that is no audit's result. */
+    public JobStatus(
+            String job,
+            List<ShardStatus> shards,
+            @Nullable String comparedAt,
+            long finishedRun,
+            long notedRun,
+            @Nullable Progress progress,
+            @Nullable String note,
+            @Nullable String doubt,
+            @Nullable Boolean restored,
+            @Nullable List<String> warnings,
+            List<String> faults,
+            List<String> strays,
+            long strayCount,
+            Map<String, Long> counters,
+            @Nullable String auditedAt,
+            @Nullable Audit lastAudit) {
+        this(
+                job,
+                shards,
+                comparedAt,
+                finishedRun,
+                notedRun,
+                progress,
+                note,
+                doubt,
+                restored,
+                warnings,
+                faults,
+                strays,
+                strayCount,
+                counters,
+                auditedAt,
+                lastAudit,
+                null);
+    }
 
     /** An audit that has ended. */
     public record Audit(String id, String by, String at, String archivePath, List<String> archiveAt, boolean passed) {}
@@ -59,7 +98,8 @@ public record JobStatus(
                 strayCount,
                 counters,
                 passedAt,
-                last);
+                last,
+                erasures);
     }
 
     /** With these after its own. */
@@ -83,7 +123,8 @@ public record JobStatus(
                 strayCount,
                 counters,
                 auditedAt,
-                lastAudit);
+                lastAudit,
+                erasures);
     }
 
     public JobStatus withShards(List<ShardStatus> others) {
@@ -107,7 +148,8 @@ public record JobStatus(
                 strayCount,
                 counters,
                 auditedAt,
-                lastAudit);
+                lastAudit,
+                erasures);
     }
 
     /**
@@ -131,5 +173,29 @@ public record JobStatus(
             @Nullable Long secondsLeft,
             @Nullable String stalled) {
         public static final String SCANNING = "scanning";
+    }
+
+    /** {@code rowsLeft} is null if the erasure's selector is lost. */
+    public record OpenErasure(String id, @Nullable Long rowsLeft) {}
+
+    public JobStatus withErasures(List<OpenErasure> found) {
+        return new JobStatus(
+                job,
+                shards,
+                comparedAt,
+                finishedRun,
+                notedRun,
+                progress,
+                note,
+                doubt,
+                restored,
+                warnings,
+                faults,
+                strays,
+                strayCount,
+                counters,
+                auditedAt,
+                lastAudit,
+                found);
     }
 }

@@ -13,6 +13,7 @@ import shardproof.common.BadInputException;
 import shardproof.common.Refusal;
 import shardproof.input.database.ScriptOptions;
 import shardproof.job.Job;
+import shardproof.job.Selection;
 import shardproof.job.TopFolders;
 import shardproof.store.Place;
 import shardproof.task.Chunk;
@@ -48,7 +49,8 @@ public sealed interface Request<R> {
         /** Names a request whose repeat could otherwise undo what somebody else has done since, unless it has a name. */
         public static <R> Request<R> ifNeeded(Supplier<String> name, Request<R> request) {
             return switch (request) {
-                case Verify _, Forget _, Withdraw _, Retire _, Cancel _, Import _ -> new Named<>(name.get(), request);
+                case Verify _, Forget _, Withdraw _, Retire _, Erase _, Cancel _, Import _ ->
+                    new Named<>(name.get(), request);
                 default -> request;
             };
         }
@@ -166,7 +168,7 @@ public sealed interface Request<R> {
         }
     }
 
-    /** Declares that nothing was or will be deleted on some certificates or checks. It passes over releases. */
+    /** Declares that nothing was or will be deleted on some certificates or checks, or drops open erasures. It passes over releases. */
     @Route("/v1/withdraw")
     record Withdraw(
             @Nullable String name,
@@ -193,6 +195,56 @@ public sealed interface Request<R> {
         public Retire {
             shards = requireNonNullElse(shards, List.of());
             ids = requireNonNullElse(ids, List.of());
+        }
+    }
+
+    /**
+     * Announces that some rows of the job's archive will be deleted or redacted. It takes as long as a listing does, and a
+     * read of the files that have changed or can hold those rows.
+     *
+     * @param gone accept instead, as they are now, the tenants that the selection lists, or else the {@code shards}
+     * @param places as in {@link Verify}
+     */
+    @Route("/v1/erase")
+    record Erase(
+            Job job,
+            String reason,
+            @Nullable Selection selection,
+            boolean gone,
+            @JsonInclude(NON_EMPTY) List<Integer> shards,
+            boolean dryRun,
+            @JsonInclude(NON_EMPTY) Map<String, Place> places)
+            implements Request<Reply.Acted> {
+        public Erase {
+            shards = requireNonNullElse(shards, List.of());
+            places = requireNonNullElse(places, Map.of());
+        }
+
+        public Erase withPlaces(Map<String, Place> own) {
+            return new Erase(job, reason, selection, gone, shards, dryRun, own);
+        }
+
+        /** Throws a {@link BadInputException} unless its parts go together. */
+        public void check() {
+            Ending.checkReason(reason);
+            if (gone ? (selection == null) == shards.isEmpty() : selection == null || !shards.isEmpty()) {
+                throw new BadInputException(
+                        gone
+                                ? "--gone needs either --match FILE or --shards SET"
+                                : "say which rows to erase, with --match or --before; --shards goes only with --gone");
+            }
+            if (selection == null) {
+                return;
+            }
+            if (gone
+                    && !(selection.columns().equals(List.of(job.shardColumn()))
+                            && selection.before() == null
+                            && selection.set().isEmpty())) {
+                throw new BadInputException(
+                        "--gone accepts whole tenants, so it takes only a --match with the one column "
+                                + job.shardColumn());
+            }
+            selection.check(job);
         }
     }
 

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.certificate.StatedTopUp;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
+import shardproof.reconcile.DamagedTenant;
 import shardproof.reconcile.Offender;
 import shardproof.reconcile.Verdict;
 
@@ -27,6 +28,7 @@ import shardproof.reconcile.Verdict;
  * @param mismatchedSinceRelease true from a MISMATCH of a released shard until its next VERIFIED, and else null
  * @param voided under VOID, the verdict that was voided; the counts, manifest and offenders are then its own
  * @param obligations what the archive owes or has owed of the shard, oldest first
+ * @param damaged only in an audit: the first tenants that differ from the closest tally
  */
 public record ShardStatus(
         int shard,
@@ -49,7 +51,8 @@ public record ShardStatus(
         @Nullable Boolean mismatchedSinceRelease,
         @Nullable Verdict voided,
         long generation,
-        List<Owed> obligations) {
+        List<Owed> obligations,
+        @Nullable List<DamagedTenant> damaged) {
 
     public ShardStatus {
         obligations = List.copyOf(Objects.requireNonNullElse(obligations, List.of()));
@@ -92,7 +95,8 @@ public record ShardStatus(
                 mismatchedSinceRelease,
                 voided,
                 generation,
-                owed);
+                owed,
+                damaged);
     }
 
     public ShardStatus withVerdict(
@@ -122,7 +126,8 @@ public record ShardStatus(
                 mismatchedSinceRelease,
                 null,
                 generation,
-                obligations);
+                obligations,
+                damaged);
     }
 
     /** This shard with no more of its verdict than its name. */
@@ -148,10 +153,37 @@ public record ShardStatus(
                 mismatchedSinceRelease,
                 null,
                 generation,
-                obligations);
+                obligations,
+                damaged);
     }
 
     public ShardStatus refused(Refusal refusal) {
         return withoutFindings().withVerdict(Verdict.REFUSED, null, null, refusal.code(), refusal.reason());
+    }
+
+    public ShardStatus withDamaged(List<DamagedTenant> found) {
+        return new ShardStatus(
+                shard,
+                verdict,
+                sourceRows,
+                archiveRows,
+                topUp,
+                manifest,
+                truncated,
+                offenders,
+                totals,
+                totalsExact,
+                totalsByColumn,
+                code,
+                reason,
+                released,
+                releases,
+                releasedFilesLeft,
+                sourceFiles,
+                mismatchedSinceRelease,
+                voided,
+                generation,
+                obligations,
+                found);
     }
 }

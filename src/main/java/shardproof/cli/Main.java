@@ -80,6 +80,7 @@ public final class Main {
         commands.put("release", ReleaseCommand.class);
         commands.put("withdraw", WithdrawCommand.class);
         commands.put("retire", RetireCommand.class);
+        commands.put("erase", EraseCommand.class);
 
         // Evidence
         commands.put("history", HistoryCommand.class);

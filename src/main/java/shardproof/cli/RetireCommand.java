@@ -10,7 +10,7 @@ import shardproof.api.Request;
             "Declare that rows need no longer survive, though their source may be gone.",
             "It ends any obligation for good. No audit looks for its rows again."
         })
-final class RetireCommand extends ActCommand {
+final class RetireCommand extends EndingCommand {
     @Override
     Request.Ending request(@Nullable String job, List<Integer> shards) {
         return new Request.Retire(job, shards, ids, reason, dryRun);

@@ -71,6 +71,8 @@ public enum Code {
     // Acts
     OBLIGATION_RELEASED("obligation-released"),
     NOTHING_OWED("nothing-owed"),
+    ERASURE_OPEN("erasure-open"),
+    TALLY_NEEDED("tally-needed"),
 
     /** A refusal that an earlier release recorded, before there were codes. */
     UNSPECIFIED("unspecified");
@@ -85,6 +87,11 @@ public enum Code {
     @Override
     public String toString() {
         return text;
+    }
+
+    /** Whether it says nothing of any row, so that a request which meets it has no answer. */
+    public boolean isOutage() {
+        return this == STORE_UNAVAILABLE || this == CREDENTIALS || this == WORK_STORE;
     }
 
     /** Whether it says something of a file's bytes, whichever job has read them. */

@@ -1,8 +1,10 @@
 package shardproof.control;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -10,7 +12,11 @@ import org.jspecify.annotations.Nullable;
 import shardproof.api.Caller;
 import shardproof.api.Reply;
 import shardproof.api.Request;
+import shardproof.certificate.ActRecord;
 import shardproof.common.BadInputException;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
+import shardproof.control.erase.Erasing;
 import shardproof.control.release.Statements;
 import shardproof.control.session.Appender;
 import shardproof.control.session.Environment;
@@ -26,8 +32,8 @@ import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.ObligationText;
 
-/** Records the acts by which an operator ends obligations. Used only on the leader's loop. */
-record Acts(Environment environment, Ledger ledger, Log log) {
+/** Records the acts by which an operator ends obligations or erases rows. Used only on the leader's loop. */
+record Acts(Environment environment, Ledger ledger, Log log, Erasing erasing, Removals removals) {
     /**
      * Withdraws or retires obligations.
      *
@@ -35,14 +41,15 @@ record Acts(Environment environment, Ledger ledger, Log log) {
      */
     CompletableFuture<Reply.Acted> end(Caller caller, Request.Ending request, @Nullable String name) {
         Request.Ending.checkReason(request.reason());
-        String id = name == null ? environment.randomId() : Obligation.idOf(name);
-        Act earlier = ledger.custodies().stream()
-                .flatMap(custody -> custody.acts().stream())
-                .filter(act -> act.id().equals(id))
-                .findFirst()
-                .orElse(null);
+        String id = idOf(name);
+        Act earlier = findAct(id);
         if (earlier != null) {
             return completedFuture(recorded(earlier));
+        }
+        if (request.ids().stream()
+                .flatMap(each -> Stream.ofNullable(findAct(each)))
+                .anyMatch(act -> act.type() == Act.Type.ERASE)) {
+            return withdrawErasures(caller, request, name);
         }
         Act.Type type = request instanceof Request.Retire ? Act.Type.RETIRE : Act.Type.WITHDRAW;
         ActRule.Ending ending = ActRule.end(type, chosen(request));
@@ -53,6 +60,71 @@ record Acts(Environment environment, Ledger ledger, Log log) {
         String job = ending.ended().getFirst().job();
         Act act = ActRule.ending(
                 new ActRule.Decree(id, type, job, stamp.by(), stamp.at(), request.reason()), ending.ended());
+        return commit(caller, request, name, act);
+    }
+
+    /** Records an erasure. Its {@code name} is as for {@link #end}. */
+    CompletableFuture<Reply.Acted> erase(Caller caller, Request.Erase request, @Nullable String name) {
+        request.check();
+        Views.require(ledger, request.job().name());
+        String id = idOf(name);
+        Act earlier = findAct(id);
+        return earlier != null ? completedFuture(recorded(earlier)) : erasing.erase(caller, request, id);
+    }
+
+    private CompletableFuture<Reply.Acted> withdrawErasures(
+            Caller caller, Request.Ending request, @Nullable String name) {
+        List<String> ids = request.ids().stream().distinct().toList();
+        List<Act> acts =
+                ids.stream().flatMap(id -> Stream.ofNullable(findAct(id))).toList();
+        String job = requireNonNullElse(request.name(), acts.getFirst().job());
+        if (request instanceof Request.Retire
+                || !request.shards().isEmpty()
+                || acts.size() < ids.size()
+                || acts.stream()
+                        .anyMatch(act ->
+                                act.type() != Act.Type.ERASE || !act.job().equals(job))) {
+            throw new BadInputException(
+                    "only withdraw takes an erasure's id, and only with other erasures of the job that announced it");
+        }
+        for (String id : ids) {
+            if (ledger.custodies().stream().allMatch(custody -> custody.erasure(id) == null)) {
+                return completedFuture(Reply.Acted.refused(new Refusal(
+                        Code.NOTHING_OWED, "the erasure " + id + " is no longer open, so it cannot be withdrawn")));
+            }
+        }
+        List<ActRecord> records = Lists.transform(acts, Statements::record);
+        Command.Stamp stamp = environment.stamp(caller.name());
+        Act act = ActRule.act(
+                new ActRule.Decree(idOf(name), Act.Type.WITHDRAW, job, stamp.by(), stamp.at(), request.reason()),
+                ids,
+                records.stream().flatMap(each -> each.columns().stream()).toList(),
+                records.stream().mapToLong(ActRecord::rows).sum(),
+                List.of());
+        return commit(caller, request, name, act)
+                .thenCompose(acted -> acted.signed() == null
+                        ? completedFuture(acted)
+                        // The act stands even if its selector cannot be deleted now.
+                        : removals.sweep(job, false)
+                                .exceptionally(_ -> null)
+                                .thenCompose(swept -> erasing.catchUp(caller))
+                                .thenApply(done -> acted));
+    }
+
+    private String idOf(@Nullable String name) {
+        return name == null ? environment.randomId() : Obligation.idOf(name);
+    }
+
+    private @Nullable Act findAct(String id) {
+        return ledger.custodies().stream()
+                .flatMap(custody -> custody.acts().stream())
+                .filter(act -> act.id().equals(id))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private CompletableFuture<Reply.Acted> commit(
+            Caller caller, Request.Ending request, @Nullable String name, Act act) {
         if (request.dryRun()) {
             return completedFuture(new Reply.Acted(null, null, Statements.record(act), null));
         }

@@ -15,6 +15,7 @@ import shardproof.common.BadInputException;
 import shardproof.common.Code;
 import shardproof.common.Json;
 import shardproof.common.Refusal;
+import shardproof.control.erase.Erasing;
 import shardproof.control.export.JobExport;
 import shardproof.control.release.Forgetting;
 import shardproof.control.release.Statements;
@@ -106,8 +107,8 @@ final class Coordinator implements Service {
             case Request.Import request -> change(caller, () -> intake.restore(caller, request, name));
             case Request.ImportNode request -> read(() -> intake.keepEvidence(request.bytes()));
             case Request.Forget request -> change(caller, () -> forget(caller, request.name(), name));
-            case Request.Ending request ->
-                change(caller, () -> new Acts(environment, ledger, log).end(caller, request, name));
+            case Request.Ending request -> change(caller, () -> acts().end(caller, request, name));
+            case Request.Erase request -> change(caller, () -> erase(caller, request, name));
             case Request.Cancel request -> change(caller, () -> cancel(caller.name(), request.name(), name));
             case Request.Check request -> change(caller, () -> check(caller, request));
             case Request.Poll request -> onLoop(() -> poll(request));
@@ -180,6 +181,17 @@ final class Coordinator implements Service {
                 .exceptionallyCompose(failure -> Futures.cause(failure) instanceof CancellationException
                         ? change(caller, () -> check(caller, request))
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    private CompletableFuture<Reply.Acted> erase(Caller caller, Request.Erase request, @Nullable String name) {
+        return acts().erase(caller, request, name)
+                .exceptionallyCompose(failure -> Futures.cause(failure) instanceof CancellationException
+                        ? change(caller, () -> erase(caller, request, name))
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private Acts acts() {
+        return new Acts(environment, ledger, log, new Erasing(environment, ledger, drivers), intake.removals());
     }
 
     private CompletableFuture<Reply.Done> forget(Caller caller, String job, @Nullable String name) {

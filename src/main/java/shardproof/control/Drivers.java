@@ -5,15 +5,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.JobStatus;
+import shardproof.control.erase.ArchiveTurns;
+import shardproof.control.listing.ChangeDetector;
 import shardproof.control.session.Session;
 import shardproof.ledger.JobState;
 import shardproof.ledger.Ledger;
 
 /** One {@link JobDriver} for each job, replaced when the job's revision changes. Used only on the leader's loop. */
-final class Drivers {
+final class Drivers implements ArchiveTurns {
     private final Ledger ledger;
     private final Function<JobState, Session> sessions;
     private final Map<String, JobDriver> byJob = new TreeMap<>();
@@ -33,6 +37,16 @@ final class Drivers {
     JobDriver find(String job, String revision) {
         JobDriver driver = byJob.get(job);
         return driver != null && driver.session.revision.equals(revision) ? driver : null;
+    }
+
+    @Override
+    public Session session(String job) {
+        return current(job).session;
+    }
+
+    @Override
+    public <T> CompletableFuture<T> take(String job, BiFunction<Session, ChangeDetector, CompletableFuture<T>> step) {
+        return current(job).betweenRuns(step);
     }
 
     /** Cancels all that the old driver began. */

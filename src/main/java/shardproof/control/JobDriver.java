@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -12,6 +13,7 @@ import shardproof.api.Caller;
 import shardproof.api.JobStatus;
 import shardproof.api.Reply;
 import shardproof.api.Request;
+import shardproof.control.erase.ErasureUpkeep;
 import shardproof.control.listing.ChangeDetector;
 import shardproof.control.listing.Findings;
 import shardproof.control.listing.Housekeeping;
@@ -65,7 +67,7 @@ final class JobDriver {
         Verification started = new Verification(session, detector, runs);
         verification = started;
         Futures.done()
-                .thenCompose(now -> started.run())
+                .thenCompose(now -> started.run(ErasureUpkeep::after))
                 .exceptionallyCompose(failure -> abandon(runs.lastKey(), failure))
                 .thenRun(() -> {
                     verification = null;
@@ -75,6 +77,18 @@ final class JobDriver {
 
     CompletableFuture<Reply.Checked> check(Caller caller, Request.Check request) {
         return PlaceCheck.around(session.places, request, atPin -> ReleaseCheck.run(session, detector, atPin, caller));
+    }
+
+    /** See {@link ArchiveTurns#take}. */
+    <T> CompletableFuture<T> betweenRuns(BiFunction<Session, ChangeDetector, CompletableFuture<T>> step) {
+        if (verification != null || tidying) {
+            return session.alarms.after(1).thenCompose(later -> betweenRuns(step));
+        }
+        tidying = true;
+        return Futures.done().thenCompose(now -> step.apply(session, detector)).whenComplete((done, failure) -> {
+            tidying = false;
+            resume();
+        });
     }
 
     long listingHeapBytes() {

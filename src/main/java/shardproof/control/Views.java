@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Event;
 import shardproof.api.JobStatus;
@@ -96,10 +97,14 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
         return jobs.size() == 1 ? TopFolders.of(ledger.state(jobs.getFirst()).job()) : TopFolders.NONE;
     }
 
+    private AuditResult resultOf(AuditName audit) {
+        return new AuditResult(audit, ledger.states(), name -> Optional.ofNullable(nodeIfKept(name)));
+    }
+
     private JobStatus status(Request.Status request) {
         AuditName audit = AuditName.parse(ledger, request.name());
         if (audit != null) {
-            var result = new AuditResult(audit, ledger.states());
+            var result = resultOf(audit);
             JobState runner = result.runner();
             List<Integer> frame = List.of().equals(request.shards()) ? List.of() : List.of(0);
             return result.status(
@@ -255,7 +260,7 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
         if (audit == null) {
             throw new BadInputException(name + " is not the name of an audit");
         }
-        String statement = new AuditResult(audit, ledger.states()).statement();
+        String statement = resultOf(audit).statement();
         return new Reply.Content(Statements.signingKey(ledger).sign(statement).getBytes(UTF_8));
     }
 

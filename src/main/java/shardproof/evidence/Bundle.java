@@ -8,7 +8,9 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.ProviderNotFoundException;
+import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.api.Api;
 import shardproof.api.Reply;
 import shardproof.api.Request;
+import shardproof.certificate.ActVolume;
 import shardproof.certificate.BadEvidenceException;
 import shardproof.certificate.ComparedTable;
 import shardproof.common.BadInputException;
@@ -253,6 +256,15 @@ public final class Bundle implements AutoCloseable {
                     target.copyIfKept(map);
                 }
             }
+        }
+        for (Custody.Counted counted : custody.tallies()) {
+            target.copyIfKept(counted.tally());
+        }
+        Deque<String> volumes = new ArrayDeque<>(custody.actVolumes());
+        while (!volumes.isEmpty()) {
+            target.copyIfKept(volumes.pop())
+                    .ifPresent(volume ->
+                            volumes.addAll(Json.parse(volume, ActVolume.class).earlier()));
         }
         target.saveKeys();
     }

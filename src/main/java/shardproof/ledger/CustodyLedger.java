@@ -225,6 +225,8 @@ final class CustodyLedger {
     }
 
     private Outcome subtract(ErasureCommand.Subtract command) {
+        Stream.ofNullable(command.opened())
+                .forEach(erasure -> jobs.unswept.remove(erasure.selector().folder()));
         jobs.lasting().forEach(job -> job.custody.subtract(command));
         left = left.after(Proofs.ofHeirs(command.remainders()));
         spreadErasures();

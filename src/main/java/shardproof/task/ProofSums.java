@@ -1,5 +1,7 @@
 package shardproof.task;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -18,10 +20,28 @@ import shardproof.reconcile.Digest;
  * @param rows by shard, the digest of the picked rows, if there were any
  * @param misplaced the shards of which a picked row contradicts its file's path
  * @param pages list the files that hold the picked rows
+ * @param erased what the pick's erasures have changed to give {@code rows}
  */
 @JsonTypeName("proof-sums")
-public record ProofSums(Map<Integer, Digest> rows, Set<Integer> misplaced, List<Page> pages) implements Result {
+public record ProofSums(Map<Integer, Digest> rows, Set<Integer> misplaced, List<Page> pages, SelectedSums erased)
+        implements Result {
     public static final ProofSums NONE = new ProofSums(Map.of(), Set.of(), List.of());
+
+    public ProofSums {
+        erased = requireNonNullElse(erased, SelectedSums.NONE);
+    }
+
+    public ProofSums(Map<Integer, Digest> rows, Set<Integer> misplaced, List<Page> pages) {
+        this(rows, misplaced, pages, SelectedSums.NONE);
+    }
+
+    /** The sums of the stored rows, once some erasures have made these changes. */
+    public ProofSums less(SelectedSums changes) {
+        Map<Integer, Digest> rest = new TreeMap<>(rows);
+        changes.changes()
+                .forEach((shard, change) -> rest.computeIfPresent(shard, (_, all) -> all.minus(change.taken())));
+        return new ProofSums(rest, misplaced, pages, changes);
+    }
 
     /** The sums of tasks that shared no file. */
     public static ProofSums of(Collection<ProofSums> parts) {
@@ -33,7 +53,11 @@ public record ProofSums(Map<Integer, Digest> rows, Set<Integer> misplaced, List<
             misplaced.addAll(part.misplaced);
             pages.addAll(part.pages);
         }
-        return new ProofSums(rows, misplaced, pages);
+        return new ProofSums(
+                rows,
+                misplaced,
+                pages,
+                SelectedSums.of(parts.stream().map(ProofSums::erased).toList()));
     }
 
     public Digest rowsOf(int shard) {

@@ -9,7 +9,8 @@ import shardproof.manifest.Page;
 import shardproof.store.Place;
 
 /** Adds up the rows of some files under the terms of an obligation, which need not be those of the task's job. */
-public sealed interface ProofTask extends Task<ProofSums> {
+public sealed interface ProofTask<R extends Result> extends Task<R>
+        permits ProofTask.SumScanned, ProofTask.SumListed, ErasureTask {
     /**
      * Reads scanned files again, and holds them to the checksums of their scans.
      *
@@ -18,7 +19,7 @@ public sealed interface ProofTask extends Task<ProofSums> {
      */
     @JsonTypeName("sum-scanned")
     record SumScanned(List<Stored> scans, Pick pick, List<Integer> shards, boolean amongCompared)
-            implements ProofTask, Kept<ProofSums> {}
+            implements ProofTask<ProofSums>, Kept<ProofSums> {}
 
     /**
      * Lists any job's archive, and reads one of {@code parts} shares of its files.
@@ -37,14 +38,23 @@ public sealed interface ProofTask extends Task<ProofSums> {
             @Nullable String lastProof,
             int part,
             int parts)
-            implements ProofTask {}
+            implements ProofTask<ProofSums> {}
 
     /**
      * A way of picking and hashing rows.
      *
      * @param only null to pick from all files
+     * @param erased the erasures that count as carried out
      */
-    record Pick(Reading reading, @Nullable EarlierPaths only) {}
+    record Pick(Reading reading, @Nullable EarlierPaths only, List<StoredSelector> erased) {
+        public Pick(Reading reading, @Nullable EarlierPaths only) {
+            this(reading, only, List.of());
+        }
+
+        public Pick erasing(List<StoredSelector> others) {
+            return new Pick(reading, only, others);
+        }
+    }
 
     /**
      * How rows are hashed, and which shard each has.

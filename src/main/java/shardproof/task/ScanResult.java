@@ -1,6 +1,7 @@
 package shardproof.task;
 
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ public sealed interface ScanResult extends Result {
      * @param index the runs of the index of their keys
      * @param otherContent names a file whose checksum is not the one on the task's earlier page
      * @param splits for a table, the list of the files, which has the details that a second read needs
+     * @param tenants the compared rows by tenant, if that was asked for and no file was inherited
      */
     @JsonTypeName("scanned")
     record Scanned(
@@ -37,10 +39,11 @@ public sealed interface ScanResult extends Result {
             List<Ref> index,
             List<Deferred> deferredFaults,
             @Nullable Refusal otherContent,
-            @Nullable Ref splits)
+            @Nullable Ref splits,
+            @Nullable TenantSums tenants)
             implements ScanOutcome {
         public Scanned(Chunk chunk, Digest files, int dataFiles, long rows, String page, Ref summary, List<Ref> index) {
-            this(chunk, files, dataFiles, rows, 0, page, summary, index, List.of(), null, null);
+            this(chunk, files, dataFiles, rows, 0, page, summary, index, List.of(), null, null, null);
         }
 
         @Override
@@ -54,8 +57,9 @@ public sealed interface ScanResult extends Result {
 
         @Override
         public Stream<String> objects() {
-            return Stream.concat(
+            return Streams.concat(
                     Stream.of(page, summary.sha256()),
+                    Stream.ofNullable(tenants).flatMap(TenantSums::objects),
                     Stream.concat(index.stream(), Stream.ofNullable(splits)).map(Ref::sha256));
         }
     }

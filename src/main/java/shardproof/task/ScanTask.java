@@ -13,15 +13,17 @@ public sealed interface ScanTask<R extends Result> extends Task<R> {
      *
      * @param base an earlier scan of some of the same files, which need not be read again
      * @param earlierPage the page of an earlier reading of the very same files, whose checksums should not have changed
+     * @param tallies whether it also sums up the rows by tenant
      */
     @JsonTypeName("scan")
     record Scan(
             Chunk chunk,
             Ref files,
             @Nullable Stored base,
-            @Nullable String earlierPage) implements ScanTask<ScanResult.ScanOutcome>, Kept<ScanResult.ScanOutcome> {
+            @Nullable String earlierPage,
+            boolean tallies) implements ScanTask<ScanResult.ScanOutcome>, Kept<ScanResult.ScanOutcome> {
         public Scan(Chunk chunk, Ref files) {
-            this(chunk, files, null, null);
+            this(chunk, files, null, null, false);
         }
     }
 

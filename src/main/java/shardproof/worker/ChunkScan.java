@@ -74,9 +74,10 @@ final class ChunkScan {
     private ScanResult.ScanOutcome run(InputReader reader, List<Split> splits) throws IOException {
         Map<StoredFile, ScannedFile> inherited = task.base() == null ? Map.of() : inherit(task.base(), splits);
         ScanFaults faults = new ScanFaults(new ScanFindings(context, stores, task));
-        List<ScannedFile> all = new FileScans(context, reader, summary, index, faults).scan(splits, inherited);
+        TenantDigests tenants = task.tallies() && inherited.isEmpty() ? new TenantDigests(context.job) : null;
+        List<ScannedFile> all = new FileScans(context, reader, summary, index, tenants, faults).scan(splits, inherited);
         faults.requireAllRead();
-        return faults.outcome(store(all, faults.findings.otherContent()));
+        return faults.outcome(store(all, faults.findings.otherContent(), tenants));
     }
 
     /** Takes over the sound files that are unchanged, if the others can be taken out of the summary. */
@@ -106,7 +107,8 @@ final class ChunkScan {
         return kept.stream().collect(Collectors.toMap(file -> file.entry().file(), file -> file));
     }
 
-    private ScanResult.Scanned store(List<ScannedFile> all, @Nullable Refusal otherContent) throws IOException {
+    private ScanResult.Scanned store(
+            List<ScannedFile> all, @Nullable Refusal otherContent, @Nullable TenantDigests tenants) throws IOException {
         List<FileEntry> entries = all.stream().map(ScannedFile::entry).toList();
         if (archive && context.job.live()) {
             ListMultimap<Integer, FileEntry> byShard =
@@ -127,7 +129,8 @@ final class ChunkScan {
                 index.finish(),
                 ScanFaults.deferred(all, context.job.shardCount()),
                 otherContent,
-                archive && context.job.archiveSettings().table() != null ? task.files() : null);
+                archive && context.job.archiveSettings().table() != null ? task.files() : null,
+                tenants == null ? null : tenants.store(stores.scratch()));
     }
 
     private Ref storeSummary(List<ScannedFile> all) throws IOException {

@@ -25,6 +25,7 @@ final class FileScans {
     private final InputReader reader;
     private final Summary summary;
     private final KeyIndex index;
+    private final @Nullable TenantDigests tenants;
     private final ScanFaults faults;
     private int nextSerial;
 
@@ -37,7 +38,14 @@ final class FileScans {
         }
     }
 
-    FileScans(TaskContext context, InputReader reader, Summary summary, KeyIndex index, ScanFaults faults) {
+    FileScans(
+            TaskContext context,
+            InputReader reader,
+            Summary summary,
+            KeyIndex index,
+            @Nullable TenantDigests tenants,
+            ScanFaults faults) {
+        this.tenants = tenants;
         this.context = context;
         this.reader = reader;
         this.summary = summary;
@@ -121,6 +129,9 @@ final class FileScans {
             result = parser.parse(split, role, fetched, (thread, batch) -> {
                 summary.add(batch);
                 index.add(thread, serial, batch);
+                if (tenants != null) {
+                    tenants.add(batch, false);
+                }
             });
         } catch (FileBlocks.Failure failure) {
             throw new BadRead(failure.refusal);

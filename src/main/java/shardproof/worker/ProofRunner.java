@@ -14,12 +14,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 import shardproof.format.FileFault;
 import shardproof.input.Input;
+import shardproof.input.RowSource;
 import shardproof.input.Split;
 import shardproof.job.FileRole;
 import shardproof.job.Locations;
@@ -29,15 +31,18 @@ import shardproof.manifest.Span;
 import shardproof.store.Place;
 import shardproof.store.Store;
 import shardproof.store.StoredFile;
+import shardproof.task.ErasureTask;
 import shardproof.task.ProofSums;
 import shardproof.task.ProofTask;
+import shardproof.task.Result;
 
 /** Runs each kind of {@link ProofTask}. Leaving a file out is always sound, since the digest decides. */
 record ProofRunner(TaskContext context, TaskStores stores, InputReader reader) {
-    ProofSums run(ProofTask any) throws IOException {
+    Result run(ProofTask<?> any) throws IOException {
         return switch (any) {
             case ProofTask.SumScanned task -> sum(task);
             case ProofTask.SumListed task -> sum(task);
+            case ErasureTask<?> task -> new ErasureRunner(context, stores, reader).run(task);
         };
     }
 
@@ -73,7 +78,12 @@ record ProofRunner(TaskContext context, TaskStores stores, InputReader reader) {
         Map<StoredFile, Split> splits = Maps.uniqueIndex(list(archive, task), Split::identity);
         List<StoredFile> listed = List.copyOf(splits.keySet());
         Set<String> excluded = new HashSet<>();
-        forEachEntry(task.without().pages(), listed, entry -> excluded.add(entry.path()));
+        forEachEntry(task.without().pages(), listed, entry -> {
+            // No release prints a file that has rows outside its range.
+            if (entry.outside() == 0) {
+                excluded.add(entry.path());
+            }
+        });
         Set<StoredFile> unrelated = new HashSet<>();
         if (task.lastProof() != null) {
             forEachEntry(manifests().pagesOf(task.lastProof(), true), listed, entry -> {
@@ -87,22 +97,27 @@ record ProofRunner(TaskContext context, TaskStores stores, InputReader reader) {
                 .filter(file -> !excluded.contains(file.path()) && !unrelated.contains(file))
                 .toList();
         long[] twins = marksOf(task.without().twins());
-        try (var rows = new PickedRows(context, task.layout(), task.pick().reading(), task.shards())) {
+        try (var rows = new PickedRows(context, task.layout(), task.pick().reading(), task.shards());
+                var erased = new SelectedRows(
+                        context,
+                        task.layout(),
+                        task.pick().erasing(List.of()),
+                        task.pick().erased())) {
             reader.forEachConfirmed(files, StoredFile::physical, (file, fetched) -> {
                 Split split = requireNonNull(splits.get(file));
                 try {
                     if (fetched.failure() == null && Arrays.binarySearch(twins, markOf(fetched.sha256())) < 0) {
-                        rows.add(
-                                file,
-                                fetched.sha256(),
-                                role -> input.open(split, role, fetched::content),
-                                (FileRole.Data) input.roleOf(split));
+                        Function<FileRole.Data, RowSource> open = role -> input.open(split, role, fetched::content);
+                        var role = (FileRole.Data) input.roleOf(split);
+                        if (rows.add(file, fetched.sha256(), open, role) && erased.admits(role)) {
+                            erased.add(open, role, (_, _) -> true);
+                        }
                     }
                 } catch (FileFault | FileBlocks.Failure e) {
                     LoggerFactory.getLogger(ProofRunner.class).debug("A damaged file proves nothing", e);
                 }
             });
-            return rows.result(files);
+            return rows.result(files).less(erased.result(stores.scratch()));
         }
     }
 
@@ -145,7 +160,7 @@ record ProofRunner(TaskContext context, TaskStores stores, InputReader reader) {
         }
     }
 
-    private Predicate<StoredFile> picked(ProofTask.Pick pick, List<Integer> shards, List<StoredFile> candidates)
+    Predicate<StoredFile> picked(ProofTask.Pick pick, List<Integer> shards, List<StoredFile> candidates)
             throws IOException {
         ProofTask.EarlierPaths only = pick.only();
         if (only == null) {

@@ -111,10 +111,13 @@ record SecondRead(TaskContext context, TaskStores stores, InputReader reader) {
             }
             parse(target, fetched::content, parse);
         });
+        readInBlocks(targets.stream().filter(target -> !target.isFetchedWhole()).toList(), parse);
+    }
+
+    /** Fetches only the blocks that are parsed, for a read that may need no more than a file's footer. */
+    void readInBlocks(List<Target> targets, Parse parse) throws IOException {
         for (Target target : targets) {
-            if (!target.isFetchedWhole()) {
-                readBlocks(target, parse);
-            }
+            readBlocks(target, parse);
         }
     }
 

@@ -86,7 +86,8 @@ public final class TaskRunner {
             case CustodyTask<?> task -> CustodyRunner.run(task, context, stores);
             case DatabaseTask<?> task -> DatabaseRunner.run(task, context, stores);
             case ProbeTask<?> task -> ProbeRunner.run(task, context, stores);
-            case ProofTask task -> new ProofRunner(context, stores, reader).run(task);
+            case ProofTask<?> task -> new ProofRunner(context, stores, reader).run(task);
+
             case ScratchTask<?> task -> ScratchRunner.run(task, context, stores);
         };
     }

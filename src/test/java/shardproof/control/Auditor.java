@@ -51,6 +51,12 @@ record Auditor(Site site) implements Api {
         return file;
     }
 
+    void restore(Path file) throws IOException {
+        try (Bundle bundle = Bundle.open(file)) {
+            var _ = bundle.restore(bundle.export(WORDS, null), this);
+        }
+    }
+
     /** What the audit of a bundle finds. */
     List<String> findings(Path file) throws IOException, InterruptedException {
         try (Bundle bundle = Bundle.open(file);

@@ -108,7 +108,8 @@ final class FilesAnswer {
                 null,
                 null,
                 0,
-                List.of());
+                List.of(),
+                null);
     }
 
     private static ShardStatus shard(DuckDb duck, int shard) throws SQLException {

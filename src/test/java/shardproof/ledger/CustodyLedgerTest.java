@@ -405,7 +405,19 @@ class CustodyLedgerTest {
     private void audit(String id, boolean own, boolean wholeJob, Verdict verdict) {
         var shards = List.of(new AuditReport.Finding(0, verdict, null, null, 1L, 1L, List.of()));
         var report = new AuditReport(
-                id, "ann", "start " + id, "end " + id, "/archive/", List.of(), null, own, wholeJob, shards, List.of());
+                id,
+                "ann",
+                "start " + id,
+                "end " + id,
+                "/archive/",
+                List.of(),
+                null,
+                own,
+                wholeJob,
+                shards,
+                List.of(),
+                List.of(),
+                Map.of());
         test.apply(new CustodyCommand.RecordAudit(NAME, report, Proofs.NONE));
     }
 

@@ -11,6 +11,7 @@ import static shardproof.rules.OwedSamples.lost;
 
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -182,6 +183,18 @@ class AuditRuleTest {
 
     private static AuditReport report(boolean own, boolean wholeJob, Finding... shards) {
         return new AuditReport(
-                "id", "ana", "", "", "/archive/", List.of(), null, own, wholeJob, List.of(shards), List.of());
+                "id",
+                "ana",
+                "",
+                "",
+                "/archive/",
+                List.of(),
+                null,
+                own,
+                wholeJob,
+                List.of(shards),
+                List.of(),
+                List.of(),
+                Map.of());
     }
 }

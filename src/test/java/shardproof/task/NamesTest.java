@@ -32,6 +32,8 @@ class NamesTest {
                         "extract extractTasks",
                         "decode decodeTasks",
                         "sum-scanned sumScannedTasks",
+                        "sum-selected sumSelectedTasks",
+                        "sum-tenants sumTenantsTasks",
                         "read-slice readSliceTasks",
                         "write-pages writePagesTasks",
                         "seal sealTasks");

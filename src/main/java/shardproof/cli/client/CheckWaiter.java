@@ -8,19 +8,18 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
 import shardproof.api.Api;
-import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.UnavailableException;
 import shardproof.common.Failures;
 
-/** Waits for a check. Workers list the stores, so a cluster that has none would never answer. */
+/** Waits for a check or an erasure. Workers list the stores, so a cluster that has none would never answer. */
 final class CheckWaiter {
     private static final int POLLS = 10;
 
     private CheckWaiter() {}
 
     /** Waits however long the listing takes, unless no worker is seen for as long as {@code timeout}. */
-    static Reply.Checked await(Api api, Request.Check request, Duration timeout) {
+    static <R> R await(Api api, Request<R> request, Duration timeout) {
         var reply = new FutureTask<>(() -> api.call(request));
         Thread.startVirtualThread(reply);
         int pollsWithoutWorkers = 0;

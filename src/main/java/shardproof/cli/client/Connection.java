@@ -110,9 +110,14 @@ public record Connection(Api api, Closeable onClose) implements Api, AutoCloseab
         return call(new Request.Status(job, null, List.of(), false)).restored() != null;
     }
 
+    /** Like {@link #call}, for a request that needs workers. */
+    public <R> R await(Request<R> request) {
+        return CheckWaiter.await(api, request, RunWatcher.OUTAGE_TIMEOUT);
+    }
+
     /** Callers take "no refusal" as a pass, so an outcome that is left out must not reach them. */
     public Reply.Checked check(Request.Check request) {
-        Reply.Checked checked = CheckWaiter.await(api, request, RunWatcher.OUTAGE_TIMEOUT);
+        Reply.Checked checked = await(request);
         Verify.verify(
                 Lists.transform(checked.outcomes(), Reply.Outcome::shard)
                         .equals(Lists.transform(request.claims(), Request.Claim::shard)),

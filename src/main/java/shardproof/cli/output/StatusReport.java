@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.api.JobStatus;
 import shardproof.api.ShardStatus;
 import shardproof.job.Job;
+import shardproof.reconcile.DamagedTenant;
 import shardproof.reconcile.Offender;
 import shardproof.reconcile.Verdict;
 
@@ -146,6 +147,20 @@ public record StatusReport(Job job, JobStatus status) {
                 status.faults().stream().limit(FAULTS_SHOWN).toList(),
                 status.faults().size());
         section(lines, "Source files that belong to no shard:", status.strays(), status.strayCount());
+        List<String> damaged = status.shards().stream()
+                .flatMap(shard ->
+                        Stream.ofNullable(shard.damaged()).flatMap(List::stream).map(tenant -> describe(shard, tenant)))
+                .toList();
+        section(
+                lines,
+                "Tenants whose rows are not those that are owed:",
+                damaged.stream().limit(FAULTS_SHOWN).toList(),
+                damaged.size());
+        List<String> erasures = Stream.ofNullable(status.erasures())
+                .flatMap(List::stream)
+                .map(StatusReport::describe)
+                .toList();
+        section(lines, "Open erasures:", erasures, erasures.size());
         lines.add("");
         if (status.note() != null) {
             lines.add("The last run ended early: " + status.note());
@@ -182,6 +197,24 @@ public record StatusReport(Job job, JobStatus status) {
             lines.add("NO CERTIFICATE PASSES until verify has read the archive again: " + status.doubt());
         }
         return lines;
+    }
+
+    private String describe(ShardStatus shard, DamagedTenant tenant) {
+        return "%s %s, in shard %d: %s owed, %s found%s"
+                .formatted(
+                        job.shardColumn(),
+                        tenant.value(),
+                        shard.shard(),
+                        Text.count(tenant.expectedRows()),
+                        Text.count(tenant.foundRows()),
+                        tenant.expectedRows() == tenant.foundRows() ? ", with other values" : "");
+    }
+
+    private static String describe(JobStatus.OpenErasure erasure) {
+        return erasure.id()
+                + (erasure.rowsLeft() == null
+                        ? ": its selector is not in this work store, so finish it, or run the same erase again"
+                        : ": rows left to erase: " + Text.count(erasure.rowsLeft()));
     }
 
     private void printKeys(PrintWriter out) {

@@ -5,7 +5,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.JobStatus;
@@ -13,9 +15,11 @@ import shardproof.api.ShardStatus;
 import shardproof.certificate.AuditRecord;
 import shardproof.common.BadInputException;
 import shardproof.common.Code;
+import shardproof.common.Json;
 import shardproof.common.Refusal;
 import shardproof.control.service.ShardViews;
 import shardproof.ledger.JobState;
+import shardproof.reconcile.DamagedTenant;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.ShardState;
 import shardproof.rules.custody.AuditReport;
@@ -25,11 +29,16 @@ import shardproof.rules.custody.AuditRule;
 /** Shows an audit's report. Until there is one, no shard passes. */
 public final class AuditResult {
     private final AuditName audit;
+    private final Function<String, Optional<byte[]>> evidence;
+
     private final JobState runner;
     private final JobState kept;
     private final @Nullable AuditReport report;
 
-    public AuditResult(AuditName audit, List<JobState> jobs) {
+    /** {@code evidence} reads an object by its name, unless that is lost. */
+    public AuditResult(AuditName audit, List<JobState> jobs, Function<String, Optional<byte[]>> evidence) {
+        this.evidence = evidence;
+
         this.audit = audit;
         runner = audit.runnerAmong(jobs);
         kept = runner.keptAmong(jobs);
@@ -62,6 +71,12 @@ public final class AuditResult {
                 shards.stream().map(shard -> show(shard, findings.get(shard))).toList();
         return frame.with(audit.toString(), shown)
                 .withAudits(kept.auditedAt(), report == null ? null : ShardViews.summary(report))
+                .withErasures(
+                        report == null
+                                ? List.of()
+                                : report.erasures().stream()
+                                        .map(open -> new JobStatus.OpenErasure(open.id(), open.rowsLeft()))
+                                        .toList())
                 .withWarnings(report == null ? List.of() : report.warnings());
     }
 
@@ -109,9 +124,18 @@ public final class AuditResult {
         return (agrees ? recorded : recorded.withoutFindings())
                 .withVerdict(
                         finding.verdict(), finding.owedRows(), finding.archiveRows(), finding.code(), finding.reason())
+                .withDamaged(damaged(shard))
                 .withObligations(ShardViews.obligations(kept.custody().of(shard).stream()
                         .map(each -> AuditRule.asFound(each, finding))
                         .toList()));
+    }
+
+    private List<DamagedTenant> damaged(int shard) {
+        return Optional.ofNullable(report)
+                .map(found -> found.damage().get(shard))
+                .flatMap(evidence)
+                .map(list -> List.of(Json.parse(list, DamagedTenant[].class)))
+                .orElse(List.of());
     }
 
     private String ending() {

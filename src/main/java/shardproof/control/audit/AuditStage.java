@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
+import shardproof.control.erase.TenantAudit;
 import shardproof.control.listing.LiveArchive;
 import shardproof.control.proof.ArchiveProofs;
 import shardproof.control.release.ArchiveExpiry;
@@ -176,6 +177,10 @@ public final class AuditStage {
         List<Finding> findings = shards.stream()
                 .map(shard -> AuditRule.withheld(finding(shard, custody, audit.wholeJob(), note), runner.doubt(), note))
                 .toList();
+        TenantAudit tenants = last == null ? TenantAudit.NONE : last.tenants();
+        List<AuditReport.Open> erasures = session.ledger.openErasures(runner).all().stream()
+                .map(open -> new AuditReport.Open(open.id(), tenants.rowsLeft().get(open.id())))
+                .toList();
         return new AuditReport(
                 audit.id(),
                 run.stamp().by(),
@@ -191,7 +196,9 @@ public final class AuditStage {
                 findings,
                 last == null
                         ? List.of()
-                        : Stream.concat(elsewhere().stream(), last.warnings()).toList());
+                        : Stream.concat(elsewhere().stream(), last.warnings()).toList(),
+                erasures,
+                tenants.damage());
     }
 
     private Finding finding(int shard, Custody custody, boolean wholeJob, @Nullable String note) {

@@ -14,9 +14,11 @@ import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Refusal;
+import shardproof.control.erase.TenantAudit;
 import shardproof.control.listing.LiveArchive;
 import shardproof.control.proof.ArchiveProofs;
 import shardproof.control.proof.ExpiryDates;
+import shardproof.control.proof.ScannedArchive;
 import shardproof.control.release.ArchiveExpiry;
 import shardproof.control.release.ServedSources;
 import shardproof.control.session.Futures;
@@ -38,6 +40,7 @@ final class Examination {
     private final Map<Integer, ReleaseRule.Expiring> expiring = new HashMap<>();
     private final Map<Integer, Refusal> aliases = new HashMap<>();
     private @Nullable String untold;
+    private TenantAudit tenants = TenantAudit.NONE;
 
     private Examination(ScanStage sides, ArchiveProofs proofs, Map<Integer, ArchiveProofs.Found> found) {
         this.sides = sides;
@@ -60,6 +63,12 @@ final class Examination {
             var examined = new Examination(sides, proofs, found);
             return examined.askExpiry(store, mayRepeat)
                     .thenCompose(asked -> examined.findAliases())
+                    .thenCompose(asked -> TenantAudit.of(
+                            ScannedArchive.of(sides, proofs.archive()),
+                            found.values().stream()
+                                    .map(ArchiveProofs.Found::rows)
+                                    .toList()))
+                    .thenAccept(counted -> examined.tenants = counted)
                     .thenApply(done -> examined);
         });
     }
@@ -67,6 +76,10 @@ final class Examination {
     /** The obligations as they were when the round began. */
     Custody custody() {
         return sides.listing().state().custody();
+    }
+
+    TenantAudit tenants() {
+        return tenants;
     }
 
     OwedRows rows(int shard) {

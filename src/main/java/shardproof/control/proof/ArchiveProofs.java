@@ -27,6 +27,7 @@ import shardproof.rules.Placing;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.OwedRows;
 import shardproof.rules.custody.ProofRule;
 import shardproof.rules.custody.Proofs;
@@ -41,6 +42,7 @@ public final class ArchiveProofs {
     private final ScanStage sides;
     private final ScanStage.Archive archive;
     private final JobState job;
+    private final OpenErasures erasures;
     private final Custody custody;
     private final ScannedFiles files;
     private final Readings readings;
@@ -55,10 +57,16 @@ public final class ArchiveProofs {
     public record Found(OwedRows rows, Set<ScanStage.ArchiveNode> nodes, Proofs proofs) {}
 
     public ArchiveProofs(ScanStage sides, ScanStage.Archive archive) {
+        this(sides, archive, sides.session().ledger.openErasures(sides.listing().state()));
+    }
+
+    /** For the job's obligations as they were later than at the listing. */
+    public ArchiveProofs(ScanStage sides, ScanStage.Archive archive, OpenErasures erasures) {
+        this.erasures = erasures;
         this.sides = sides;
         this.archive = archive;
         job = sides.listing().state();
-        custody = job.custody();
+        custody = erasures.custody();
         files = ScannedFiles.ofArchive(sides, archive);
         readings = new Readings(job.job());
     }
@@ -91,14 +99,18 @@ public final class ArchiveProofs {
                                 .thenAccept(comparison -> compared.put(shard, comparison)))
                 .thenCompose(done -> {
                     var known = new ScannedSums(job, readings, compared);
-                    Prover owed = new Prover(shards.stream()
-                            .flatMap(shard -> custody.open(shard).stream())
-                            .map(custody::lineage)
-                            .toList());
-                    Prover wholes = new Prover(present.stream()
-                            .filter(this::isReleased)
-                            .map(this::recordsOf)
-                            .toList());
+                    Prover owed = new Prover(
+                            shards.stream()
+                                    .flatMap(shard -> custody.open(shard).stream())
+                                    .map(custody::lineage)
+                                    .toList(),
+                            erasures);
+                    Prover wholes = new Prover(
+                            present.stream()
+                                    .filter(this::isReleased)
+                                    .map(this::recordsOf)
+                                    .toList(),
+                            erasures);
                     owed.byDigest(known::gives);
                     wholes.byDigest(known::gives);
                     return owed.byUnchangedFiles(files, this::isAtHome)
@@ -164,8 +176,17 @@ public final class ArchiveProofs {
                 .thenCompose(done -> {
                     Comparison comparison = compared.get(shard);
                     Long rows = comparison == null ? null : comparison.archive().count();
-                    return explained(
-                            new OwedRows(shard, open, proved, whole == null ? null : whole.by(), rows, "", misread));
+                    return explained(new OwedRows(
+                            shard,
+                            open,
+                            proved,
+                            whole == null ? null : whole.by(),
+                            rows,
+                            "",
+                            misread,
+                            whole != null
+                                    && whole.pick() != null
+                                    && !whole.pick().erased().isEmpty()));
                 })
                 .thenApply(rows -> new Found(
                         rows,

@@ -83,10 +83,12 @@ public final class HeirSearch {
 
     /** {@code others} answers for a release that lies partly outside its shard's comparison. */
     public CompletableFuture<Map<Integer, Found>> search(Map<Integer, EqualSides> shards, ArchiveProofs others) {
-        var prover = new Prover(shards.keySet().stream()
-                .flatMap(shard -> custody.open(shard).stream())
-                .map(custody::lineage)
-                .toList());
+        var prover = new Prover(
+                shards.keySet().stream()
+                        .flatMap(shard -> custody.open(shard).stream())
+                        .map(custody::lineage)
+                        .toList(),
+                sides.session().ledger.openErasures(state));
         var known = new ScannedSums(state, readings, Maps.transformValues(shards, EqualSides::comparison));
         var sources = new ScannedFiles(sides, Maps.transformValues(shards, EqualSides::source));
         var archived = ScannedFiles.ofArchive(sides, archive);
@@ -139,6 +141,14 @@ public final class HeirSearch {
             homes.put(by.id(), repeats ? here : ProofRule.homeAmong(here, by));
             if (!repeats) {
                 held.add(by.id());
+            }
+            // A base that fits with the rows of an open erasure still does after a withdrawal.
+            TopUp topUp = equal.topUp();
+            if (topUp != null && topUp.erased() != null) {
+                var stored = new TopUp(topUp.whole().minus(topUp.later()), topUp.later());
+                custody.lineage(obligation).stream()
+                        .filter(record -> isBase(record, stored))
+                        .forEach(record -> held.add(record.id()));
             }
         }
         return new Found(

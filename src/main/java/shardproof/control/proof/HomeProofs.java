@@ -34,6 +34,7 @@ import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Lifetime;
 import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.Provable;
 import shardproof.task.ManifestTask;
 import shardproof.task.ProofTask;
@@ -157,7 +158,7 @@ public final class HomeProofs {
                             && here.pages().isEmpty();
                     Map<String, String> pin = home.place() == null ? Map.of() : Map.of(home.folder(), home.place());
                     var files = new ListedFiles(session, layout, new PlaceRule(layout, pin).of(FileRole.ARCHIVE), here);
-                    var prover = new Prover(records);
+                    var prover = new Prover(records, OpenErasures.at(home, custodyOf(group.getFirst()), custodies));
                     return prover.byUnchangedFiles(files, record -> byVersions && !doubted.contains(record.id()))
                             .thenCompose(done ->
                                     prover.byReading(files, Prover.Picks.BOTH, new Readings(layout)::own, Map.of()))
@@ -222,10 +223,13 @@ public final class HomeProofs {
     }
 
     private List<Provable> lineage(Obligation obligation) {
+        return custodyOf(obligation).lineage(obligation);
+    }
+
+    private Custody custodyOf(Obligation obligation) {
         return custodies.stream()
                 .filter(custody -> custody.find(obligation.id()) != null)
                 .findFirst()
-                .orElse(Custody.NONE)
-                .lineage(obligation);
+                .orElse(Custody.NONE);
     }
 }

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.control.session.Futures;
 import shardproof.format.Meanings;
@@ -22,10 +23,12 @@ import shardproof.job.Job;
 import shardproof.manifest.Page;
 import shardproof.reconcile.Digest;
 import shardproof.rules.Placing;
+import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.ProofRule;
 import shardproof.rules.custody.Provable;
 import shardproof.task.ProofSums;
 import shardproof.task.ProofTask;
+import shardproof.task.StoredSelector;
 
 /**
  * Searches for the rows of some obligations. A caller chains the steps from the cheapest on, and each step looks only for
@@ -33,6 +36,8 @@ import shardproof.task.ProofTask;
  */
 final class Prover {
     private final Map<String, Search> searches = new LinkedHashMap<>();
+    private final OpenErasures erasures;
+    private Map<ProofTask.Pick, ProofSums> scanned = Map.of();
 
     /**
      * Found rows.
@@ -40,12 +45,18 @@ final class Prover {
      * @param by the obligation, or the heir that stood in for it
      * @param pages list the files that hold the rows, if they were read for this proof
      * @param meanings those under which the rows gave the digest; null if it was not made again
+     * @param pick the one that gave the digest; null if that was at hand as it is, or was not made again
      */
     record Proof(
             Provable by,
             Way way,
             List<Page> pages,
-            @Nullable Meanings meanings) {}
+            @Nullable Meanings meanings,
+            ProofTask.@Nullable Pick pick) {
+        Proof(Provable by, Way way, List<Page> pages, @Nullable Meanings meanings) {
+            this(by, way, pages, meanings, null);
+        }
+    }
 
     /** Which rows are added up. */
     enum Picks {
@@ -65,7 +76,7 @@ final class Prover {
     private record Attempt(Provable record, ProofTask.Pick pick) {}
 
     /** What has been tried for one obligation. */
-    private static final class Search {
+    private final class Search {
         final List<Provable> lineage;
         final Deque<Attempt> attempts = new ArrayDeque<>();
         final Map<ProofTask.Pick, ProofSums> sums = new HashMap<>();
@@ -98,12 +109,21 @@ final class Prover {
                 if (found == null && mayGive(next.pick(), wanted)) {
                     return next;
                 }
-                if (found != null && found.give(next.record().shard(), wanted)) {
+                if (found != null
+                        && found.give(next.record().shard(), wanted)
+                        && erasures.allow(
+                                next.record(),
+                                found.erased().changeOf(next.record().shard()).by(),
+                                found.erased().lost())) {
                     proof = new Proof(
                             next.record(),
-                            Way.READ,
+                            scanned.containsKey(next.pick().erasing(List.of()))
+                                            && !next.pick().erased().isEmpty()
+                                    ? Way.DIGEST
+                                    : Way.READ,
                             found.pages(),
-                            next.pick().reading().meanings());
+                            next.pick().reading().meanings(),
+                            next.pick());
                 }
             }
             return null;
@@ -116,12 +136,18 @@ final class Prover {
 
         private static List<?> scopeOf(ProofTask.Pick pick) {
             Job table = pick.reading().table();
-            return Arrays.asList(table.range(), Placing.of(table));
+            return Arrays.asList(table.range(), Placing.of(table), pick.erased());
         }
     }
 
     /** Each lineage begins with the record that is looked for, and goes on with those that can stand in for it. */
     Prover(Collection<List<Provable>> lineages) {
+        this(lineages, OpenErasures.NONE);
+    }
+
+    /** The same, where each pick from an archive is also tried as these erasures would leave it. */
+    Prover(Collection<List<Provable>> lineages, OpenErasures erasures) {
+        this.erasures = erasures;
         lineages.forEach(lineage -> searches.put(lineage.getFirst().id(), new Search(lineage)));
     }
 
@@ -129,6 +155,12 @@ final class Prover {
     @Nullable
     Proof proofOf(String id) {
         return requireNonNull(searches.get(id)).proof;
+    }
+
+    List<Proof> proofs() {
+        return searches.values().stream()
+                .flatMap(search -> Stream.ofNullable(search.proof))
+                .toList();
     }
 
     /** The records that are still looked for, with all that could stand in for them. */
@@ -162,18 +194,24 @@ final class Prover {
             Picks picks,
             Function<Provable, List<ProofTask.Reading>> readings,
             Map<ProofTask.Pick, ProofSums> known) {
+        scanned = known;
+        List<List<StoredSelector>> erasings = Stream.of(
+                        List.<StoredSelector>of(),
+                        files.areArchived() ? erasures.selectors() : List.<StoredSelector>of())
+                .distinct()
+                .toList();
         for (Search search : open()) {
             search.sums.clear();
             search.counts.clear();
             known.forEach(search::learn);
             List<Provable> lineage = search.lineage;
             if (picks != Picks.EARLIER_FILES) {
-                Lists.reverse(lineage).forEach(record -> plan(search, record, readings, null));
+                Lists.reverse(lineage).forEach(record -> plan(search, record, readings, null, erasings));
             }
             for (Provable record : ProofRule.withFilesToTry(lineage)) {
                 ProofTask.EarlierPaths earlier = files.earlierPaths(record);
                 if (picks != Picks.ALL_IN_SCOPE && earlier != null) {
-                    plan(search, record, readings, earlier);
+                    plan(search, record, readings, earlier, erasings);
                 }
             }
         }
@@ -184,10 +222,12 @@ final class Prover {
             Search search,
             Provable record,
             Function<Provable, List<ProofTask.Reading>> readings,
-            ProofTask.@Nullable EarlierPaths only) {
+            ProofTask.@Nullable EarlierPaths only,
+            List<List<StoredSelector>> erasings) {
         if (record.digest() != null) {
             readings.apply(record)
-                    .forEach(reading -> search.attempts.add(new Attempt(record, new ProofTask.Pick(reading, only))));
+                    .forEach(reading -> erasings.forEach(erased ->
+                            search.attempts.add(new Attempt(record, new ProofTask.Pick(reading, only, erased)))));
         }
     }
 
@@ -206,7 +246,10 @@ final class Prover {
                     List<Provable> records = each.getValue().stream()
                             .map(search -> search.attempts.getFirst().record())
                             .toList();
-                    return files.sum(each.getKey(), records)
+                    ProofTask.Pick pick = each.getKey();
+                    return (pick.erased().isEmpty()
+                                    ? files.sum(pick, records)
+                                    : files.sumErased(pick, records, scanned.get(pick.erasing(List.of()))))
                             .thenAccept(sums -> each.getValue().forEach(search -> search.learn(each.getKey(), sums)));
                 })
                 .thenCompose(read -> read(files));

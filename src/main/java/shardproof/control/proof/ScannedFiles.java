@@ -24,10 +24,14 @@ import shardproof.rules.Placing;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.ProofRule;
 import shardproof.rules.custody.Provable;
+import shardproof.task.ErasureTask;
 import shardproof.task.ManifestTask;
 import shardproof.task.ProofSums;
 import shardproof.task.ProofTask;
 import shardproof.task.Result;
+import shardproof.task.SelectedSums;
+import shardproof.task.StoredSelector;
+import shardproof.task.Task;
 
 /**
  * The files of the archive, or of some shards' sources, as a round has scanned them.
@@ -95,22 +99,55 @@ record ScannedFiles(ScanStage sides, Map<Integer, ScanStage.Scans> byOwner) impl
                     for (ScanStage.Scans batch :
                             scansOf(owner).batches(sides.listing().bytes())) {
                         parts.add(sum(
-                                owner, batch, new ProofTask.SumScanned(batch.stored(), pick, shards, amongCompared)));
+                                owner,
+                                batch,
+                                new ProofTask.SumScanned(batch.stored(), pick, shards, amongCompared),
+                                ProofSums.NONE));
                     }
                 });
         return sides.failures().all(parts).thenApply(ProofSums::of);
     }
 
+    @Override
+    public boolean areArchived() {
+        return byOwner.containsKey(FileRole.ARCHIVE);
+    }
+
+    @Override
+    public CompletableFuture<ProofSums> sumErased(
+            ProofTask.Pick pick, List<Provable> records, @Nullable ProofSums stored) {
+        ProofTask.Pick plain = pick.erasing(List.of());
+        return (stored != null ? completedFuture(stored) : sum(plain, records))
+                .thenCombine(sumSelected(plain, pick.erased()), ProofSums::less);
+    }
+
+    /** What some erasures change in the archive's picked rows, for all shards. */
+    CompletableFuture<SelectedSums> sumSelected(ProofTask.Pick pick, List<StoredSelector> added) {
+        List<ScanStage.Scans> batches = added.isEmpty()
+                ? List.of()
+                : scansOf(FileRole.ARCHIVE).batches(sides.listing().bytes());
+        return sides.failures()
+                .all(batches.stream()
+                        .map(batch -> sum(
+                                FileRole.ARCHIVE,
+                                batch,
+                                new ErasureTask.SumSelected(batch.stored(), pick, added),
+                                SelectedSums.NONE))
+                        .toList())
+                .thenApply(SelectedSums::of);
+    }
+
     /** A lost scan is made again. An earlier manifest or shard map cannot be, so the pick then finds nothing. */
-    private CompletableFuture<ProofSums> sum(int owner, ScanStage.Scans batch, ProofTask.SumScanned task) {
+    private <R extends Result> CompletableFuture<R> sum(
+            int owner, ScanStage.Scans batch, Task.Kept<R> task, R nothing) {
         Session session = sides.session();
-        CompletableFuture<ProofSums> sums = session.scans.watchSecondRead(owner, session.run(owner, task, task));
+        CompletableFuture<R> sums = session.scans.watchSecondRead(owner, session.run(owner, task, task));
         return sums.exceptionallyCompose(failure -> TaskFailedException.of(failure) instanceof Result.Lost lost
                         && !lost.names().isEmpty()
                         && lost.contradiction() == null
                         && !lost.names().contains(String.valueOf(session.job.mapSha256()))
                         && batch.all().stream().flatMap(Result::objects).noneMatch(lost.names()::contains)
-                ? completedFuture(ProofSums.NONE)
+                ? completedFuture(nothing)
                 : sums);
     }
 

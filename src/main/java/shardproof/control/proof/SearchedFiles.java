@@ -20,6 +20,17 @@ interface SearchedFiles {
     /** Adds up the picked rows of the records' shards. */
     CompletableFuture<ProofSums> sum(ProofTask.Pick pick, List<Provable> records);
 
+    /** The same for a pick with erasures. {@code stored} are its sums without them, if those are known. */
+    default CompletableFuture<ProofSums> sumErased(
+            ProofTask.Pick pick, List<Provable> records, @Nullable ProofSums stored) {
+        return sum(pick, records);
+    }
+
+    /** No erasure applies to a source. */
+    default boolean areArchived() {
+        return true;
+    }
+
     static List<Integer> shardsOf(List<Provable> records) {
         return records.stream().map(Provable::shard).distinct().sorted().toList();
     }

@@ -13,6 +13,7 @@ import shardproof.common.Refusal;
 import shardproof.control.listing.ListingSnapshot;
 import shardproof.control.session.Futures;
 import shardproof.control.session.Session;
+import shardproof.control.session.TaskFailedException;
 import shardproof.control.session.TaskFailures;
 import shardproof.job.FileRole;
 import shardproof.job.Layout;
@@ -23,7 +24,9 @@ import shardproof.rules.Decision;
 import shardproof.rules.custody.Obligation;
 import shardproof.store.Stores;
 import shardproof.task.CustodyTask;
+import shardproof.task.ListingTask;
 import shardproof.task.ProbeTask;
+import shardproof.task.Result;
 import shardproof.task.Task;
 
 /**
@@ -35,6 +38,26 @@ public final class ArchiveFolder {
             ". If that is only a certificate or check on which nothing will be deleted, `withdraw` it under the job that has this source";
 
     private ArchiveFolder() {}
+
+    /** Fails unless the archive is fit to be compared. One that is not there is more likely mistyped or not mounted than short of every row. */
+    public static CompletableFuture<Void> require(Session session, ListingSnapshot listing) {
+        String root = Locations.topFolder(session.job.archivePath());
+        CompletableFuture<Boolean> absent =
+                listing.chunks().get(FileRole.ARCHIVE).isEmpty()
+                        ? session.run(new ListingTask.FindAbsent(root))
+                                .thenApply(found -> !found.names().isEmpty())
+                        : CompletableFuture.completedFuture(false);
+        return absent.thenAcceptBoth(objections(session, listing), (isAbsent, found) -> {
+            if (isAbsent) {
+                throw TaskFailedException.finding(
+                        Code.ARCHIVE_ABSENT,
+                        root + ": the archive's folder is absent; check archive.path, and that it is mounted");
+            }
+            if (!found.isEmpty()) {
+                throw new TaskFailedException(new Result.Refused(found, found.getFirst()));
+            }
+        });
+    }
 
     /** Why the archive is not fit to be compared. */
     public static CompletableFuture<List<Refusal>> objections(Session session, ListingSnapshot listing) {

@@ -17,6 +17,8 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Request;
+import shardproof.control.listing.ListingSnapshot;
+import shardproof.control.proof.ScannedArchive;
 import shardproof.control.session.Futures;
 import shardproof.control.session.Session;
 import shardproof.control.session.TaskFailures;
@@ -29,6 +31,7 @@ import shardproof.rules.ShardState;
 import shardproof.rules.custody.Act;
 import shardproof.rules.custody.ActRule;
 import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.Heir;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.Proofs;
@@ -108,8 +111,8 @@ final class CustodyStep {
      *
      * @param passing the claims that pass now; it throws if their caller gets no answer
      */
-    CompletableFuture<Void> record(Supplier<List<Request.Claim>> passing) {
-        return session.grants.take(() -> attempt(passing));
+    CompletableFuture<Void> record(ListingSnapshot listing, Supplier<List<Request.Claim>> passing) {
+        return session.grants.take(() -> attempt(listing, passing));
     }
 
     /** No permission is given that the ledger does not have, since every other job must respect it. */
@@ -124,7 +127,7 @@ final class CustodyStep {
                                         state.receipt(), claim.liveRows(), databases.table(claim.shard()))));
     }
 
-    private CompletableFuture<Void> attempt(Supplier<List<Request.Claim>> passing) {
+    private CompletableFuture<Void> attempt(ListingSnapshot listing, Supplier<List<Request.Claim>> passing) {
         Fence fence = session.ledger.fence();
         return inspect().thenCompose(inspected -> {
             JobState now = session.state();
@@ -141,7 +144,8 @@ final class CustodyStep {
             List<Integer> shards = Lists.transform(added, Obligation::shard);
             CompletableFuture<Map<String, Home>> moved = TaskFailures.ignore(moves(shards), Map.of());
             CompletableFuture<List<String>> cautions = lists.inCopies(added);
-            return CompletableFuture.allOf(moved, cautions)
+            CompletableFuture<List<Heir>> remainders = ScannedArchive.remaindersOf(session, listing, added);
+            return CompletableFuture.allOf(moved, cautions, remainders)
                     .thenCompose(known -> lists.find(added))
                     .thenCompose(voids -> passing.get().equals(claims)
                             ? session.attempt(new CustodyCommand.Owe(
@@ -150,13 +154,13 @@ final class CustodyStep {
                                             fence,
                                             stamp,
                                             waiver(shards, stamp),
-                                            Proofs.ofHomes(moved.join()),
+                                            Proofs.ofHomes(moved.join()).and(Proofs.ofHeirs(remainders.join())),
                                             voids,
                                             cautions.join()))
                                     .thenApply(outcome -> outcome.effect() != Outcome.Effect.UNMET
                                             || fence.equals(session.ledger.fence()))
                             : completedFuture(false))
-                    .thenCompose(settled -> settled ? Futures.done() : attempt(passing));
+                    .thenCompose(settled -> settled ? Futures.done() : attempt(listing, passing));
         });
     }
 

@@ -38,9 +38,6 @@ public final class ReleaseCheck {
     /** A check starts again if a work object is lost under it. */
     private static final int MAX_ATTEMPTS = 4;
 
-    /** These say nothing of a shard, so a check that meets one has no answer. */
-    private static final Set<Code> OUTAGES = Set.of(Code.STORE_UNAVAILABLE, Code.CREDENTIALS, Code.WORK_STORE);
-
     private final Session session;
     private final ChangeDetector detector;
     private final Request.Check request;
@@ -111,8 +108,9 @@ public final class ReleaseCheck {
                     patience.require();
                     return new ListingStep(candidates, detector).list();
                 })
-                .thenCompose(listing -> inspectFolder(listing).thenCompose(done -> findDeletable(listing)))
-                .thenCompose(done -> custody.record(this::grantable))
+                .thenCompose(listing -> inspectFolder(listing)
+                        .thenCompose(done -> findDeletable(listing))
+                        .thenCompose(done -> custody.record(listing, this::grantable)))
                 .thenCompose(done -> databases.forgetSlices())
                 .thenCompose(done -> outcomes())
                 .exceptionallyCompose(failure -> {
@@ -207,7 +205,7 @@ public final class ReleaseCheck {
         patience.require();
         for (Request.Claim claim : request.claims()) {
             Refusal refusal = candidates.objections(claim.shard()).isEmpty() ? null : refusal(claim, now);
-            if (refusal != null && OUTAGES.contains(refusal.code())) {
+            if (refusal != null && refusal.code().isOutage()) {
                 throw new UnavailableException(refusal.reason());
             }
         }

@@ -37,6 +37,7 @@ record EvidenceNames(Set<String> roots, Set<String> archiveNodes, Set<String> pa
             String job = state.job().name();
             state.shards().forEach(names::add);
             names.add(state.custody());
+            state.audits().forEach(report -> names.pages.addAll(report.damage().values()));
             ledger.results(job)
                     .values()
                     .forEach(kept -> names.add(kept, state.job().live()));
@@ -78,6 +79,7 @@ record EvidenceNames(Set<String> roots, Set<String> archiveNodes, Set<String> pa
     }
 
     private void add(Custody custody) {
+        custody.tallies().forEach(counted -> pages.add(counted.tally()));
         Stream.<Provable>concat(custody.obligations().stream(), custody.heirs().stream())
                 .forEach(record -> {
                     Stream.ofNullable(record.basis()).forEach(this::add);

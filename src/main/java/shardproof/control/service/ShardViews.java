@@ -121,6 +121,7 @@ public final class ShardViews {
                 trail.isMismatchedSinceRelease(state) ? true : null,
                 decision != null && verdict == Verdict.VOID ? decision.verdict() : null,
                 state.generation(),
-                List.of());
+                List.of(),
+                null);
     }
 }

@@ -38,6 +38,9 @@ public final class ScanCache {
     private final Session session;
     private final KeptResults results;
     private final JobState state;
+    /** Whether an audit is about to build tallies, for which it would otherwise read the archive twice. */
+    private final boolean tallies;
+
     private final Map<Integer, String> readings = new ConcurrentHashMap<>();
 
     /** The files whose second reads have contradicted a scan in this run. */
@@ -60,6 +63,9 @@ public final class ScanCache {
         this.session = session;
         this.results = results;
         this.state = state;
+        tallies = !state.temporary()
+                && state.runs().values().stream().anyMatch(run -> run.audit() != null)
+                && state.custody().lacksTallies();
     }
 
     /**
@@ -97,8 +103,12 @@ public final class ScanCache {
             return CompletableFuture.failedFuture(new TaskFailedException(new Result.Lost(List.of())));
         }
         Kept base = base(chunk);
-        ScanTask.Scan task =
-                new ScanTask.Scan(chunk, list, base == null ? null : base.scan().stored(), earlierPage(chunk));
+        ScanTask.Scan task = new ScanTask.Scan(
+                chunk,
+                list,
+                base == null ? null : base.scan().stored(),
+                earlierPage(chunk),
+                tallies && chunk.owner() == FileRole.ARCHIVE);
         return session.tasks
                 .runOnce(id, chunk.owner(), task)
                 .thenApply(ScanResult.ScanOutcome.class::cast)

@@ -3,6 +3,7 @@ package shardproof.control.verify;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -10,6 +11,8 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import shardproof.control.proof.ErasedRows;
 import shardproof.control.session.Futures;
 import shardproof.control.session.Session;
 import shardproof.ledger.JobState;
@@ -24,10 +27,12 @@ import shardproof.rules.Release;
 import shardproof.rules.RemainingSource;
 import shardproof.rules.Rereading;
 import shardproof.rules.TopUp;
+import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.Provable;
 import shardproof.rules.custody.TopUpRule;
 import shardproof.task.CompareResult;
 import shardproof.task.CompareTask;
+import shardproof.task.SelectedSums;
 
 /** Gathers the facts for the {@link TopUpRule}, for the shards that owe rows and whose sides differ. */
 final class TopUpStage {
@@ -44,6 +49,8 @@ final class TopUpStage {
     private final Session session;
     private final JobState job;
     private final TopUpRule rule;
+    private final OpenErasures erasures;
+    private final Supplier<CompletableFuture<SelectedSums>> pending;
 
     /** A shard with later rows, and the records that make up the rest of the archive, if any do. */
     private record Candidate(ShardComparison found, CompareResult.Later later, List<Provable> bases) {
@@ -71,6 +78,8 @@ final class TopUpStage {
         session = sides.session();
         job = sides.listing().state();
         rule = new TopUpRule(job.custody(), job.terms(), job.context().hashKey());
+        erasures = session.ledger.openErasures(job);
+        pending = Suppliers.memoize(() -> new ErasedRows(sides, stage.archive().join(), erasures).pending());
     }
 
     /** Replaces those of the comparisons, all of which have ended, that are top-ups or were meant as such. */
@@ -97,16 +106,19 @@ final class TopUpStage {
         Comparison compared = found.facts().comparison();
         Release last = job.shard(found.shard()).release();
         return later(found)
-                .thenApply(later -> new Candidate(
-                        found,
-                        later,
-                        last != null
-                                        && TopUpRule.contradicts(
-                                                last,
-                                                found.facts().remaining() == null,
-                                                compared.source().minus(later.rows()))
-                                ? List.of()
-                                : rule.bases(found.shard(), compared.archive(), later.rows())));
+                .thenCombine(
+                        pending.get(),
+                        (later, erased) -> new Candidate(
+                                found,
+                                later,
+                                last != null
+                                                && TopUpRule.contradicts(
+                                                        last,
+                                                        found.facts().remaining() == null,
+                                                        compared.source().minus(later.rows()))
+                                        ? List.of()
+                                        : rule.bases(
+                                                found.shard(), compared.archive(), later.rows(), erasures, erased)));
     }
 
     private CompletableFuture<CompareResult.Later> later(ShardComparison found) {
@@ -208,11 +220,10 @@ final class TopUpStage {
     private ShardComparison after(Candidate candidate, DrillDown.Outcome outcome) {
         ShardComparison found = candidate.found();
         if (candidate.fits() && TopUpRule.foundEachOnce(outcome.totals(), candidate.sought())) {
-            return stage.asTopUp(
-                    found,
-                    new TopUp(
-                            requireNonNull(candidate.bases().getFirst().digest()),
-                            candidate.later().rows()));
+            Digest base = requireNonNull(candidate.bases().getFirst().digest());
+            Digest later = candidate.later().rows();
+            Digest erased = found.facts().comparison().archive().minus(base).minus(later);
+            return stage.asTopUp(found, new TopUp(base, later, erased.equals(Digest.EMPTY) ? null : erased));
         }
         RemainingSource remaining = found.facts().remaining();
         return remaining == null ? found : found.with(found.facts().with(remaining.noting(whyNot(outcome))));

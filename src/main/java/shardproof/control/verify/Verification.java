@@ -96,13 +96,19 @@ public final class Verification {
         return meter;
     }
 
-    public CompletableFuture<Void> run() {
+    /** A step that looks at the archive once more, when the verdicts have been made. */
+    public interface Upkeep {
+        CompletableFuture<?> after(Session session, ListingSnapshot listing, Housekeeping housekeeping, String caller);
+    }
+
+    public CompletableFuture<Void> run(Upkeep upkeep) {
         var lists = new ListReview(session, session.state(), caller);
         return Futures.done()
                 .thenRun(() -> session.places.begin(runs))
                 .thenCompose(begun -> round(this::findReviews))
                 .thenCompose(done -> reviewLists(lists))
                 .thenCompose(done -> release())
+                .thenCompose(done -> upkeep.after(session, Objects.requireNonNull(lastListing), housekeeping, caller))
                 .thenCompose(done -> catchUp())
                 .thenCompose(done -> new TableNames(session).catchUp())
                 // A doubt concerns only the verdicts that stand.

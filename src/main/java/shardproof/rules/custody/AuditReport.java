@@ -1,8 +1,10 @@
 package shardproof.rules.custody;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.collect.ImmutableSortedMap;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
@@ -18,6 +20,8 @@ import shardproof.reconcile.Verdict;
  * @param wholeJob false if it was asked about chosen shards only
  * @param shards in ascending order
  * @param warnings what it could not find out, although that fails no audit
+ * @param erasures those that are still open
+ * @param damage by shard, the name in the evidence of the list of its damaged tenants
  */
 public record AuditReport(
         String id,
@@ -30,13 +34,20 @@ public record AuditReport(
         boolean own,
         boolean wholeJob,
         List<Finding> shards,
-        List<String> warnings) {
+        List<String> warnings,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Open> erasures,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, String> damage) {
 
     public AuditReport {
         archiveAt = List.copyOf(Objects.requireNonNullElse(archiveAt, List.of()));
         shards = List.copyOf(shards);
         warnings = List.copyOf(warnings);
+        erasures = List.copyOf(Objects.requireNonNullElse(erasures, List.of()));
+        damage = ImmutableSortedMap.copyOf(Objects.requireNonNullElse(damage, Map.<Integer, String>of()));
     }
+
+    /** An open erasure, with the rows that it has yet to take, if those are known. */
+    public record Open(String id, @Nullable Long rowsLeft) {}
 
     /**
      * What an audit has found of one shard.

@@ -166,6 +166,14 @@ public final class Custody {
         return counted == null ? null : counted.tally;
     }
 
+    /** Whether any shard's latest rows have no tally. */
+    public boolean lacksTallies() {
+        return byShard.keySet().stream()
+                .map(this::open)
+                .anyMatch(open ->
+                        !open.isEmpty() && tallyOf(lineage(open.getLast()).getLast()) == null);
+    }
+
     public List<String> actVolumes() {
         return stored.actVolumes;
     }

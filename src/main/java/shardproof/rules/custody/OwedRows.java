@@ -14,6 +14,7 @@ import shardproof.reconcile.Digest;
  * @param archiveRows how many rows the shard has; null if it has left the job
  * @param changedFiles names the files that have changed since the last proof, if the shard {@link #differs}
  * @param misread whether some rows give their digest only if Trino's timestamps are read as 0.6.0 read them
+ * @param erasing whether the rows give {@code whole} only once the open erasures are carried out
  */
 public record OwedRows(
         int shard,
@@ -22,7 +23,18 @@ public record OwedRows(
         @Nullable Provable whole,
         @Nullable Long archiveRows,
         String changedFiles,
-        boolean misread) {
+        boolean misread,
+        boolean erasing) {
+    public OwedRows(
+            int shard,
+            List<Obligation> open,
+            Set<String> proved,
+            @Nullable Provable whole,
+            @Nullable Long archiveRows,
+            String changedFiles,
+            boolean misread) {
+        this(shard, open, proved, whole, archiveRows, changedFiles, misread, false);
+    }
 
     public OwedRows(
             int shard,
@@ -45,17 +57,21 @@ public record OwedRows(
 
     /** Whether a released shard has lost rows, or has gained some that no verdict covers. */
     public boolean differs() {
-        return lostRelease() != null
-                || (archiveRows != null && !isWhole() && open.stream().anyMatch(OwedRows::isRelease));
+        return lostRelease() != null || hasOtherRows();
+    }
+
+    /** Whether the shard is released, and all its rows together are those of no obligation or heir. */
+    public boolean hasOtherRows() {
+        return archiveRows != null && !isWhole() && open.stream().anyMatch(OwedRows::isRelease);
     }
 
     public OwedRows withChangedFiles(String names) {
-        return new OwedRows(shard, open, proved, whole, archiveRows, names, misread);
+        return new OwedRows(shard, open, proved, whole, archiveRows, names, misread, erasing);
     }
 
     private boolean isWhole() {
         Digest rows = whole == null ? null : whole.digest();
-        return rows != null && Long.valueOf(rows.count()).equals(archiveRows);
+        return rows != null && (erasing || Long.valueOf(rows.count()).equals(archiveRows));
     }
 
     private static boolean isRelease(Obligation obligation) {

@@ -98,7 +98,7 @@ final class RemainderRule {
 
     /** The tallies that are still needed. One that counts erased rows would name their tenants for ever. */
     static List<Custody.Counted> liveTallies(Custody custody, List<Custody.Counted> all) {
-        Set<String> superseded = custody.forebears(heir -> Remainder.FINAL.equals(heir.remainder()));
+        Set<String> superseded = custody.forebears(Remainder::isFinal);
         Set<String> live = custody.lineage(custody.open()).stream()
                 .filter(record -> !superseded.contains(record.id()))
                 .map(Provable::rowsId)

@@ -8,6 +8,7 @@ import shardproof.reconcile.Offender;
 import shardproof.rules.Release;
 import shardproof.rules.ShardState;
 import shardproof.rules.Terms;
+import shardproof.task.SelectedSums;
 
 /**
  * When a source that differs from the archive is a top-up. The archive's digest must equal that of the later rows plus
@@ -46,9 +47,18 @@ public record TopUpRule(Custody custody, Terms terms, String hashKey) {
                         .toList();
     }
 
+    /** The same, where the rows of open erasures count as erased already, unless the digests fit only with them. */
+    public List<Provable> bases(int shard, Digest archive, Digest later, OpenErasures erasures, SelectedSums pending) {
+        SelectedSums.Change change = pending.changeOf(shard);
+        List<Provable> remainders = bases(shard, archive.minus(change.taken()), later).stream()
+                .filter(base -> erasures.allow(base, change.by(), pending.lost()))
+                .toList();
+        return remainders.isEmpty() ? bases(shard, archive, later) : remainders;
+    }
+
     /** Whether a verdict has shown that no key repeats in the base, so that only the later keys can repeat. */
     public static boolean hasUniqueKeys(List<Provable> bases) {
-        return bases.stream().anyMatch(base -> base.basis() != null);
+        return bases.stream().anyMatch(base -> Remainder.of(base).uniqueKeys());
     }
 
     /** Whether a join of the archive alone has found at least the {@code sought} number of keys, and each of them once. */

@@ -1,0 +1,52 @@
+package shardproof.control.erase;
+
+import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Lists;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import shardproof.certificate.ActVolume;
+import shardproof.certificate.SigningKey;
+import shardproof.common.Json;
+import shardproof.control.release.Statements;
+import shardproof.control.session.Futures;
+import shardproof.control.session.Session;
+import shardproof.control.session.TaskFailures;
+import shardproof.ledger.ErasureCommand;
+import shardproof.ledger.JobState;
+import shardproof.rules.custody.Act;
+import shardproof.rules.custody.Custody;
+import shardproof.workstore.EvidenceStore;
+
+/** Moves the acts of closed erasures to the evidence, so that daily erasures do not fill the ledger. */
+record ActShelf(Session session) {
+    /** So many stay, so that a repeated request still finds its act. A volume has as many again. */
+    static final int KEPT_ACTS = 16;
+
+    /** Whatever goes wrong is left to the next erasure. */
+    CompletableFuture<?> tidy() {
+        return TaskFailures.succeeds(Futures.inTurn(
+                session.ledger.states().stream().filter(job -> !job.temporary()).toList(), this::tidy));
+    }
+
+    private CompletableFuture<Void> tidy(JobState job) {
+        Custody custody = job.custody();
+        List<Act> closed = custody.acts().stream()
+                .filter(act -> act.type() == Act.Type.ERASE && custody.erasure(act.id()) == null)
+                .toList();
+        if (closed.size() < 2 * KEPT_ACTS) {
+            return Futures.done();
+        }
+        List<Act> oldest = closed.subList(0, closed.size() - KEPT_ACTS);
+        SigningKey key = Statements.signingKey(session.ledger);
+        var evidence = new EvidenceStore(session.environment.store(), session.environment.workFolder());
+        return session.offLoop(() -> evidence.put(Json.bytes(new ActVolume(
+                        custody.actVolumes(), Lists.transform(oldest, act -> key.sign(act.statement()))))))
+                .thenCompose(volume -> new ErasureLog(session)
+                        .append(new ErasureCommand.ShelveActs(
+                                job.job().name(),
+                                ImmutableSortedSet.copyOf(Lists.transform(oldest, Act::id)),
+                                ImmutableSortedSet.copyOf(custody.actVolumes()),
+                                volume)))
+                .thenRun(() -> {});
+    }
+}

@@ -1,0 +1,246 @@
+package shardproof.control.erase;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Lists;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import shardproof.api.Caller;
+import shardproof.api.Reply;
+import shardproof.api.Request;
+import shardproof.api.UnavailableException;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
+import shardproof.control.listing.ChangeDetector;
+import shardproof.control.listing.Housekeeping;
+import shardproof.control.listing.LiveArchive;
+import shardproof.control.proof.ScannedArchive;
+import shardproof.control.release.ArchiveFolder;
+import shardproof.control.release.Statements;
+import shardproof.control.service.EvidenceRemoval;
+import shardproof.control.session.Environment;
+import shardproof.control.session.Futures;
+import shardproof.control.session.Session;
+import shardproof.control.session.TaskFailedException;
+import shardproof.job.FileRole;
+import shardproof.job.Selection;
+import shardproof.job.Selector;
+import shardproof.ledger.Command;
+import shardproof.ledger.ErasureCommand;
+import shardproof.ledger.JobState;
+import shardproof.ledger.Ledger;
+import shardproof.rules.AuditTerms;
+import shardproof.rules.Judge;
+import shardproof.rules.PlaceRule;
+import shardproof.rules.custody.Act;
+import shardproof.rules.custody.ActRule;
+import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.Erasure;
+import shardproof.rules.custody.Home;
+import shardproof.task.Result;
+import shardproof.task.StoredSelector;
+
+/**
+ * Serves {@code erase}. Each job that shares the archive looks for its own obligations, since only its scans know which
+ * files have changed. One entry then records the remainders of all. Used only on the leader's loop.
+ */
+public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns) {
+    /** An erasure starts again if a file changes, a work object is lost or an obligation arrives under it. */
+    private static final int MAX_ATTEMPTS = 8;
+
+    /** Records the erasure under this id. The request's job must be kept. */
+    public CompletableFuture<Reply.Acted> erase(Caller caller, Request.Erase request, String id) {
+        JobState kept = ledger.state(request.job().name());
+        Refusal refusal = AuditTerms.answers(kept.job(), request.job(), List.of())
+                ? new PlaceRule(kept.job(), kept.pins())
+                        .refusal(Map.of("the client", request.places()), PlaceRule.Folder::isArchive)
+                : new Refusal(
+                        Code.OTHER_JOB,
+                        "the job file has another archive or other terms than the job that was verified; verify with it first");
+        return refusal != null ? completedFuture(Reply.Acted.refused(refusal)) : attempt(caller, request, id, 1);
+    }
+
+    /** Has each job with an open erasure make the remainders that it lacks, as after the withdrawal of another. */
+    public CompletableFuture<Void> catchUp(Caller caller) {
+        return Futures.inTurn(
+                ledger.states().stream()
+                        .filter(job ->
+                                !job.temporary() && !job.custody().erasures().isEmpty())
+                        .map(job -> job.job().name())
+                        .toList(),
+                // The next run does the same, so a failure here costs nothing.
+                job -> look(job, caller, true, _ -> Futures.done())
+                        .handle((_, _) -> true)
+                        .thenRun(() -> {}));
+    }
+
+    private CompletableFuture<Reply.Acted> attempt(Caller caller, Request.Erase request, String id, int attempt) {
+        if (attempt > MAX_ATTEMPTS) {
+            throw new UnavailableException(
+                    "the archive or its obligations keep changing, so nothing is recorded; try again");
+        }
+        Session session = turns.session(request.job().name());
+        var log = new ErasureLog(session);
+        var total = new Subtraction(request.dryRun());
+        String folder = environment.randomId();
+        CompletableFuture<Optional<Reply.Acted>> answer = (request.gone()
+                        ? accept(caller, request, total).thenCompose(done -> record(caller, request, id, null, total))
+                        : announce(caller, request, id, folder, total)
+                                .thenCompose(stored -> record(caller, request, id, stored, total)))
+                .exceptionally(Erasing::answerTo);
+        // An entry of unknown fate may yet open the erasure, so after a failure the next leader sweeps.
+        return answer.thenCompose(acted -> log.sweep(folder)
+                .thenCompose(swept -> acted.map(CompletableFuture::completedFuture)
+                        .orElseGet(() -> attempt(caller, request, id, attempt + 1))));
+    }
+
+    /** Empty if another attempt may do better. */
+    private static Optional<Reply.Acted> answerTo(Throwable failure) {
+        if (!(TaskFailedException.of(failure) instanceof Result.Refused refused) || LiveArchive.fileVanished(refused)) {
+            return Optional.empty();
+        }
+        Refusal refusal = Judge.summary(refused.refusals());
+        if (refusal.code().isOutage()) {
+            throw new UnavailableException(refusal.reason());
+        }
+        return Optional.of(Reply.Acted.refused(refusal));
+    }
+
+    private CompletableFuture<Void> accept(Caller caller, Request.Erase request, Subtraction total) {
+        Selection selection = request.selection();
+        return look(request.job().name(), caller, !request.dryRun(), scanned -> {
+            total.fence = scanned.fence();
+            var acceptance = new Acceptance(scanned, total);
+            return selection == null
+                    ? acceptance.ofShards(request.shards())
+                    : acceptance.ofTenants(Lists.transform(selection.lines(), List::getFirst));
+        });
+    }
+
+    private CompletableFuture<StoredSelector> announce(
+            Caller caller, Request.Erase request, String id, String folder, Subtraction total) {
+        Session session = turns.session(request.job().name());
+        Selector selector = Selector.of(requireNonNull(request.selection()), session.job, environment.randomId());
+        Home archive = session.state().home(null);
+        List<String> jobs = sharing(session.state());
+        // Closing an erasure moves the fence, so all jobs do that before any subtracts.
+        return Futures.inTurn(
+                        request.dryRun() || jobs.size() == 1 ? List.of() : jobs,
+                        job -> ledger.openErasures(ledger.state(job)).all().isEmpty()
+                                ? Futures.done()
+                                : look(job, caller, true, _ -> Futures.done()))
+                .thenCompose(tidied -> new ErasureLog(session).stage(id, folder, selector))
+                .thenCompose(stored -> Futures.inTurn(
+                                jobs,
+                                job -> look(job, caller, !request.dryRun() && jobs.size() == 1, scanned -> {
+                                    total.fence = Math.min(total.fence, scanned.fence());
+                                    var announcement = new Announcement(scanned, selector, stored, total);
+                                    boolean first = job.equals(jobs.getFirst());
+                                    List<Custody> custodies = Stream.concat(
+                                                    Stream.of(scanned.open().custody()),
+                                                    first ? ofOtherJobs(jobs) : Stream.empty())
+                                            .toList();
+                                    return (first ? announcement.examine() : Futures.done())
+                                            .thenCompose(examined -> Futures.inTurn(
+                                                    custodies,
+                                                    custody -> announcement.subtract(
+                                                            custody,
+                                                            owed -> custody.lineage(owed).stream()
+                                                                    .anyMatch(each -> each.home()
+                                                                            .liesIn(archive)))));
+                                }))
+                        .thenApply(done -> stored));
+    }
+
+    /** Empty if the obligations have changed meanwhile. */
+    private CompletableFuture<Optional<Reply.Acted>> record(
+            Caller caller, Request.Erase request, String id, @Nullable StoredSelector stored, Subtraction total) {
+        if (!total.refusals.isEmpty()) {
+            return completedFuture(Optional.of(Reply.Acted.refused(total.refusals.getFirst())));
+        }
+        String job = request.job().name();
+        Session session = turns.session(job);
+        Command.Stamp stamp = environment.stamp(caller.name());
+        List<String> redacted =
+                request.selection() == null ? List.of() : request.selection().redacted();
+        Act act = ActRule.act(
+                new ActRule.Decree(id, Act.Type.ERASE, job, stamp.by(), stamp.at(), request.reason()),
+                List.copyOf(total.obligations),
+                request.selection() == null ? List.of() : request.selection().named(),
+                total.rows,
+                List.of());
+        if (request.dryRun()) {
+            return completedFuture(Optional.of(new Reply.Acted(null, null, Statements.record(act), null)));
+        }
+        caller.requireWaiting();
+        var command = new ErasureCommand.Subtract(
+                total.fence,
+                act,
+                stored == null || !total.anyLeft
+                        ? null
+                        : new Erasure(stored, job, session.state().home(null), !redacted.isEmpty(), Map.of()),
+                stored == null ? List.of(job) : sharing(session.state()),
+                total.remainders,
+                stamp);
+        var evidence = new EvidenceRemoval(environment, ledger, session.log, session.state());
+        return new ErasureLog(session)
+                .subtract(command, total.tallies)
+                .thenCompose(recorded -> recorded
+                        ? evidence.note()
+                                .thenCompose(noted -> new ActShelf(session).tidy())
+                                .thenApply(tidied -> Optional.of(Statements.sign(Statements.signingKey(ledger), act)))
+                        : completedFuture(Optional.empty()));
+    }
+
+    /** Lists a job's archive, reads what has changed, and shows it to {@code step}, after the erasures' upkeep if that is wanted. */
+    private CompletableFuture<Void> look(
+            String job, Caller caller, boolean upkeep, Function<ScannedArchive, CompletableFuture<Void>> step) {
+        return turns.take(job, (session, detector) -> {
+            var housekeeping = new Housekeeping(session);
+            // The results of a shard whose source is still to be released are needed for its repairs.
+            List<Integer> owners = Stream.concat(
+                            session.job.shards().stream()
+                                    .filter(shard ->
+                                            session.state().shard(shard).sourceIsReleased()),
+                            Stream.of(FileRole.ARCHIVE))
+                    .toList();
+            return detector.listAndRecord(
+                            List.of(FileRole.ARCHIVE), new ChangeDetector.Scope(false, true), caller.name())
+                    .thenCompose(listing -> housekeeping
+                            .plan(listing, owners)
+                            .thenCompose(planned -> ArchiveFolder.require(session, listing))
+                            .thenCompose(there -> ScannedArchive.of(session, listing)))
+                    .thenCompose(scanned ->
+                            scanned.watch((upkeep ? new ErasureUpkeep(scanned, caller.name()).run() : Futures.done())
+                                    .thenCompose(
+                                            done -> step.apply(ScannedArchive.of(scanned.sides(), scanned.archive())))))
+                    .thenCompose(done -> detector.betweenListings(housekeeping::clear));
+        });
+    }
+
+    /** The job's name, and then those of the others whose archives lie in its own. */
+    private List<String> sharing(JobState own) {
+        return Stream.concat(
+                        Stream.of(own),
+                        ledger.others(own.job().name()).stream()
+                                .filter(other -> other.home(null).liesIn(own.home(null))
+                                        && !other.custody().open().isEmpty()))
+                .map(state -> state.job().name())
+                .toList();
+    }
+
+    /** A forgotten job, or one whose archive has been migrated, can have its home here too. */
+    private Stream<Custody> ofOtherJobs(List<String> sharing) {
+        return Stream.concat(
+                ledger.others(sharing.getFirst()).stream()
+                        .filter(other -> !sharing.contains(other.job().name()))
+                        .map(JobState::custody),
+                Stream.of(ledger.custodies().getLast()));
+    }
+}

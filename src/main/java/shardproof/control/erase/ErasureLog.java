@@ -1,0 +1,90 @@
+package shardproof.control.erase;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import shardproof.common.Json;
+import shardproof.control.service.ScratchRemoval;
+import shardproof.control.session.Appender;
+import shardproof.control.session.Environment;
+import shardproof.control.session.Futures;
+import shardproof.control.session.Session;
+import shardproof.job.Selector;
+import shardproof.ledger.Command;
+import shardproof.ledger.Entry;
+import shardproof.ledger.ErasureCommand;
+import shardproof.ledger.Outcome;
+import shardproof.rules.custody.Erasure;
+import shardproof.store.Store;
+import shardproof.task.StoredSelector;
+import shardproof.workstore.Scratch;
+
+/** Commits the commands about erasures, and keeps their selectors in scratch for as long as the ledger needs them. */
+record ErasureLog(Session session) {
+    /** Stores a selector. Any later leader deletes it, unless an erasure has opened with it. */
+    CompletableFuture<StoredSelector> stage(String erasure, String folder, Selector selector) {
+        return append(new ErasureCommand.StageSelector(folder))
+                .thenCompose(staged -> session.offLoop(() -> new StoredSelector(
+                        erasure,
+                        folder,
+                        scratch(folder).putWhole(Json.bytes(selector)).sha256())));
+    }
+
+    /** Empty if it is lost. It reaches the work store. */
+    Optional<Selector> read(Erasure erasure) throws IOException {
+        return erasure.selector().read(this::scratch);
+    }
+
+    /** Completes with false, and records nothing, if the obligations have changed meanwhile. */
+    CompletableFuture<Boolean> subtract(ErasureCommand.Subtract command, Map<String, String> tallies) {
+        return append(command)
+                .thenCompose(
+                        outcome -> outcome.applied() ? keep(tallies).thenApply(kept -> true) : completedFuture(false));
+    }
+
+    CompletableFuture<?> keep(Map<String, String> tallies) {
+        return tallies.isEmpty() ? Futures.done() : append(new ErasureCommand.KeepTallies(tallies));
+    }
+
+    CompletableFuture<Void> close(List<String> erasures) {
+        List<String> folders = session.ledger.custodies().stream()
+                .flatMap(custody -> custody.erasures().stream())
+                .filter(erasure -> erasures.contains(erasure.id()))
+                .map(erasure -> erasure.selector().folder())
+                .toList();
+        return folders.isEmpty()
+                ? Futures.done()
+                : append(new ErasureCommand.CloseErasures(erasures))
+                        .thenCompose(closed -> Futures.inTurn(folders, this::sweep));
+    }
+
+    /** Deletes a selector, unless an open erasure has it. One that cannot be deleted now is left to the next leader. */
+    CompletableFuture<Void> sweep(String folder) {
+        Environment environment = session.environment;
+        return !session.ledger.unswept().containsKey(folder)
+                ? Futures.done()
+                : session.offLoop(() -> ScratchRemoval.run(environment.store(), environment.workFolder(), folder))
+                        .thenCompose(deleted -> append(new Command.Swept(folder)))
+                        .handle((_, _) -> true)
+                        .thenRun(() -> {});
+    }
+
+    CompletableFuture<Outcome> append(Command command) {
+        return new Appender(session.environment, session.log).append(Entry.of(command));
+    }
+
+    /** Nothing can make a selector again, so unlike other scratch it is synced. */
+    private Scratch scratch(String folder) {
+        Store store = session.environment.store();
+        return new Scratch(
+                store,
+                (path, content, _) -> store.write(path, content, Store.Durability.SYNCED),
+                session.environment.workFolder(),
+                folder,
+                _ -> {});
+    }
+}

@@ -1,0 +1,107 @@
+package shardproof.control.proof;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import shardproof.control.listing.ListingSnapshot;
+import shardproof.control.session.ManifestInspector;
+import shardproof.control.session.Meter;
+import shardproof.control.session.Session;
+import shardproof.control.session.TaskFailedException;
+import shardproof.control.session.TaskFailures;
+import shardproof.control.verify.ScanStage;
+import shardproof.job.ShardRule;
+import shardproof.ledger.JobState;
+import shardproof.reconcile.Digest;
+import shardproof.rules.Judge;
+import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.Heir;
+import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.OpenErasures;
+import shardproof.task.Result;
+import shardproof.task.SelectedSums;
+import shardproof.workstore.EvidenceStore;
+
+/**
+ * A job's archive as one listing has found it, with the erasures that were open then.
+ *
+ * @param fence {@link Fence#obligations} from before {@code open} was read
+ */
+public record ScannedArchive(ScanStage sides, ScanStage.Archive archive, OpenErasures open, long fence) {
+    /** Reads only the files that no kept scan has. */
+    public static CompletableFuture<ScannedArchive> of(Session session, ListingSnapshot listing) {
+        var sides = new ScanStage(session, listing, new TaskFailures(), new ManifestInspector(session), new Meter());
+        return forgettingLosses(sides, sides.archive()).thenApply(archive -> {
+            if (!sides.coverage(archive).isComplete(0)) {
+                throw new TaskFailedException(Result.Refused.of(Judge.NOT_COVERED));
+            }
+            return of(sides, archive);
+        });
+    }
+
+    /** What the open erasures leave of obligations that are about to be recorded on this listing. */
+    public static CompletableFuture<List<Heir>> remaindersOf(
+            Session session, ListingSnapshot listing, List<Obligation> added) {
+        return session.ledger.openErasures(session.state()).all().isEmpty()
+                ? completedFuture(List.of())
+                : of(session, listing).thenCompose(scanned -> {
+                    ErasedRows rows = scanned.search(scanned.open.custody().plus(added));
+                    return scanned.watch(rows.find(added))
+                            .thenApply(found -> Lists.transform(rows.made(), ErasedRows.Made::remainder));
+                });
+    }
+
+    /** For an archive that a round has scanned. */
+    public static ScannedArchive of(ScanStage sides, ScanStage.Archive archive) {
+        Session session = sides.session();
+        long fence = session.ledger.fence().obligations();
+        return new ScannedArchive(sides, archive, session.ledger.openErasures(session.state()), fence);
+    }
+
+    /** Fails as {@code step} does, but first drops the results whose objects it has missed, so that a new attempt makes them again. */
+    public <T> CompletableFuture<T> watch(CompletableFuture<T> step) {
+        return forgettingLosses(sides, step);
+    }
+
+    /** A search for the job's own records. */
+    public ErasedRows search() {
+        return search(open.custody());
+    }
+
+    /** A search for any job's records, under the same erasures. */
+    public ErasedRows search(Custody custody) {
+        return new ErasedRows(sides, archive, new OpenErasures(open.all(), custody));
+    }
+
+    public Session session() {
+        return sides.session();
+    }
+
+    /** The job's shard rule. It may reach the work store. */
+    public ShardRule rule() throws IOException {
+        Session session = session();
+        String map = session.job.mapSha256();
+        var evidence = new EvidenceStore(session.environment.store(), session.environment.workFolder());
+        return ShardRule.of(session.job, map == null ? null : evidence.get(map));
+    }
+
+    public JobState job() {
+        return sides.listing().state();
+    }
+
+    /** The digest of all of a shard's rows, once the open erasures are carried out. */
+    public CompletableFuture<Digest> rowsOf(int shard, SelectedSums pending) {
+        return sides.compare(shard, ScanStage.Source.NONE, archive)
+                .thenApply(
+                        found -> found.archive().minus(pending.changeOf(shard).taken()));
+    }
+
+    private static <T> CompletableFuture<T> forgettingLosses(ScanStage sides, CompletableFuture<T> step) {
+        return step.exceptionallyCompose(failure -> sides.failures().anyLost()
+                ? sides.session().forgetObjects(sides.failures().lost).thenCompose(forgotten -> step)
+                : step);
+    }
+}

@@ -1,0 +1,116 @@
+package shardproof.rules.custody;
+
+import java.util.Arrays;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
+import shardproof.job.Job;
+import shardproof.job.RangeBounds;
+import shardproof.job.Selection;
+import shardproof.job.Selector;
+import shardproof.job.ShardRule;
+import shardproof.row.Column;
+import shardproof.row.Values;
+import shardproof.rules.Placing;
+import shardproof.rules.Terms;
+
+/** When an erasure is refused, and which obligations it concerns. */
+public final class ErasureRule {
+    private ErasureRule() {}
+
+    /** Two erasures can be open together only if the order in which they are carried out makes no difference. */
+    public static @Nullable Refusal clash(Selector added, String id, Selector open) {
+        return redactsWhatSelects(added, open) || redactsWhatSelects(open, added) || setDifferently(added, open)
+                ? new Refusal(
+                        Code.ERASURE_OPEN,
+                        "the erasure " + id
+                                + " is still open, and one of the two redacts a column that the other selects by or sets differently."
+                                + " Carry it out first, or run withdraw --id " + id)
+                : null;
+    }
+
+    /**
+     * Whether an obligation's scope admits a selected row.
+     *
+     * @param rule the one of its terms; null if that is not known
+     */
+    public static boolean mayHold(Obligation owed, Selector selector, @Nullable ShardRule rule) {
+        Terms terms = owed.terms();
+        Selection selection = selector.selection();
+        Selection.Value before = selection.before();
+        for (Column column : terms.columns()) {
+            Predicate<String> same = name -> selector.isReadAs(name, owed.home().settings(), column);
+            Predicate<byte[]> admitted = admitted(owed, column, rule);
+            if (selection.columns().stream()
+                    .filter(same)
+                    .anyMatch(name -> selection
+                            .valuesOf(name)
+                            .map(value -> value.encoded(column.type()))
+                            .noneMatch(admitted))) {
+                return false;
+            }
+            RangeBounds range = rangeOver(terms, column);
+            if (before != null
+                    && same.test(before.column())
+                    && range.from() != null
+                    && RangeBounds.compare(before.encoded(column.type()), 0, range.from()) <= 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Subtracting from rows that are not there would accept their loss. */
+    public static Refusal unproved(Obligation owed) {
+        return new Refusal(
+                Code.RELEASED_ROWS_DIFFER,
+                "the archive does not hold the rows of " + ObligationText.describe(owed)
+                        + ". Audit that job and put back what is lost, or accept what has happened with erase --gone"
+                        + (owed.kind() == Obligation.Kind.RELEASE ? "" : " or withdraw"));
+    }
+
+    /** Without a tally, nothing tells the named tenants' rows from the others'. */
+    public static Refusal withoutTally(Obligation owed) {
+        return new Refusal(
+                Code.TALLY_NEEDED,
+                "no audit has counted the tenants of " + ObligationText.describe(owed)
+                        + ". Put the rows back and audit, or accept the whole shard as it is with erase --gone --shards "
+                        + owed.shard());
+    }
+
+    private static Predicate<byte[]> admitted(Obligation owed, Column column, @Nullable ShardRule rule) {
+        Placing placing = owed.terms().placing();
+        RangeBounds range = rangeOver(owed.terms(), column);
+        boolean places = placing != null && placing.column().equals(column.name());
+        return value -> range.contains(value, 0)
+                && (rule == null || !places || rule.shardOf(value, 0, value.length) == owed.shard());
+    }
+
+    /** Without bounds, unless this is the range's column. */
+    private static RangeBounds rangeOver(Terms terms, Column column) {
+        Job.Range range = terms.range();
+        return range == null || !range.column().equals(column.name())
+                ? new RangeBounds(0, null, null)
+                : new RangeBounds(
+                        0,
+                        range.from() == null ? null : Values.parse(column.type(), range.from()),
+                        range.before() == null ? null : Values.parse(column.type(), range.before()));
+    }
+
+    private static boolean redactsWhatSelects(Selector redacting, Selector selecting) {
+        return redacting.selection().redacted().stream()
+                .anyMatch(own -> selecting.selection().selectsBy().stream()
+                        .anyMatch(other -> redacting.isSame(own, selecting.settings(), other)));
+    }
+
+    private static boolean setDifferently(Selector one, Selector other) {
+        return one.selection().set().stream()
+                .anyMatch(own -> other.selection().set().stream()
+                        .anyMatch(given -> one.isSame(own.column(), other.settings(), given.column())
+                                && !Arrays.equals(
+                                        own.encoded(one.column(own.column()).type()),
+                                        given.encoded(
+                                                other.column(given.column()).type()))));
+    }
+}

@@ -1,0 +1,49 @@
+package shardproof.task;
+
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import shardproof.reconcile.Digest;
+import shardproof.workstore.Ref;
+
+/** Sums up what erasures take from an archive, and splits digests by tenant. */
+public sealed interface ErasureTask<R extends Result> extends ProofTask<R> {
+    /**
+     * Finds what some erasures change in the picked rows, beyond those that the pick applies. It reads only the files whose
+     * paths and statistics admit a selected row.
+     */
+    @JsonTypeName("sum-selected")
+    record SumSelected(List<Stored> scans, ProofTask.Pick pick, List<StoredSelector> added)
+            implements ErasureTask<SelectedSums>, Kept<SelectedSums> {}
+
+    /** Reads the compared rows of some shards again, and sums them up by tenant. */
+    @JsonTypeName("sum-tenants")
+    record SumTenants(List<Stored> scans, ProofTask.Reading reading, List<Integer> shards)
+            implements ErasureTask<TenantSums>, Kept<TenantSums> {}
+
+    /** Stores a tally in the evidence and names it, unless it does not add up to {@code rows}. */
+    @JsonTypeName("store-tally")
+    record StoreTally(Addends addends, Digest rows) implements ErasureTask<Result.Named> {}
+
+    /**
+     * Finds the tally that differs from the archive in the fewest tenants. The last one wins a tie.
+     *
+     * @param accepted as text, the tenants that are taken as they are now
+     */
+    @JsonTypeName("compare-tallies")
+    record CompareTallies(Addends archive, List<String> tallies, List<String> accepted)
+            implements ErasureTask<ClosestTally> {}
+
+    /**
+     * One shard's tally, as a sum of parts.
+     *
+     * @param base a tally in the evidence
+     * @param plus like {@code minus}, the parts of some {@link TenantSums}
+     */
+    record Addends(int shard, String hashKey, @Nullable String base, List<Ref> plus, List<Ref> minus) {
+        @Override
+        public String toString() {
+            return "tally of shard " + shard;
+        }
+    }
+}

@@ -1,0 +1,173 @@
+package shardproof.worker;
+
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import shardproof.common.Json;
+import shardproof.format.FileFault;
+import shardproof.job.FileRole;
+import shardproof.reconcile.DamagedTenant;
+import shardproof.reconcile.Tally;
+import shardproof.row.ColumnType;
+import shardproof.row.Values;
+import shardproof.scan.RowBatch;
+import shardproof.store.StoredFile;
+import shardproof.task.ClosestTally;
+import shardproof.task.ErasureTask;
+import shardproof.task.Result;
+import shardproof.task.SelectedSums;
+import shardproof.task.TenantSums;
+import shardproof.workstore.Ref;
+import shardproof.workstore.Scratch;
+
+/** Runs each kind of {@link ErasureTask}. */
+record ErasureRunner(TaskContext context, TaskStores stores, InputReader reader) {
+    /** An audit names so many of a shard's damaged tenants. */
+    private static final int MOST_NAMED = 10_000;
+
+    Result run(ErasureTask<?> any) throws IOException {
+        return switch (any) {
+            case ErasureTask.SumSelected task -> sum(task);
+            case ErasureTask.SumTenants task -> sum(task);
+            case ErasureTask.StoreTally task -> {
+                Tally tally = tally(task.addends());
+                yield new Result.Named(
+                        tally != null && tally.total().equals(task.rows())
+                                ? List.of(store(tally, task.addends()))
+                                : List.of());
+            }
+            case ErasureTask.CompareTallies task -> compare(task);
+        };
+    }
+
+    private SelectedSums sum(ErasureTask.SumSelected task) throws IOException {
+        try (var rows = new SelectedRows(context, context.job, task.pick(), task.added())) {
+            List<Target> targets = Target.all(context, stores, task.scans(), null).stream()
+                    .filter(target -> target.scanned().entry().sha256() != null
+                            && context.inputOf(target.split()).roleOf(target.split()) instanceof FileRole.Data role
+                            && rows.admits(role))
+                    .toList();
+            Predicate<StoredFile> picked = new ProofRunner(context, stores, reader)
+                    .picked(
+                            task.pick(),
+                            task.pick().reading().table().shards(),
+                            Lists.transform(targets, Target::file));
+            new SecondRead(context, stores, reader).readInBlocks(targets, (target, open, role) -> {
+                try {
+                    rows.add(open, role, picked.test(target.file()) ? (_, _) -> true : null);
+                } catch (FileFault fault) {
+                    // A file without compared rows may follow another schema.
+                    if (target.scanned().entry().rows() > 0 || !ReadingScanner.isOtherTable(fault)) {
+                        throw fault;
+                    }
+                }
+            });
+            return rows.result(stores.scratch());
+        }
+    }
+
+    private TenantSums sum(ErasureTask.SumTenants task) throws IOException {
+        Set<Integer> shards = Set.copyOf(task.shards());
+        List<Target> targets = Target.all(context, stores, task.scans(), null).stream()
+                .filter(target ->
+                        !Collections.disjoint(shards, target.scanned().record().shards()))
+                .toList();
+        var tenants = new TenantDigests(context.job);
+        try (var scanner = new ReadingScanner(context, context.job, task.reading())) {
+            new SecondRead(context, stores, reader)
+                    .read(
+                            targets,
+                            (_, open, role) -> scanner.scan(
+                                    open.apply(role),
+                                    role,
+                                    (cell, _) -> shards.contains(cell / RowBatch.BUCKETS),
+                                    batch -> tenants.add(batch, false)));
+        }
+        return tenants.store(stores.scratch());
+    }
+
+    private ClosestTally compare(ErasureTask.CompareTallies task) throws IOException {
+        Tally now = tally(task.archive());
+        if (now == null) {
+            return ClosestTally.NONE;
+        }
+        ColumnType type = context.job.typeOf(context.job.shardColumn());
+        String closest = null;
+        int fewest = Integer.MAX_VALUE;
+        for (String name : task.tallies()) {
+            Optional<byte[]> stored = stores.evidence().find(name);
+            if (stored.isPresent()) {
+                int differing = accepting(stored.get(), task, type, now)
+                        .differingFrom(now)
+                        .size();
+                closest = differing <= fewest ? name : closest;
+                fewest = Math.min(differing, fewest);
+            }
+        }
+        if (closest == null) {
+            return ClosestTally.NONE;
+        }
+        Tally owed = accepting(stores.evidence().get(closest), task, type, now);
+        if (!task.accepted().isEmpty()) {
+            return new ClosestTally(closest, null, owed.total(), store(owed, task.archive()));
+        }
+        List<DamagedTenant> damaged = owed.differingFrom(now).stream()
+                .limit(MOST_NAMED)
+                .map(tenant -> new DamagedTenant(
+                        Values.text(type, tenant),
+                        owed.of(tenant).count(),
+                        now.of(tenant).count()))
+                .toList();
+        return new ClosestTally(
+                closest, damaged.isEmpty() ? null : stores.evidence().put(Json.bytes(damaged)), owed.total(), null);
+    }
+
+    private static Tally accepting(byte[] stored, ErasureTask.CompareTallies task, ColumnType type, Tally now) {
+        Tally tally = Tally.open(stored, keyOf(task.archive()));
+        for (String text : task.accepted()) {
+            byte[] tenant = Values.parse(type, text);
+            tally.add(tenant, now.of(tenant).minus(tally.of(tenant)));
+        }
+        return tally;
+    }
+
+    /** Null if it has too many tenants, or its base is lost. */
+    private @Nullable Tally tally(ErasureTask.Addends addends) throws IOException {
+        Tally tally = addends.base() == null
+                ? new Tally()
+                : stores.evidence()
+                        .find(addends.base())
+                        .map(stored -> Tally.open(stored, keyOf(addends)))
+                        .orElse(null);
+        return tally != null
+                        && add(tally, addends.shard(), addends.plus(), false)
+                        && add(tally, addends.shard(), addends.minus(), true)
+                ? tally
+                : null;
+    }
+
+    private boolean add(Tally tally, int shard, List<Ref> parts, boolean subtract) throws IOException {
+        Scratch scratch = stores.scratch();
+        scratch.readAhead()
+                .forEach(parts, Ref::indexBytes, part -> scratch.open(part).read(shard, shard), (_, blocks) -> {
+                    if (tally.tenants() <= Tally.MAX_TENANTS) {
+                        blocks.forEach(block -> tally.add(block.content(), subtract));
+                    }
+                });
+        return tally.tenants() <= Tally.MAX_TENANTS;
+    }
+
+    private String store(Tally tally, ErasureTask.Addends addends) throws IOException {
+        return stores.evidence().put(tally.seal(keyOf(addends)));
+    }
+
+    private static byte[] keyOf(ErasureTask.Addends addends) {
+        return Base64.getDecoder().decode(addends.hashKey());
+    }
+}

@@ -1,0 +1,113 @@
+package shardproof.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Longs;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import shardproof.api.JobStatus;
+import shardproof.api.Reply;
+import shardproof.api.Request;
+import shardproof.api.ShardStatus;
+import shardproof.certificate.ActRecord;
+import shardproof.job.Selection;
+import shardproof.ledger.Ledger;
+import shardproof.log.local.LocalLog;
+import shardproof.reconcile.Verdict;
+
+/** What the tests of erasures share. Workspaces 0 and 3 lie in shard 0, 1 and 4 in shard 1, and 2 and 5 in shard 2. */
+abstract class OnErasures extends OnSite {
+    static final List<String> PASSED = List.of("0 VERIFIED", "1 VERIFIED", "2 VERIFIED");
+
+    static Selection matching(String column, Object... values) {
+        return new Selection(
+                List.of(column),
+                Stream.of(values).map(value -> List.of(value.toString())).toList(),
+                null,
+                List.of());
+    }
+
+    static Selection tenants(Object... workspaces) {
+        return matching("workspace", workspaces);
+    }
+
+    static Selection idsBefore(int id) {
+        return new Selection(List.of(), List.of(), new Selection.Value("id", Integer.toString(id)), List.of());
+    }
+
+    static Selection setting(Selection rows, String column, @Nullable String text) {
+        return new Selection(rows.columns(), rows.lines(), rows.before(), List.of(new Selection.Value(column, text)));
+    }
+
+    void releaseAll() throws IOException {
+        assertThat(site.verifyAndRelease().shards()).map(ShardStatus::released).containsOnly(true);
+        site.delete("source");
+    }
+
+    Reply.Acted ask(@Nullable Selection rows, boolean gone, boolean dryRun, Integer... shards) {
+        return site.call(new Request.Erase(site.job(), "a request", rows, gone, List.of(shards), dryRun, Map.of()));
+    }
+
+    ActRecord erase(Selection rows) {
+        return recorded(ask(rows, false, false));
+    }
+
+    ActRecord gone(Object... workspaces) {
+        return recorded(ask(tenants(workspaces), true, false));
+    }
+
+    Reply.Acted withdraw(ActRecord erasure) {
+        return site.call(new Request.Withdraw(null, List.of(), List.of(erasure.id()), "a mistake", false));
+    }
+
+    static ActRecord recorded(Reply.Acted acted) {
+        assertThat(acted.refusal()).isNull();
+        assertThat(acted.signed()).isNotNull();
+        return acted.act();
+    }
+
+    JobStatus audit() throws InterruptedException {
+        return new Auditor(site).audit(null);
+    }
+
+    /** Requires that an audit passes, and shows open erasures with so many rows left. */
+    void passes(long... rowsLeft) throws InterruptedException {
+        JobStatus audit = audit();
+        assertThat(audit.shards()).map(ShardStatus::verdict).containsOnly(Verdict.VERIFIED);
+        assertThat(audit.erasures()).map(JobStatus.OpenErasure::rowsLeft).isEqualTo(Longs.asList(rowsLeft));
+    }
+
+    /** Requires that an audit fails, and returns each damaged tenant as {@code value expected found}. */
+    List<String> damaged() throws InterruptedException {
+        JobStatus audit = audit();
+        assertThat(audit.lastAudit().passed()).isFalse();
+        return audit.shards().stream()
+                .flatMap(shard -> shard.damaged().stream())
+                .map(tenant -> tenant.value() + " " + tenant.expectedRows() + " " + tenant.foundRows())
+                .toList();
+    }
+
+    Ledger ledger() throws IOException {
+        var ledger = new Ledger();
+        LocalLog.read(site.path("state/ledger"), ledger);
+        return ledger;
+    }
+
+    /** The files below the state folder that hold this text. */
+    List<Path> holding(String text) throws IOException {
+        List<Path> found = new ArrayList<>();
+        for (Path file : site.filesBelow("state")) {
+            if (Files.readString(file, StandardCharsets.ISO_8859_1).contains(text)) {
+                found.add(file);
+            }
+        }
+        return found;
+    }
+}
