@@ -16,6 +16,7 @@ import shardproof.log.raft.Position;
  * @param sharesStore whether the node has seen that a majority uses its work store
  * @param doubtedTerm see {@link shardproof.log.raft.HostedMachine#doubtedTerm}
  * @param revoked the names that its ledger has revoked, and with which it has no connection left
+ * @param receivedBytes all that this run has got on Ratis's own connections
  */
 public record PeerState(
         String name,
@@ -31,7 +32,7 @@ public record PeerState(
         boolean sharesStore,
         StoreAccess storeAccess,
         long doubtedTerm,
-        Set<String> revoked) {
+        Set<String> revoked, long receivedBytes) {
     public boolean hasReachedItsTerm() {
         return floor != null && term >= floor.term();
     }

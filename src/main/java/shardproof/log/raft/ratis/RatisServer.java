@@ -72,6 +72,7 @@ public final class RatisServer implements AutoCloseable {
     private final ElectionTimeouts timeouts;
     private final Rejoining rejoining;
     private final ShutdownConnectionFilter shutdownFilter = new ShutdownConnectionFilter();
+    private final InboundBytes inbound = new InboundBytes();
     private final LeaderStallDetector stallDetector = new LeaderStallDetector(Ticker.systemTicker());
     private final ClientId client = ClientId.randomId();
     private final AtomicLong calls = new AtomicLong();
@@ -105,7 +106,7 @@ public final class RatisServer implements AutoCloseable {
         // The interceptor that is added last sees a call first.
         GrpcConfigKeys.Server.setServicesCustomizer(
                 parameters,
-                (builder, _) -> front.apply(builder.addTransportFilter(shutdownFilter)
+                (builder, _) -> front.apply(builder.addTransportFilter(shutdownFilter).addStreamTracerFactory(inbound)
                         .intercept(new AppendSerializer(this::division, machine, rejoining))));
         // Ratis dials the first address it is given for a name, so these win over older ones in the log.
         List<RaftPeer> peers = config.peers().entrySet().stream()
@@ -130,6 +131,10 @@ public final class RatisServer implements AutoCloseable {
     public void start() throws IOException {
         server.start();
         evictor = Evictor.install(division.getRaftLog());
+    }
+
+    public InboundBytes inbound() {
+        return inbound;
     }
 
     public DivisionInfo info() {

@@ -21,6 +21,7 @@ final class FollowerLagDetector {
     private Duration timeout = FIRST_TIMEOUT;
     private Duration behind = Duration.ZERO;
     private Position owed = Position.EMPTY;
+    private long mostSnapshotBytes;
 
     FollowerLagDetector(Ticker ticker) {
         step = Stopwatch.createStarted(ticker);
@@ -31,19 +32,23 @@ final class FollowerLagDetector {
      *
      * @param own the last entry that it has applied, since a log may grow while nothing is applied
      * @param leaders the end of the leader's log, or null if no leader answers
+     * @param snapshotBytes how much of a snapshot has arrived. A transfer that only repeats an earlier one is no progress.
      */
-    boolean isStuck(boolean open, Position own, @Nullable Position leaders) {
+    boolean isStuck(boolean open, Position own, @Nullable Position leaders, long snapshotBytes) {
         behind = behind.plus(Comparators.min(step.elapsed(), LONGEST_STEP));
         step.reset().start();
-        if (leaders == null) {
+        if (leaders == null || snapshotBytes > mostSnapshotBytes) {
             behind = Duration.ZERO;
+            mostSnapshotBytes = Math.max(mostSnapshotBytes, snapshotBytes);
         } else if (open && own.reaches(owed)) {
             behind = Duration.ZERO;
             timeout = FIRST_TIMEOUT;
             owed = leaders;
+            mostSnapshotBytes = 0;
         } else if (behind.compareTo(timeout) > 0) {
             behind = Duration.ZERO;
-            // Doubling lets even the largest snapshot arrive in the end.
+            mostSnapshotBytes = 0;
+            // Doubling lets even the largest snapshot be loaded in the end.
             timeout = timeout.multipliedBy(2);
             return true;
         }

@@ -38,7 +38,8 @@ final class PeerConnections {
     }
 
     void renew(RatisServer ratis, PeerState own, List<PeerState> states) {
-        Set<String> heard = states.stream().map(PeerState::name).collect(Collectors.toSet());
+        Map<String, Long> received = states.stream().collect(Collectors.toMap(PeerState::name, PeerState::receivedBytes, Math::max));
+Set<String> heard = received.keySet();
         for (String peer : config.others()) {
             if (!heard.contains(peer)) {
                 away.add(peer);
@@ -61,19 +62,20 @@ final class PeerConnections {
             // Until both nodes have reached their terms, elections must fail on any connection.
             boolean couldVote =
                     states.stream().anyMatch(state -> state.name().equals(peer) && state.hasReachedItsTerm());
-            boolean entriesWait = isDue(forEntries, peer, heard.contains(peer) && ratis.hasSilentFollower(peer));
+            long bytes = received.getOrDefault(peer, 0L);
+            boolean entriesWait = isDue(forEntries, peer, heard.contains(peer) && ratis.hasSilentFollower(peer), bytes);
             boolean votesWait = isDue(
                     forVotes,
                     peer,
-                    couldVote && own.hasReachedItsTerm() && ratis.leader().isEmpty());
+                    couldVote && own.hasReachedItsTerm() && ratis.leader().isEmpty(), bytes);
             if (entriesWait || votesWait) {
                 ratis.reconnect(peer);
             }
         }
     }
 
-    private boolean isDue(Map<String, RedialTimer> timers, String peer, boolean unanswered) {
+    private boolean isDue(Map<String, RedialTimer> timers, String peer, boolean unanswered, long receivedBytes) {
         return requireNonNull(timers.get(peer))
-                .isDue(unanswered, peers.roundTrip().multipliedBy(ROUND_TRIPS));
+                .isDue(unanswered, peers.roundTrip().multipliedBy(ROUND_TRIPS), receivedBytes);
     }
 }

@@ -200,6 +200,6 @@ final class Replica implements AutoCloseable {
                 marks.isShared(),
                 marks.access(),
                 machine.doubtedTerm(),
-                Set.copyOf(Sets.difference(revoked.recorded(), trustedAtLoad)));
+                Set.copyOf(Sets.difference(revoked.recorded(), trustedAtLoad)), ratis.inbound().total());
     }
 }

@@ -71,6 +71,6 @@ class RecoveryRuleTest {
                 true,
                 StoreAccess.UNKNOWN,
                 0,
-                Set.of());
+                Set.of(), 0);
     }
 }

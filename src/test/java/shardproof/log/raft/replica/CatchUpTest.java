@@ -73,6 +73,27 @@ class CatchUpTest {
         }
     }
 
+    @Test
+    @Execution(CONCURRENT)
+    void aFollowerCountsTheBytesOfASnapshotThatIsStillOnItsWay() throws IOException {
+        try (var cluster = new TestCluster(root, 3).start()) {
+            cluster.agreed();
+            Node leader = cluster.write();
+            Node follower = cluster.besides(leader).getFirst();
+            follower.stop();
+            cluster.writeUntilSnapshot(leader);
+            cluster.writeUntilSnapshot(leader);
+            cluster.besides(follower).forEach(sender -> cluster.link(sender, follower).limit(TestCluster.SNAPSHOT_GAP_BYTES));
+
+            follower.start();
+
+            cluster.await("a part of the snapshot", () -> follower.awaitLoaded().ratis().inbound().ofSnapshot() > 0);
+            cluster.agreed();
+            cluster.await("its end", () -> follower.awaitLoaded().ratis().inbound().ofSnapshot() == 0);
+            assertThat(follower.awaitLoaded().ratis().inbound().total()).isGreaterThan(TestCluster.SNAPSHOT_GAP_BYTES);
+        }
+    }
+
     /** Heartbeats have a connection of their own, and so reach it before the entries do. */
     @Test
     @Execution(CONCURRENT)

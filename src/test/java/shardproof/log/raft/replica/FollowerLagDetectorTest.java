@@ -21,28 +21,39 @@ class FollowerLagDetectorTest {
 
     @Test
     void anOpenFollowerWhoseLogStandsStillIsStuckAndGetsTwiceAsLongNextTime() {
-        assertThat(secondsAtWhich(second -> lag.isStuck(true, at(0), at(second))))
+        assertThat(secondsAtWhich(second -> lag.isStuck(true, at(0), at(second), 0)))
                 .containsExactly(32, 93);
     }
 
     @Test
     void soIsOneThatTakesSnapshotsAndNeverOpens() {
-        assertThat(secondsAtWhich(second -> lag.isStuck(false, at(second), at(second))))
+        assertThat(secondsAtWhich(second -> lag.isStuck(false, at(second), at(second), 0)))
                 .containsExactly(31, 92);
     }
 
     @Test
     void oneThatTrailsOrHearsNoLeaderIsNot() {
-        assertThat(secondsAtWhich(second -> lag.isStuck(true, at(second), at(second + 20))))
+        assertThat(secondsAtWhich(second -> lag.isStuck(true, at(second), at(second + 20), 0)))
                 .isEmpty();
-        assertThat(secondsAtWhich(_ -> lag.isStuck(false, at(0), null))).isEmpty();
+        assertThat(secondsAtWhich(_ -> lag.isStuck(false, at(0), null, 0))).isEmpty();
+    }
+
+    @Test
+    void aSnapshotMayTakeAnyTimeWhileItsBytesArrive() {
+        assertThat(secondsAtWhich(second -> lag.isStuck(false, at(0), at(9), second))).isEmpty();
+        assertThat(secondsAtWhich(_ -> lag.isStuck(false, at(0), at(9), 100))).startsWith(31);
+    }
+
+    @Test
+    void butNotIfItKeepsStartingAgain() {
+        assertThat(secondsAtWhich(second -> lag.isStuck(false, at(0), at(9), second % 10))).startsWith(40);
     }
 
     @Test
     void norIsOneThatWasPaused() {
-        assertThat(lag.isStuck(true, at(0), at(1))).isFalse();
+        assertThat(lag.isStuck(true, at(0), at(1), 0)).isFalse();
         now = now.plusMinutes(10);
-        assertThat(lag.isStuck(true, at(0), at(600))).isFalse();
+        assertThat(lag.isStuck(true, at(0), at(600), 0)).isFalse();
     }
 
     private List<Integer> secondsAtWhich(IntPredicate stuck) {

@@ -76,7 +76,7 @@ class LeadershipCheckTest {
                 true,
                 StoreAccess.UNKNOWN,
                 0,
-                Set.of());
+                Set.of(), 0);
         return LeadershipCheck.wouldFollow(report, EPOCH, 5);
     }
 }

@@ -14,6 +14,8 @@ class RedialTimerTest {
             return now.toNanos();
         }
     };
+    private long received;
+    private long bytesPerCall = 1;
     private RedialTimer timer = RedialTimer.forEntries(ticker);
 
     /** A slow follower answers once on each new connection, before the next large batch fills it. */
@@ -23,6 +25,17 @@ class RedialTimerTest {
             assertThat(secondsUntilDue(Duration.ZERO)).isEqualTo(seconds);
             answerAfter(Duration.ofMinutes(9));
         }
+    }
+
+    @Test
+    void butOnlyWhileThePeerReceivesSomething() {
+        bytesPerCall = 0;
+        for (int seconds : new int[] {6, 11, 11, 11}) {
+            assertThat(secondsUntilDue(Duration.ZERO)).isEqualTo(seconds);
+            answerAfter(Duration.ofSeconds(3));
+        }
+        bytesPerCall = 1;
+        assertThat(secondsUntilDue(Duration.ZERO)).isEqualTo(21);
     }
 
     @Test
@@ -46,19 +59,24 @@ class RedialTimerTest {
     @Test
     void shortSilencesDoNotAddUp() {
         for (int silence = 0; silence < 10; silence++) {
-            assertThat(timer.isDue(true, Duration.ZERO)).isFalse();
+            assertThat(timer.isDue(true, Duration.ZERO, received())).isFalse();
             answerAfter(Duration.ofSeconds(4));
         }
     }
 
+    private long received() {
+        received += bytesPerCall;
+        return received;
+    }
+
     private void answerAfter(Duration time) {
         now = now.plus(time);
-        assertThat(timer.isDue(false, Duration.ZERO)).isFalse();
+        assertThat(timer.isDue(false, Duration.ZERO, received())).isFalse();
     }
 
     private int secondsUntilDue(Duration extra) {
         int seconds = 0;
-        for (; seconds < 1000 && !timer.isDue(true, extra); seconds++) {
+        for (; seconds < 1000 && !timer.isDue(true, extra, received()); seconds++) {
             now = now.plusSeconds(1);
         }
         return seconds;
