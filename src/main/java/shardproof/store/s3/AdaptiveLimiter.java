@@ -5,7 +5,7 @@ import java.util.concurrent.Semaphore;
 
 /**
  * Bounds a process's requests in flight to one bucket by what the store shows it can bear. A round of requests that all
- * meet an overload halves the bound, and one in which none does adds an eighth. So stray errors, up to one in ten, cost
+ * meet an overload takes the bound to its least, and one in which none does adds an eighth. So stray errors, up to one in ten, cost
  * nothing.
  */
 final class AdaptiveLimiter {
@@ -57,7 +57,8 @@ final class AdaptiveLimiter {
                 // Requests would run out of time or attempts while they wore down the part that is not in use.
                 bound = Math.min(bound, before - permits.availablePermits() + 1);
             }
-            bound -= STEP_DOWN;
+            // An overload that comes before the last one is undone is no stray, and counts double.
+            bound -= fall > STEP_DOWN ? 2 * STEP_DOWN : STEP_DOWN;
         }
         bound = Math.clamp(bound, LEAST, most);
         permits.add(1 + bound() - before);

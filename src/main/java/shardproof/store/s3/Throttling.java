@@ -1,5 +1,6 @@
 package shardproof.store.s3;
 
+import java.util.Objects;
 import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.time.Duration;
@@ -8,19 +9,23 @@ import org.jspecify.annotations.Nullable;
 import shardproof.store.ThrottledException;
 
 /**
- * Waits out one bucket's throttling. The pause grows with the bucket's throttled answers in a row, not with one
- * request's, so that no request sleeps long while the store has capacity to give.
+ * Waits out one bucket's throttling. Once the {@link AdaptiveLimiter} can lower its bound no further, the pause grows with
+ * each throttled answer and shrinks with each success, until one request in eleven is turned away. Those few find any
+ * capacity that the store has to give.
  */
 final class Throttling {
     private static final Duration REPORTED_FOR = Duration.ofSeconds(10);
+    private static final double GROWTH = 1.1;
+    private static final double DECAY = Math.pow(GROWTH, -1.0 / 10);
+    private static final double MOST_STRETCH = 100;
 
     private final S3Path bucket;
     private final RetryPolicy policy;
-    private volatile @Nullable Streak streak;
+    /** The pause, as a multiple of the policy's first. */
+    private double stretch = 1;
+    /** Since when every answer has been a throttled one. */
+    private @Nullable Long streakFromNanos;
     private volatile @Nullable Notice latest;
-
-    /** Throttled answers with no success between them. */
-    private record Streak(long fromNanos, int answers) {}
 
     private record Notice(long atNanos, String message) {}
 
@@ -29,27 +34,31 @@ final class Throttling {
         this.policy = policy;
     }
 
-    void served() {
-        if (streak != null) {
-            streak = null;
-        }
+    synchronized void served() {
+        streakFromNanos = null;
+        stretch = Math.max(1, stretch * DECAY);
     }
 
-    /** Pauses after a throttled answer to a request that was first sent at {@code beganNanos}. */
-    void pause(String cause, long beganNanos) throws IOException {
+    /**
+     * Pauses after a throttled answer to a request that was first sent at {@code beganNanos}.
+     *
+     * @param fewest whether as few requests are in flight as the limiter ever allows
+     */
+    void pause(String cause, long beganNanos, boolean fewest) throws IOException {
+        Retries.pause(turnedAway(cause, beganNanos, fewest));
+    }
+
+    private synchronized Duration turnedAway(String cause, long beganNanos, boolean fewest) throws ThrottledException {
         long now = System.nanoTime();
         latest = new Notice(now, bucket + ": " + cause);
-        Streak before = streak;
-        Streak current = before == null ? new Streak(now, 1) : new Streak(before.fromNanos, before.answers + 1);
-        streak = current;
+        streakFromNanos = Objects.requireNonNullElse(streakFromNanos, now);
         long waitedNanos = now - beganNanos;
-        if (Math.min(waitedNanos, now - current.fromNanos)
-                        > policy.attemptLimit().toNanos()
+        if (Math.min(waitedNanos, now - streakFromNanos) > policy.attemptLimit().toNanos()
                 || waitedNanos > policy.longestOutage().toNanos()) {
             throw new ThrottledException(bucket + ": the store is throttling requests: " + cause);
         }
-        Duration pause = policy.firstPause().multipliedBy(1 + current.answers / AdaptiveLimiter.LEAST);
-        Retries.pause(Comparators.min(pause, policy.longestPause()));
+        stretch = fewest ? Math.min(MOST_STRETCH, stretch * GROWTH) : stretch;
+        return Duration.ofNanos((long) (policy.firstPause().toNanos() * stretch));
     }
 
     Optional<String> notice() {
