@@ -91,6 +91,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 
 ## Stores
 
+- [Pacing a store that throttles](pacing-a-throttled-store.md)
 - [Listing by ranges on a store whose order is unknown](listing-by-ranges.md)
 - [Splitting ranges without knowing the keys](splitting-ranges.md)
 - [Listing 7 million directories](listing-7-million.md)
@@ -102,6 +103,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 
 ## The log and the cluster
 
+- [A slow link is not a dead one](slow-or-dead-links.md)
 - [Fitting Ratis under the ledger](ratis.md)
 - [A control node that returns with an old or empty disk](old-disks.md)
 - [Marks that cannot mislead](marks-that-cannot-mislead.md)

@@ -235,7 +235,8 @@ final class S3Client implements AutoCloseable {
                 bucket.served = true;
             } else if (isThrottled(request, S3Error.of(response))) {
                 load = Load.TURNED_AWAY;
-                bucket.throttling.pause(S3Error.of(response).cause(), beganNanos, bucket.limiter.bound() == AdaptiveLimiter.LEAST);
+                bucket.throttling.pause(
+                        S3Error.of(response).cause(), beganNanos, bucket.limiter.bound() == AdaptiveLimiter.LEAST);
             }
             return response;
         } catch (RetryableException.TimedOut e) {

@@ -1,9 +1,8 @@
 package shardproof.store.s3;
 
-import java.util.Objects;
-import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import shardproof.store.ThrottledException;
@@ -25,6 +24,7 @@ final class Throttling {
     private double stretch = 1;
     /** Since when every answer has been a throttled one. */
     private @Nullable Long streakFromNanos;
+
     private volatile @Nullable Notice latest;
 
     private record Notice(long atNanos, String message) {}

@@ -32,7 +32,8 @@ public record PeerState(
         boolean sharesStore,
         StoreAccess storeAccess,
         long doubtedTerm,
-        Set<String> revoked, long receivedBytes) {
+        Set<String> revoked,
+        long receivedBytes) {
     public boolean hasReachedItsTerm() {
         return floor != null && term >= floor.term();
     }

@@ -1,16 +1,17 @@
 package shardproof.log.raft.ratis;
 
-import org.apache.ratis.thirdparty.io.grpc.Status;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
 import org.apache.ratis.thirdparty.io.grpc.Metadata;
 import org.apache.ratis.thirdparty.io.grpc.ServerStreamTracer;
+import org.apache.ratis.thirdparty.io.grpc.Status;
 
 /** Counts what Ratis's peers send as it arrives, even within one message. That tells a slow link from a dead one. */
 public final class InboundBytes extends ServerStreamTracer.Factory {
-    private static final String SNAPSHOT = RaftServerProtocolServiceGrpc.getInstallSnapshotMethod().getFullMethodName();
+    private static final String SNAPSHOT =
+            RaftServerProtocolServiceGrpc.getInstallSnapshotMethod().getFullMethodName();
     private static final ServerStreamTracer UNCOUNTED = new ServerStreamTracer() {};
 
     private final AtomicLong total = new AtomicLong();

@@ -106,7 +106,8 @@ public final class RatisServer implements AutoCloseable {
         // The interceptor that is added last sees a call first.
         GrpcConfigKeys.Server.setServicesCustomizer(
                 parameters,
-                (builder, _) -> front.apply(builder.addTransportFilter(shutdownFilter).addStreamTracerFactory(inbound)
+                (builder, _) -> front.apply(builder.addTransportFilter(shutdownFilter)
+                        .addStreamTracerFactory(inbound)
                         .intercept(new AppendSerializer(this::division, machine, rejoining))));
         // Ratis dials the first address it is given for a name, so these win over older ones in the log.
         List<RaftPeer> peers = config.peers().entrySet().stream()

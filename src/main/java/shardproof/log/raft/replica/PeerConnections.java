@@ -38,8 +38,9 @@ final class PeerConnections {
     }
 
     void renew(RatisServer ratis, PeerState own, List<PeerState> states) {
-        Map<String, Long> received = states.stream().collect(Collectors.toMap(PeerState::name, PeerState::receivedBytes, Math::max));
-Set<String> heard = received.keySet();
+        Map<String, Long> received =
+                states.stream().collect(Collectors.toMap(PeerState::name, PeerState::receivedBytes, Math::max));
+        Set<String> heard = received.keySet();
         for (String peer : config.others()) {
             if (!heard.contains(peer)) {
                 away.add(peer);
@@ -67,7 +68,8 @@ Set<String> heard = received.keySet();
             boolean votesWait = isDue(
                     forVotes,
                     peer,
-                    couldVote && own.hasReachedItsTerm() && ratis.leader().isEmpty(), bytes);
+                    couldVote && own.hasReachedItsTerm() && ratis.leader().isEmpty(),
+                    bytes);
             if (entriesWait || votesWait) {
                 ratis.reconnect(peer);
             }

@@ -200,6 +200,7 @@ final class Replica implements AutoCloseable {
                 marks.isShared(),
                 marks.access(),
                 machine.doubtedTerm(),
-                Set.copyOf(Sets.difference(revoked.recorded(), trustedAtLoad)), ratis.inbound().total());
+                Set.copyOf(Sets.difference(revoked.recorded(), trustedAtLoad)),
+                ratis.inbound().total());
     }
 }

@@ -251,7 +251,11 @@ final class ReplicaSupervisor {
             return REST;
         }
         current.floor().ifPresent(floor -> seeker.updateMark(current, floor, own, states));
-        if (lag.isStuck(current.isOpen(), ratis.applied(), leadersLast(ratis, own, states), ratis.inbound().ofSnapshot())) {
+        if (lag.isStuck(
+                current.isOpen(),
+                ratis.applied(),
+                leadersLast(ratis, own, states),
+                ratis.inbound().ofSnapshot())) {
             throw new IOException("catching up does not end");
         }
         if (!current.isOpen()) {

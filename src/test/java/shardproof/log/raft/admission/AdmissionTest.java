@@ -97,7 +97,8 @@ class AdmissionTest {
                 false,
                 StoreAccess.UNKNOWN,
                 0,
-                Set.of(), 0);
+                Set.of(),
+                0);
         assertThat(Admission.superseding(2, report("a", 2, new Position(2, 9)), List.of(stray)))
                 .isEmpty();
     }
@@ -128,6 +129,7 @@ class AdmissionTest {
                 false,
                 StoreAccess.UNKNOWN,
                 0,
-                Set.of(), 0);
+                Set.of(),
+                0);
     }
 }

@@ -71,6 +71,7 @@ class RecoveryRuleTest {
                 true,
                 StoreAccess.UNKNOWN,
                 0,
-                Set.of(), 0);
+                Set.of(),
+                0);
     }
 }

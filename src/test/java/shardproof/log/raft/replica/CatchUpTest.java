@@ -83,13 +83,17 @@ class CatchUpTest {
             follower.stop();
             cluster.writeUntilSnapshot(leader);
             cluster.writeUntilSnapshot(leader);
-            cluster.besides(follower).forEach(sender -> cluster.link(sender, follower).limit(TestCluster.SNAPSHOT_GAP_BYTES));
+            cluster.besides(follower)
+                    .forEach(sender -> cluster.link(sender, follower).limit(TestCluster.SNAPSHOT_GAP_BYTES));
 
             follower.start();
 
-            cluster.await("a part of the snapshot", () -> follower.awaitLoaded().ratis().inbound().ofSnapshot() > 0);
+            cluster.await(
+                    "a part of the snapshot",
+                    () -> follower.awaitLoaded().ratis().inbound().ofSnapshot() > 0);
             cluster.agreed();
-            cluster.await("its end", () -> follower.awaitLoaded().ratis().inbound().ofSnapshot() == 0);
+            cluster.await(
+                    "its end", () -> follower.awaitLoaded().ratis().inbound().ofSnapshot() == 0);
             assertThat(follower.awaitLoaded().ratis().inbound().total()).isGreaterThan(TestCluster.SNAPSHOT_GAP_BYTES);
         }
     }

@@ -40,13 +40,15 @@ class FollowerLagDetectorTest {
 
     @Test
     void aSnapshotMayTakeAnyTimeWhileItsBytesArrive() {
-        assertThat(secondsAtWhich(second -> lag.isStuck(false, at(0), at(9), second))).isEmpty();
+        assertThat(secondsAtWhich(second -> lag.isStuck(false, at(0), at(9), second)))
+                .isEmpty();
         assertThat(secondsAtWhich(_ -> lag.isStuck(false, at(0), at(9), 100))).startsWith(31);
     }
 
     @Test
     void butNotIfItKeepsStartingAgain() {
-        assertThat(secondsAtWhich(second -> lag.isStuck(false, at(0), at(9), second % 10))).startsWith(40);
+        assertThat(secondsAtWhich(second -> lag.isStuck(false, at(0), at(9), second % 10)))
+                .startsWith(40);
     }
 
     @Test

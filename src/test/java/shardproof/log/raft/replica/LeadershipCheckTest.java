@@ -76,7 +76,8 @@ class LeadershipCheckTest {
                 true,
                 StoreAccess.UNKNOWN,
                 0,
-                Set.of(), 0);
+                Set.of(),
+                0);
         return LeadershipCheck.wouldFollow(report, EPOCH, 5);
     }
 }
