@@ -1,5 +1,6 @@
 package shardproof.survey;
 
+import com.google.common.collect.Lists;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -24,7 +25,7 @@ import tools.jackson.databind.JsonNode;
 /** A bounded look at a table of any size. It plans a few parts, and keeps some files of each, which count for the others too. */
 final class TableSample {
     private static final int MOST_PARTS = 4;
-    private static final int FILES_A_PART = 4000;
+    private static final int FILES_A_PART = 250;
 
     private final ArchiveTable table;
     private final Map<StoredFile, Split> splits = new HashMap<>();
@@ -71,7 +72,7 @@ final class TableSample {
     private void add(JsonNode part, double weight, Random random) throws IOException {
         List<Split> kept = new ArrayList<>();
         AtomicInteger seen = new AtomicInteger();
-        table.plan(part, split -> {
+        table.planNames(part, split -> {
             int slot = random.nextInt(seen.incrementAndGet());
             if (kept.size() < FILES_A_PART) {
                 kept.add(split);
@@ -80,7 +81,9 @@ final class TableSample {
             }
             return true;
         });
-        for (Split split : kept) {
+        List<StoredFile> files = table.folder().locate(Lists.transform(kept, Split::file));
+for (int index = 0; index < kept.size(); index++) {
+Split split = new Split(files.get(index), kept.get(index).details());
             splits.put(split.file(), split);
             entries.add(new SampledListing.Entry(split.file(), Storage.STANDARD, weight * seen.get() / kept.size()));
         }

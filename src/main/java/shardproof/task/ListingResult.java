@@ -54,8 +54,8 @@ public sealed interface ListingResult extends Result {
     @JsonTypeName("planned")
     record Planned(List<SortedRun> runs) implements ListingResult {}
 
-    /** Some of a table's logical files in scratch, from the path {@code first} to {@code last} in the order of folders. */
-    record SortedRun(Ref ref, int files, long bytes, String first, String last) {
+    /** Some files that a table's {@code state} names, in scratch, from the path {@code first} to {@code last} in the order of folders. */
+    record SortedRun(String state, Ref ref, int files, long bytes, String first, String last) {
         public boolean overlaps(PathRange range) {
             return new PathRange(range.after(), null).holdsInFolderOrder(last)
                     && new PathRange(null, range.upTo()).holdsInFolderOrder(first);

@@ -1,5 +1,6 @@
 package shardproof.worker;
 
+import shardproof.workstore.LostObjectException;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Multimaps;
 import java.io.IOException;
@@ -90,7 +91,7 @@ final class Lister {
         check = new ListingCheck(context.layout, context.store);
         boolean isTable =
                 context.job.archiveSettings().table() != null && task.folder().equals(context.layout.archiveRoot());
-        table = isTable ? new MergedRuns(scratch, Objects.requireNonNull(task.runs())) : null;
+        table = isTable ? new TablePlanner(context, scratch).merge(task) : null;
     }
 
     ListingResult.Listed run() throws IOException {
@@ -115,9 +116,7 @@ final class Lister {
     static <T> T refusing(Visit<T> visit) throws IOException {
         try {
             return visit.run();
-        } catch (StoreAccessException e) {
-            throw e;
-        } catch (InputException e) {
+        } catch (StoreAccessException | LostObjectException e) { throw e; } catch (InputException e) {
             throw new RefusalException(
                     e.refusal().code() == Code.CREDENTIALS
                             ? Result.Refused.of(e.refusal())

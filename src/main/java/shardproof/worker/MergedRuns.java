@@ -1,5 +1,7 @@
 package shardproof.worker;
 
+import java.util.ArrayList;
+import com.google.common.collect.Streams;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -13,21 +15,29 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import shardproof.input.Split;
 import shardproof.input.Splits;
+import shardproof.input.table.TableFolder;
 import shardproof.store.PathRange;
 import shardproof.store.StoredFile;
 import shardproof.task.ListingResult;
 import shardproof.workstore.Scratch;
 
-/** One range of a planned table. It merges the sorted runs of the table's parts, in the place of a store's listing. */
+/** One range of a planned table. It merges the sorted runs of the table's parts, and looks up the files that they name. */
 final class MergedRuns {
     /** About so many identities are fetched ahead, from all runs together. */
     private static final int FILES_AT_ONCE = 8192;
 
-    private final Scratch scratch;
+    /** Just within two pages of S3. */
+private static final int FILES_A_LOOKUP = 1995;
+
+private final Scratch scratch;
+private final Locator store;
     private final List<ListingResult.SortedRun> runs;
     private final Map<String, SplitRun.Entry> visited = new HashMap<>();
 
-    MergedRuns(Scratch scratch, List<ListingResult.SortedRun> runs) {
+    /** See {@link TableFolder#locate}. */
+interface Locator { List<StoredFile> locate(List<StoredFile> named) throws IOException; }
+
+MergedRuns(Scratch scratch, List<ListingResult.SortedRun> runs, Locator store) { this.store = store;
         this.scratch = scratch;
         this.runs = runs;
     }
@@ -47,7 +57,8 @@ final class MergedRuns {
                         _ -> 0,
                         run -> new SplitRun(scratch, run).new Scan(range, FILES_AT_ONCE / runs.size()),
                         (_, scan) -> enqueue.accept(scan));
-        while (!scans.isEmpty()) {
+        List<StoredFile> named = new ArrayList<>();
+while (!scans.isEmpty()) {
             SplitRun.Scan scan = scans.remove();
             SplitRun.Entry entry = scan.next();
             enqueue.accept(scan);
@@ -57,9 +68,11 @@ final class MergedRuns {
                 throw Splits.namedTwice(path);
             }
             visited.put(path, entry);
-            if (!visitor.test(entry.identity())) {
-                return;
-            }
+            named.add(entry.identity());
+if (named.size() == FILES_A_LOOKUP || scans.isEmpty()) {
+    if (!Streams.zip(store.locate(named).stream(), named.stream().map(StoredFile::detailsSha256), StoredFile::logical).allMatch(visitor)) { return; }
+    named.clear();
+}
         }
     }
 

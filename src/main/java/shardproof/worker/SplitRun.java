@@ -36,7 +36,7 @@ final class SplitRun {
     }
 
     /** Takes at least one split, in any order. */
-    static ListingResult.SortedRun write(Scratch scratch, List<Split> splits) throws IOException {
+    static ListingResult.SortedRun write(Scratch scratch, String state, List<Split> splits) throws IOException {
         List<Split> sorted = splits.stream()
                 .sorted(Comparator.comparing(split -> split.file().path(), PathRange.FOLDER_ORDER))
                 .toList();
@@ -47,7 +47,7 @@ final class SplitRun {
         groups.forEach(group -> blocks.add(SplitBlocks.identities(blocks.size(), group)));
         groups.forEach(group -> blocks.add(SplitBlocks.details(blocks.size(), group)));
         return new ListingResult.SortedRun(
-                scratch.put(blocks),
+                state, scratch.put(blocks),
                 sorted.size(),
                 sorted.stream().mapToLong(split -> split.file().size()).sum(),
                 sorted.getFirst().file().path(),

@@ -1,5 +1,7 @@
 package shardproof.worker;
 
+import shardproof.input.table.TableFolder;
+import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,21 +26,31 @@ record TablePlanner(TaskContext context, Scratch scratch) {
     }
 
     ListingResult.Planned plan(ListingTask.PlanTable task) throws IOException {
-        Runs runs = new Runs();
+        Runs runs = new Runs(task.state());
         Lister.refusing(() -> {
             try {
-                return context.table(task.pass()).plan(task.part(), runs::add);
+                return context.table(task.pass()).planNames(task.part(), runs::add);
             } catch (IOException e) {
-                throw ArchiveTable.mayBeRace(e)
-                                && !context.newTable().snapshot().id().equals(task.state())
-                        ? new FileChangedException(context.layout.archiveRoot())
-                        : e;
+                throw unlessSuperseded(task.state(), e);
             }
         });
         return runs.finish();
     }
 
-    private final class Runs {
+    MergedRuns merge(ListingTask.ListFiles task) {
+List<ListingResult.SortedRun> runs = requireNonNull(task.runs());
+var folder = new TableFolder(context.store, context.listing(task.pass()), task.folder());
+return new MergedRuns(scratch, runs, named -> {
+    try { return folder.locate(named); } catch (IOException e) { throw unlessSuperseded(runs.getFirst().state(), e); }
+});
+}
+
+private IOException unlessSuperseded(String state, IOException failure) throws IOException {
+return ArchiveTable.mayBeRace(failure) && !context.newTable().snapshot().id().equals(state) ? new FileChangedException(context.layout.archiveRoot()) : failure;
+}
+
+private final class Runs {
+private final String state;
         private final List<ListingResult.SortedRun> written = new ArrayList<>();
         private final List<Split> held = new ArrayList<>();
         private long heldBytes;
@@ -46,7 +58,9 @@ record TablePlanner(TaskContext context, Scratch scratch) {
         /** The work store's, which must not be taken for the table's. */
         private @Nullable IOException failure;
 
-        boolean add(Split split) {
+        Runs(String state) { this.state = state; }
+
+boolean add(Split split) {
             context.counters.listed(1);
             held.add(split);
             heldBytes += SPLIT_BYTES + split.details().length();
@@ -68,7 +82,7 @@ record TablePlanner(TaskContext context, Scratch scratch) {
 
         private void flush() {
             try {
-                written.add(SplitRun.write(scratch, held));
+                written.add(SplitRun.write(scratch, state, held));
             } catch (IOException e) {
                 failure = e;
             }

@@ -42,7 +42,7 @@ class MergedRunsTest {
                 .toList();
         List<ListingResult.SortedRun> runs = new ArrayList<>();
         for (List<Split> part : Lists.partition(all, 128 * seed * seed)) {
-            runs.add(SplitRun.write(scratch, part));
+            runs.add(SplitRun.write(scratch, "state", part));
         }
         List<Split> sorted = all.stream()
                 .sorted(Comparator.comparing(split -> split.file().path(), PathRange.FOLDER_ORDER))
@@ -55,7 +55,7 @@ class MergedRunsTest {
                     merged.isEmpty() ? null : merged.getLast().file().path(),
                     end < sorted.size() ? sorted.get(end).file().path() : null);
             var merge = new MergedRuns(
-                    scratch, runs.stream().filter(run -> run.overlaps(range)).toList());
+                    scratch, runs.stream().filter(run -> run.overlaps(range)).toList(), MergedRunsTest::locate);
             List<StoredFile> seen = new ArrayList<>();
             merge.visit(range, file -> seen.add(file) && seen.size() < 256);
             assertThat(seen).hasSize(Math.min(256, Math.min(end + 1, sorted.size()) - merged.size()));
@@ -70,8 +70,8 @@ class MergedRunsTest {
         var merge = new MergedRuns(
                 scratch,
                 List.of(
-                        SplitRun.write(scratch, List.of(split("a"))),
-                        SplitRun.write(scratch, List.of(split("a"), split("b")))));
+                        SplitRun.write(scratch, "state", List.of(split("a"))),
+                        SplitRun.write(scratch, "state", List.of(split("a"), split("b")))), MergedRunsTest::locate);
 
         assertThatThrownBy(() -> merge.visit(PathRange.ALL, _ -> false))
                 .isInstanceOfSatisfying(
@@ -79,7 +79,9 @@ class MergedRunsTest {
                         refused -> assertThat(refused.refusal().code()).isEqualTo(Code.TABLE_DAMAGED));
     }
 
-    private static Split split(String name) {
+    private static List<StoredFile> locate(List<StoredFile> named) { return named.stream().map(StoredFile::physical).toList(); }
+
+private static Split split(String name) {
         return new Split(new StoredFile("/table/" + name, name.length(), "1", true), "détails\nof " + name);
     }
 }

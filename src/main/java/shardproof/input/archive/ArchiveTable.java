@@ -1,5 +1,7 @@
 package shardproof.input.archive;
 
+import shardproof.input.table.TableFolder;
+import shardproof.input.table.TableInput;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.URI;
@@ -39,7 +41,7 @@ import tools.jackson.databind.JsonNode;
  * One look at an Iceberg or Delta table, whose parts are plain JSON. It remembers metadata that it has read, so each
  * look needs a new one.
  */
-public final class ArchiveTable implements Input<JsonNode> {
+public final class ArchiveTable implements TableInput<JsonNode> {
     /** An expiry or a vacuum that removes a file under a reader looks like damage, until the table is resolved again. */
     private static final int MOST_RESOLUTIONS = 4;
 
@@ -53,10 +55,12 @@ public final class ArchiveTable implements Input<JsonNode> {
         T of(Snapshot<JsonNode> snapshot) throws IOException;
     }
 
-    private record Typed<P>(Input<P> input, Class<P> partType) {
+    private record Typed<P>(TableInput<P> input, Class<P> partType) {
         List<StoredFile> plan(JsonNode part, Predicate<Split> visitor) throws IOException {
             return input.plan(Json.MAPPER.treeToValue(part, partType), visitor);
         }
+
+List<StoredFile> planNames(JsonNode part, Predicate<Split> visitor) throws IOException { return input.planNames(Json.MAPPER.treeToValue(part, partType), visitor); }
     }
 
     /** Sends no request yet. {@code store} must have the archive's profile. */
@@ -67,13 +71,12 @@ public final class ArchiveTable implements Input<JsonNode> {
                         new IcebergInput(
                                 projection,
                                 store,
-                                store::listing,
                                 catalog(settings, projection.folder(), store),
                                 IcebergInput.PART_BYTES),
                         IcebergInput.ManifestRun.class);
             case DELTA ->
                 new Typed<>(
-                        new DeltaInput(projection, store, store::listing, DeltaInput.PART_BYTES),
+                        new DeltaInput(projection, store, DeltaInput.PART_BYTES),
                         DeltaInput.LogPiece.class);
         };
     }
@@ -136,7 +139,7 @@ public final class ArchiveTable implements Input<JsonNode> {
     public Set<StoredFile> supportingFiles(Snapshot<JsonNode> snapshot, Runnable afterFile) throws IOException {
         Set<StoredFile> files = new LinkedHashSet<>(snapshot.metadata());
         for (JsonNode part : snapshot.parts()) {
-            files.addAll(plan(part, _ -> {
+            files.addAll(planNames(part, _ -> {
                 afterFile.run();
                 return true;
             }));
@@ -150,9 +153,10 @@ public final class ArchiveTable implements Input<JsonNode> {
     }
 
     @Override
-    public FileRole roleOf(Split split) {
-        return table.input().roleOf(split);
-    }
+    public List<StoredFile> planNames(JsonNode part, Predicate<Split> visitor) throws IOException { return table.planNames(part, visitor); }
+
+@Override
+public TableFolder folder() { return table.input().folder(); }
 
     @Override
     public RowSource open(Split split, FileRole.Data role, Supplier<FileContent> content) {

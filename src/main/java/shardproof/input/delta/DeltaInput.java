@@ -28,12 +28,11 @@ public final class DeltaInput implements TableInput<DeltaInput.LogPiece> {
     /** About 50,000 files with statistics for ten columns. */
     public static final long PART_BYTES = 16 << 20;
 
-    /** So many files are looked up in the store together. */
-    private static final int FILES_AT_ONCE = 8192;
+    
 
     private final TableProjection projection;
     private final Store store;
-    private final Supplier<Listing> listing;
+    
     private final long partBytes;
 
     /** A worker plans many parts of one version, and replays its commits once. */
@@ -49,21 +48,17 @@ public final class DeltaInput implements TableInput<DeltaInput.LogPiece> {
      */
     public record LogPiece(Version version, @Nullable StoredFile file, int share, int shares) {}
 
-    /**
-     * Reads nothing yet.
-     *
-     * @param listing gives each part a look at the store that began after its snapshot was taken
-     */
-    public DeltaInput(TableProjection projection, Store store, Supplier<Listing> listing, long partBytes) {
+    
+    public DeltaInput(TableProjection projection, Store store,  long partBytes) {
         this.projection = projection;
         this.store = store;
-        this.listing = listing;
+        
         this.partBytes = partBytes;
     }
 
     @Override
     public Snapshot<LogPiece> snapshot() throws IOException {
-        TableFolder folder = folder(store.listing());
+        TableFolder folder = folder();
         LogSegment segment = LogSegment.latest(folder);
         DeltaState state = new DeltaState(folder, segment);
         state.table(folder).bind(projection);
@@ -81,8 +76,10 @@ public final class DeltaInput implements TableInput<DeltaInput.LogPiece> {
     }
 
     @Override
-    public List<StoredFile> plan(LogPiece part, Predicate<Split> visitor) throws IOException {
-        TableFolder folder = folder(listing.get());
+    public TableFolder folder() { return new TableFolder(store, store.listing(), projection.folder()); }
+
+@Override
+public List<StoredFile> planNames(LogPiece part, Predicate<Split> visitor) throws IOException { TableFolder folder = folder();
         DeltaState state = state(folder, part.version());
         DeltaTable table = state.table(folder);
         Planning planning = new Planning(folder, new AddedFileFacts(table, table.bind(projection)), visitor);
@@ -100,13 +97,11 @@ public final class DeltaInput implements TableInput<DeltaInput.LogPiece> {
                 }
             });
         }
-        planning.flush();
+        
         return List.copyOf(planning.read);
     }
 
-    private TableFolder folder(Listing look) {
-        return new TableFolder(store, look, projection.folder());
-    }
+    
 
     private synchronized DeltaState state(TableFolder folder, Version version) throws IOException {
         if (last == null || !last.segment().digest().equals(version.digest())) {
@@ -125,8 +120,7 @@ public final class DeltaInput implements TableInput<DeltaInput.LogPiece> {
         final Set<StoredFile> read = new LinkedHashSet<>();
         private final TableFolder folder;
         private final Predicate<Split> visitor;
-        private final List<FileAction> waiting = new ArrayList<>();
-        private final List<String> paths = new ArrayList<>();
+        
         private boolean stopped;
 
         Planning(TableFolder folder, AddedFileFacts facts, Predicate<Split> visitor) {
@@ -143,24 +137,8 @@ public final class DeltaInput implements TableInput<DeltaInput.LogPiece> {
                 throw TableFaults.damaged(
                         add.statedIn(), "it has a deletion vector, which the table's protocol does not allow");
             }
-            waiting.add(add);
-            paths.add(add.path(folder, folder.root()));
-            if (waiting.size() == FILES_AT_ONCE) {
-                flush();
-            }
-        }
-
-        void flush() throws IOException {
-            Map<String, StoredFile> found = folder.find(paths);
-            DeletionVectors vectors = new DeletionVectors(folder, read);
-            for (int index = 0; index < waiting.size() && !stopped; index++) {
-                FileAction add = waiting.get(index);
-                StoredFile file = TableFolder.require(found, paths.get(index), add.count(add.action(), "size"));
-                stopped = !visitor.test(facts.describe(file.path(), add.action(), vectors.of(add))
-                        .toSplit(file));
-            }
-            waiting.clear();
-            paths.clear();
+            StoredFile file = TableFolder.named(add.path(folder, folder.root()), add.count(add.action(), "size"));
+stopped = !visitor.test(facts.describe(file.path(), add.action(), new DeletionVectors(folder, read).of(add)).toSplit(file));
         }
     }
 }

@@ -32,7 +32,7 @@ public final class IcebergInput implements TableInput<IcebergInput.ManifestRun> 
 
     private final TableProjection projection;
     private final Store store;
-    private final Supplier<Listing> listing;
+    
     private final @Nullable RestCatalog catalog;
     private final long partBytes;
 
@@ -45,18 +45,17 @@ public final class IcebergInput implements TableInput<IcebergInput.ManifestRun> 
     /**
      * Reads nothing yet.
      *
-     * @param listing gives each part a look at the store that began after its snapshot was taken
      * @param catalog null for a table that its folder alone describes
      */
     public IcebergInput(
             TableProjection projection,
             Store store,
-            Supplier<Listing> listing,
+            
             @Nullable RestCatalog catalog,
             long partBytes) {
         this.projection = projection;
         this.store = store;
-        this.listing = listing;
+        
         this.catalog = catalog;
         this.partBytes = partBytes;
     }
@@ -64,11 +63,11 @@ public final class IcebergInput implements TableInput<IcebergInput.ManifestRun> 
     @Override
     public Snapshot<ManifestRun> snapshot() throws IOException {
         String location = catalog == null ? null : catalog.metadataLocation();
-        TableFolder folder = folder(store.listing());
+        TableFolder folder = folder();
         StoredFile metadata =
                 location == null ? VersionHint.follow(folder) : folder.require(folder.pathOf(location), -1);
         // A look may remember a folder as it was before this metadata was written.
-        IcebergState state = IcebergState.read(projection, folder(store.listing()), metadata);
+        IcebergState state = IcebergState.read(projection, folder(), metadata);
         StoredFile list = state.manifestList();
         if (list == null) {
             return new Snapshot<>(null, List.of(), List.of(metadata), null);
@@ -88,26 +87,21 @@ public final class IcebergInput implements TableInput<IcebergInput.ManifestRun> 
     }
 
     @Override
-    public List<StoredFile> plan(ManifestRun part, Predicate<Split> visitor) throws IOException {
-        TableFolder folder = folder(listing.get());
+    public TableFolder folder() { return new TableFolder(store, store.listing(), projection.folder()); }
+
+@Override
+public List<StoredFile> planNames(ManifestRun part, Predicate<Split> visitor) throws IOException { TableFolder folder = folder();
         IcebergState state = state(folder, part);
         Set<StoredFile> read = new LinkedHashSet<>();
         DeleteFiles.Reader deletes = state.deletes(folder).new Reader(folder, read);
         for (ManifestFile manifest : state.dataManifests().subList(part.from(), part.to())) {
-            List<DataFile> files = new ManifestReading(folder, state.specs(), read).dataFiles(manifest);
-            List<String> paths = new ArrayList<>();
-            for (DataFile file : files) {
-                paths.add(folder.pathOf(file.location()));
-            }
-            Map<String, StoredFile> found = folder.find(paths);
-            for (int index = 0; index < files.size(); index++) {
-                DataFile file = files.get(index);
-                String path = paths.get(index);
+            for (DataFile file : new ManifestReading(folder, state.specs(), read).dataFiles(manifest)) {
+String path = folder.pathOf(file.location());
                 if (file.format() != FileFormat.PARQUET) {
                     throw TableFaults.unsupported(
                             path, "it is " + file.format() + "; have an engine rewrite it as Parquet");
                 }
-                StoredFile stored = TableFolder.require(found, path, file.fileSizeInBytes());
+                StoredFile stored = TableFolder.named(path, file.fileSizeInBytes());
                 if (!visitor.test(
                         state.files().describe(path, file, deletes.of(file)).toSplit(stored))) {
                     return List.copyOf(read);
@@ -122,9 +116,7 @@ public final class IcebergInput implements TableInput<IcebergInput.ManifestRun> 
         return IcebergValues.transform(field, name);
     }
 
-    private TableFolder folder(Listing look) {
-        return new TableFolder(store, look, projection.folder());
-    }
+    
 
     private synchronized IcebergState state(TableFolder folder, ManifestRun part) throws IOException {
         if (last == null

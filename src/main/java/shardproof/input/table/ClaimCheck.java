@@ -1,5 +1,6 @@
 package shardproof.input.table;
 
+import java.util.BitSet;
 import static shardproof.row.Encoding.HEADER_BYTES;
 
 import java.util.ArrayList;
@@ -39,6 +40,15 @@ final class ClaimCheck {
     private final Encoder encoder = new Encoder();
     private @Nullable String contradiction;
 
+/** Whether every value within the bounds meets all other claims too. */
+private final boolean onlyBounds;
+
+private @Nullable Object dictionary;
+private boolean dictionaryIsWithin;
+
+/** The entries of that dictionary which some row has held. */
+private final BitSet checkedEntries = new BitSet();
+
     /** How many of a row group's rows were looked at, and how many of those are NULL. */
     record Nulls(long rows, long nulls) {
         Nulls plus(Nulls other) {
@@ -47,7 +57,11 @@ final class ClaimCheck {
     }
 
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-    private record Partition(UnaryOperator<byte[]> transform, byte[] value) {}
+    private record Partition(UnaryOperator<byte[]> transform, byte[] value) {
+boolean holds(byte[] encoded) {
+byte[] found = transform.apply(encoded);
+// The tags may differ, since the job may read text as bytes.
+return !Encoding.isNull(value, 0) && Arrays.equals(found, 1, found.length, value, 1, value.length); } }
 
     ClaimCheck(
             int column,
@@ -76,6 +90,7 @@ final class ClaimCheck {
         Long values = claim.values() != null ? claim.values() : records;
         claimsOnlyNulls = values != null && values.equals(claim.nulls());
         claimsOnlyNans = values != null && values.equals(claim.nans());
+onlyBounds = places.length == 0 && !claimsOnlyNulls && !claimsOnlyNans && boundsLieInPartitions();
     }
 
     /** The index of the job's column that holds the field. */
@@ -99,23 +114,21 @@ final class ClaimCheck {
     /** Takes a batch of the column. A NULL in one of the {@code unknown} rows proves nothing. */
     void add(int rowGroup, ColumnValues values, boolean @Nullable [] unknown) {
         int nulls = values.size() - values.count();
-        int known = 0;
-        boolean onlyBounds = places.length == 0 && partitions.isEmpty() && !claimsOnlyNulls && !claimsOnlyNans;
-        for (int index = 0, last = -1; index < values.count(); index++) {
-            int entry = values.indexes()[index];
-            if (unknown != null && unknown[values.rows()[index]]) {
-                continue;
-            }
-            known++;
-            // Only a dictionary repeats an entry, and none of its entries is NULL.
-            if (entry != last && !(onlyBounds && bounds.plainlyContain(values.entries(), entry))) {
-                last = entry;
-                encoder.clear();
-                values.entries().encode(entry, encoder);
-                nulls += Encoding.isNull(encoder.array(), 0) ? 1 : 0;
-                checkRow(encoder.array());
-            }
-        }
+        boolean allWithin = isAllWithin(values) && unknown == null;
+int known = allWithin ? values.count() : 0;
+for (int index = 0; !allWithin && index < values.count(); index++) {
+    int entry = values.indexes()[index];
+    if (unknown != null && unknown[values.rows()[index]]) { continue; }
+    known++;
+    // Only a dictionary repeats an entry, and none of its entries is NULL.
+    if (!checkedEntries.get(entry) && !(onlyBounds && bounds.plainlyContain(values.entries(), entry))) {
+        if (dictionary != null) { checkedEntries.set(entry); }
+        encoder.clear();
+        values.entries().encode(entry, encoder);
+        nulls += Encoding.isNull(encoder.array(), 0) ? 1 : 0;
+        checkRow(encoder.array());
+    }
+}
         if (known < values.size() - count(unknown, values.size())) {
             checkNull(places.length == 0);
         }
@@ -139,7 +152,28 @@ final class ClaimCheck {
         return readBack(cause).inColumn(String.join(".", claim.path()));
     }
 
-    private static int count(boolean @Nullable [] marks, int size) {
+    /** Looks at each dictionary once. */
+private boolean isAllWithin(ColumnValues values) {
+    if (values.dictionary() == null || values.dictionary() != dictionary) {
+        dictionary = values.dictionary();
+        checkedEntries.clear();
+        dictionaryIsWithin = onlyBounds && bounds.plainlyContainAll(values.entries());
+    }
+    return dictionaryIsWithin;
+}
+
+/** A transform that keeps the order gives all values between two others the partition that those share. */
+private boolean boundsLieInPartitions() {
+    return claim.partitions().stream().allMatch(FieldClaim.Partition::keepsOrder)
+        && partitions.stream().allMatch(partition -> holdsBound(partition, claim.lower()) && holdsBound(partition, claim.upper()));
+}
+
+/** A text's bound may be cut within a character, which no transform takes. */
+private boolean holdsBound(Partition partition, @Nullable String bound) {
+    return bound != null && type != ColumnType.STRING && partition.holds(HEX.parseHex(bound));
+}
+
+private static int count(boolean @Nullable [] marks, int size) {
         int count = 0;
         for (int row = 0; marks != null && row < size; row++) {
             count += marks[row] ? 1 : 0;
@@ -184,12 +218,7 @@ final class ClaimCheck {
             require(bounds.contain(encoded, at), "a row lies outside the bounds that the table gives for its file");
         }
         for (Partition partition : partitions) {
-            byte[] found =
-                    partition.transform.apply(Arrays.copyOfRange(encoded, at, at + Encoding.length(encoded, at)));
-            // The tags may differ, since the job may read text as bytes.
-            require(
-                    !Encoding.isNull(partition.value, 0)
-                            && Arrays.equals(found, 1, found.length, partition.value, 1, partition.value.length),
+            require(partition.holds(Arrays.copyOfRange(encoded, at, at + Encoding.length(encoded, at))),
                     "a row lies outside its file's partition");
         }
     }

@@ -28,6 +28,8 @@ public record FieldClaim(
     /** A transform gives this value, which may be NULL's encoding, for every row. */
     public record Partition(String transform, String value) {
         public static final String IDENTITY = "identity";
+
+boolean keepsOrder() { return List.of(IDENTITY, "year", "month", "day", "hour").contains(transform); }
     }
 
     public FieldClaim {

@@ -39,7 +39,7 @@ final class DeltaFolder {
 
     /** Each row group of a checkpoint is a part of its own. */
     static DeltaInput input(Job job) {
-        return new DeltaInput(TableProjection.of(job), Inputs.LOCAL, Inputs.LOCAL::listing, 1000);
+        return new DeltaInput(TableProjection.of(job), Inputs.LOCAL, 1000);
     }
 
     static ObjectNode json(String text) {

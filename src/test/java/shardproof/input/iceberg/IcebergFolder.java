@@ -60,7 +60,7 @@ final class IcebergFolder implements TableOperations {
 
     /** Each manifest is a part of its own. */
     static IcebergInput input(Job job) {
-        return new IcebergInput(TableProjection.of(job), Inputs.LOCAL, Inputs.LOCAL::listing, null, 1);
+        return new IcebergInput(TableProjection.of(job), Inputs.LOCAL, null, 1);
     }
 
     /** Writes a data file, which is not yet part of the table. */

@@ -59,7 +59,6 @@ class RestCatalogTest {
         input = new IcebergInput(
                 TableProjection.of(reader.job()),
                 Inputs.LOCAL,
-                Inputs.LOCAL::listing,
                 catalog,
                 IcebergInput.PART_BYTES);
     }

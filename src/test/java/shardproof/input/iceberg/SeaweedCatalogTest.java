@@ -40,11 +40,11 @@ class SeaweedCatalogTest {
             Inputs reader = new Inputs(Inputs.job(location, answer.columns()), store);
             URI url = server.catalog().resolve("/v1/lake/namespaces/history/tables/revisions");
             RestCatalog catalog = new RestCatalog(url, () -> store.sign(location + "/", url, "s3"));
-            IcebergInput input = new IcebergInput(TableProjection.of(reader.job()), store, store::listing, catalog, 1);
+            IcebergInput input = new IcebergInput(TableProjection.of(reader.job()), store, catalog, 1);
             assertThat(reader.rows(input)).hasSize(58).containsExactlyInAnyOrderElementsOf(expected);
 
             assertThat(reader.refusal(
-                            new IcebergInput(TableProjection.of(reader.job()), store, store::listing, null, 1)))
+                            new IcebergInput(TableProjection.of(reader.job()), store, null, 1)))
                     .isEqualTo(Code.TABLE_UNSUPPORTED);
             store.delete(Inputs.splits(input).getFirst().file().path());
             assertThat(reader.refusal(input)).isEqualTo(Code.TABLE_DAMAGED);

@@ -93,8 +93,8 @@ class EngineTablesTest {
 
     private static Input<?> input(String name, Job job) {
         return name.startsWith("iceberg")
-                ? new IcebergInput(TableProjection.of(job), Inputs.LOCAL, Inputs.LOCAL::listing, null, 1)
-                : new DeltaInput(TableProjection.of(job), Inputs.LOCAL, Inputs.LOCAL::listing, 10_000);
+                ? new IcebergInput(TableProjection.of(job), Inputs.LOCAL, null, 1)
+                : new DeltaInput(TableProjection.of(job), Inputs.LOCAL, 10_000);
     }
 
     /** A job for Spark's answer, with the types that its file declares. */
