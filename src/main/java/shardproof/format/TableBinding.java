@@ -1,9 +1,10 @@
 package shardproof.format;
 
 import java.util.List;
+import shardproof.job.TableSettings;
 
 /** How a table finds the job's columns in its data files. Whatever else a file holds is no part of the table. */
-public record TableBinding(Match match, List<TableField> fields) {
+public record TableBinding(TableSettings.Format format, Match match, List<TableField> fields) {
     /** What identifies a field in a file. */
     public enum Match {
         IDS,
@@ -15,5 +16,9 @@ public record TableBinding(Match match, List<TableField> fields) {
 
     public TableBinding {
         fields = List.copyOf(fields);
+    }
+
+    public TableBinding with(List<TableField> other) {
+        return new TableBinding(format, match, other);
     }
 }

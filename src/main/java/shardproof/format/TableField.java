@@ -19,6 +19,7 @@ import shardproof.row.Encoding;
  * @param type the table's own, which need not be the job's
  * @param width the most that a file may declare: the bits of an integer or a float, a decimal's scale, or the units in a
  *     second
+ * @param precision a decimal's digits
  * @param absent its value where a file lacks it, as the canonical encoding in hexadecimal, or null for NULL
  * @param children as {@link Column#children}. Only a struct's are looked up; the others follow from their places.
  */
@@ -28,6 +29,7 @@ public record TableField(
         @JsonInclude(NON_EMPTY) List<String> storedNames,
         ColumnType type,
         int width,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int precision,
         @Nullable String absent,
         @JsonInclude(NON_EMPTY) List<TableField> children) {
     /** No file's field has this id. */
@@ -59,6 +61,6 @@ public record TableField(
     }
 
     public TableField with(@Nullable String otherAbsent, List<TableField> otherChildren) {
-        return new TableField(name, id, storedNames, type, width, otherAbsent, otherChildren);
+        return new TableField(name, id, storedNames, type, width, precision, otherAbsent, otherChildren);
     }
 }

@@ -1,8 +1,8 @@
 package shardproof.survey;
 
-import com.google.common.collect.Lists;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -82,8 +82,8 @@ final class TableSample {
             return true;
         });
         List<StoredFile> files = table.folder().locate(Lists.transform(kept, Split::file));
-for (int index = 0; index < kept.size(); index++) {
-Split split = new Split(files.get(index), kept.get(index).details());
+        for (int index = 0; index < kept.size(); index++) {
+            Split split = new Split(files.get(index), kept.get(index).details());
             splits.put(split.file(), split);
             entries.add(new SampledListing.Entry(split.file(), Storage.STANDARD, weight * seen.get() / kept.size()));
         }

@@ -1,6 +1,5 @@
 package shardproof.worker;
 
-import shardproof.workstore.LostObjectException;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Multimaps;
 import java.io.IOException;
@@ -116,7 +115,9 @@ final class Lister {
     static <T> T refusing(Visit<T> visit) throws IOException {
         try {
             return visit.run();
-        } catch (StoreAccessException | LostObjectException e) { throw e; } catch (InputException e) {
+        } catch (StoreAccessException e) {
+            throw e;
+        } catch (InputException e) {
             throw new RefusalException(
                     e.refusal().code() == Code.CREDENTIALS
                             ? Result.Refused.of(e.refusal())

@@ -1,10 +1,10 @@
 package shardproof.worker;
 
-import java.util.ArrayList;
-import com.google.common.collect.Streams;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -27,17 +27,20 @@ final class MergedRuns {
     private static final int FILES_AT_ONCE = 8192;
 
     /** Just within two pages of S3. */
-private static final int FILES_A_LOOKUP = 1995;
+    private static final int FILES_A_LOOKUP = 1995;
 
-private final Scratch scratch;
-private final Locator store;
+    private final Scratch scratch;
+    private final Locator store;
     private final List<ListingResult.SortedRun> runs;
     private final Map<String, SplitRun.Entry> visited = new HashMap<>();
 
     /** See {@link TableFolder#locate}. */
-interface Locator { List<StoredFile> locate(List<StoredFile> named) throws IOException; }
+    interface Locator {
+        List<StoredFile> locate(List<StoredFile> named) throws IOException;
+    }
 
-MergedRuns(Scratch scratch, List<ListingResult.SortedRun> runs, Locator store) { this.store = store;
+    MergedRuns(Scratch scratch, List<ListingResult.SortedRun> runs, Locator store) {
+        this.store = store;
         this.scratch = scratch;
         this.runs = runs;
     }
@@ -58,7 +61,7 @@ MergedRuns(Scratch scratch, List<ListingResult.SortedRun> runs, Locator store) {
                         run -> new SplitRun(scratch, run).new Scan(range, FILES_AT_ONCE / runs.size()),
                         (_, scan) -> enqueue.accept(scan));
         List<StoredFile> named = new ArrayList<>();
-while (!scans.isEmpty()) {
+        while (!scans.isEmpty()) {
             SplitRun.Scan scan = scans.remove();
             SplitRun.Entry entry = scan.next();
             enqueue.accept(scan);
@@ -69,10 +72,16 @@ while (!scans.isEmpty()) {
             }
             visited.put(path, entry);
             named.add(entry.identity());
-if (named.size() == FILES_A_LOOKUP || scans.isEmpty()) {
-    if (!Streams.zip(store.locate(named).stream(), named.stream().map(StoredFile::detailsSha256), StoredFile::logical).allMatch(visitor)) { return; }
-    named.clear();
-}
+            if (named.size() == FILES_A_LOOKUP || scans.isEmpty()) {
+                if (!Streams.zip(
+                                store.locate(named).stream(),
+                                named.stream().map(StoredFile::detailsSha256),
+                                StoredFile::logical)
+                        .allMatch(visitor)) {
+                    return;
+                }
+                named.clear();
+            }
         }
     }
 

@@ -47,7 +47,8 @@ final class SplitRun {
         groups.forEach(group -> blocks.add(SplitBlocks.identities(blocks.size(), group)));
         groups.forEach(group -> blocks.add(SplitBlocks.details(blocks.size(), group)));
         return new ListingResult.SortedRun(
-                state, scratch.put(blocks),
+                state,
+                scratch.put(blocks),
                 sorted.size(),
                 sorted.stream().mapToLong(split -> split.file().size()).sum(),
                 sorted.getFirst().file().path(),

@@ -1,7 +1,7 @@
 package shardproof.worker;
 
-import shardproof.input.table.TableFolder;
 import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.input.Snapshot;
 import shardproof.input.Split;
 import shardproof.input.archive.ArchiveTable;
+import shardproof.input.table.TableFolder;
 import shardproof.store.FileChangedException;
 import shardproof.task.ListingResult;
 import shardproof.task.ListingTask;
@@ -38,19 +39,26 @@ record TablePlanner(TaskContext context, Scratch scratch) {
     }
 
     MergedRuns merge(ListingTask.ListFiles task) {
-List<ListingResult.SortedRun> runs = requireNonNull(task.runs());
-var folder = new TableFolder(context.store, context.listing(task.pass()), task.folder());
-return new MergedRuns(scratch, runs, named -> {
-    try { return folder.locate(named); } catch (IOException e) { throw unlessSuperseded(runs.getFirst().state(), e); }
-});
-}
+        List<ListingResult.SortedRun> runs = requireNonNull(task.runs());
+        var folder = new TableFolder(context.store, context.listing(task.pass()), task.folder());
+        return new MergedRuns(scratch, runs, named -> {
+            try {
+                return folder.locate(named);
+            } catch (IOException e) {
+                throw unlessSuperseded(runs.getFirst().state(), e);
+            }
+        });
+    }
 
-private IOException unlessSuperseded(String state, IOException failure) throws IOException {
-return ArchiveTable.mayBeRace(failure) && !context.newTable().snapshot().id().equals(state) ? new FileChangedException(context.layout.archiveRoot()) : failure;
-}
+    private IOException unlessSuperseded(String state, IOException failure) throws IOException {
+        return ArchiveTable.mayBeRace(failure)
+                        && !context.newTable().snapshot().id().equals(state)
+                ? new FileChangedException(context.layout.archiveRoot())
+                : failure;
+    }
 
-private final class Runs {
-private final String state;
+    private final class Runs {
+        private final String state;
         private final List<ListingResult.SortedRun> written = new ArrayList<>();
         private final List<Split> held = new ArrayList<>();
         private long heldBytes;
@@ -58,9 +66,11 @@ private final String state;
         /** The work store's, which must not be taken for the table's. */
         private @Nullable IOException failure;
 
-        Runs(String state) { this.state = state; }
+        Runs(String state) {
+            this.state = state;
+        }
 
-boolean add(Split split) {
+        boolean add(Split split) {
             context.counters.listed(1);
             held.add(split);
             heldBytes += SPLIT_BYTES + split.details().length();

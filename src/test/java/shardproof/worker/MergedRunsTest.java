@@ -71,7 +71,8 @@ class MergedRunsTest {
                 scratch,
                 List.of(
                         SplitRun.write(scratch, "state", List.of(split("a"))),
-                        SplitRun.write(scratch, "state", List.of(split("a"), split("b")))), MergedRunsTest::locate);
+                        SplitRun.write(scratch, "state", List.of(split("a"), split("b")))),
+                MergedRunsTest::locate);
 
         assertThatThrownBy(() -> merge.visit(PathRange.ALL, _ -> false))
                 .isInstanceOfSatisfying(
@@ -79,9 +80,11 @@ class MergedRunsTest {
                         refused -> assertThat(refused.refusal().code()).isEqualTo(Code.TABLE_DAMAGED));
     }
 
-    private static List<StoredFile> locate(List<StoredFile> named) { return named.stream().map(StoredFile::physical).toList(); }
+    private static List<StoredFile> locate(List<StoredFile> named) {
+        return named.stream().map(StoredFile::physical).toList();
+    }
 
-private static Split split(String name) {
+    private static Split split(String name) {
         return new Split(new StoredFile("/table/" + name, name.length(), "1", true), "détails\nof " + name);
     }
 }

@@ -1,26 +1,27 @@
 package shardproof.worker;
 
-import shardproof.task.JobContext;
-import java.io.IOException;
-import shardproof.scan.RowScanner;
-import java.util.List;
-import shardproof.input.Inputs;
-import shardproof.task.ListingResult;
-import shardproof.job.Job;
-import java.util.Base64;
-import shardproof.api.Reply;
-import shardproof.job.JobFile;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import shardproof.common.Json;
 import com.google.common.io.MoreFiles;
-import shardproof.store.PathRange;
-import java.lang.management.ManagementFactory;
-import shardproof.task.ListingTask;
 import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import shardproof.api.Reply;
+import shardproof.common.Json;
+import shardproof.input.Inputs;
+import shardproof.job.Job;
+import shardproof.job.JobFile;
+import shardproof.scan.RowScanner;
+import shardproof.store.PathRange;
+import shardproof.task.JobContext;
+import shardproof.task.ListingResult;
+import shardproof.task.ListingTask;
 import shardproof.workstore.Scratch;
 import tools.jackson.databind.JsonNode;
-import java.util.ArrayList;
+
 /** Times one listing of a job's table on one thread. Usage: {@code PlanBenchmark JOB} */
 public final class PlanBenchmark {
     private PlanBenchmark() {}
@@ -29,7 +30,8 @@ public final class PlanBenchmark {
         Job job = JobFile.load(Path.of(arguments[0])).job();
         String key = Base64.getEncoder().encodeToString(new byte[RowScanner.HASH_KEY_BYTES]);
         Path work = Files.createTempDirectory("plan-benchmark");
-        var context = new TaskContext(new Reply.Context(new JobContext("id", job, key), "1", work + "/"), Inputs.LOCAL, work, 1, 2L << 30);
+        var context = new TaskContext(
+                new Reply.Context(new JobContext("id", job, key), "1", work + "/"), Inputs.LOCAL, work, 1, 2L << 30);
         for (String pass : List.of("cold", "warm")) {
             Scratch scratch = context.newStores().scratch();
             var planner = new TablePlanner(context, scratch);
@@ -37,18 +39,31 @@ public final class PlanBenchmark {
             ListingResult.Resolved table = planner.resolve();
             List<ListingResult.SortedRun> runs = new ArrayList<>();
             for (JsonNode part : table.parts()) {
-                runs.addAll(planner.plan(new ListingTask.PlanTable(pass, table.state(), part)).runs());
+                runs.addAll(planner.plan(new ListingTask.PlanTable(pass, table.state(), part))
+                        .runs());
             }
             double planned = cpuSeconds();
             long files = 0;
             for (PathRange range = PathRange.ALL; range != null; ) {
-                var task = new ListingTask.ListFiles(pass, context.layout.archiveRoot(), range, List.of(), List.of(), 0, runs);
+                var task = new ListingTask.ListFiles(
+                        pass, context.layout.archiveRoot(), range, List.of(), List.of(), 0, runs);
                 ListingResult.Listed listed = new Lister(context, scratch, task).run();
-                files += listed.chunks().stream().mapToInt(chunk -> chunk.chunk().span().files()).sum();
-                range = listed.rest().isEmpty() ? null : new PathRange(listed.rest().getFirst().after(), null);
+                files += listed.chunks().stream()
+                        .mapToInt(chunk -> chunk.chunk().span().files())
+                        .sum();
+                range = listed.rest().isEmpty()
+                        ? null
+                        : new PathRange(listed.rest().getFirst().after(), null);
             }
-            System.out.printf("%s: %d files, %d parts, plan %.1f CPU s, merge %.1f CPU s, %d MB of scratch, %d bytes of runs at the leader%n",
-                    pass, files, table.parts().size(), planned - start, cpuSeconds() - planned, scratch.writtenBytes() >> 20, Json.bytes(runs).length);
+            System.out.printf(
+                    "%s: %d files, %d parts, plan %.1f CPU s, merge %.1f CPU s, %d MB of scratch, %d bytes of runs at the leader%n",
+                    pass,
+                    files,
+                    table.parts().size(),
+                    planned - start,
+                    cpuSeconds() - planned,
+                    scratch.writtenBytes() >> 20,
+                    Json.bytes(runs).length);
         }
         MoreFiles.deleteRecursively(work, RecursiveDeleteOption.ALLOW_INSECURE);
     }

@@ -188,7 +188,9 @@ record ColumnPlanner(Schema schema, Writer writer, ReadOptions options, Set<Stri
                         ? leaf.meaning(
                                 new StoredColumn.Annotation(Meaning.DURATION, leaf.parameter()), "(as a duration)")
                         : leaf;
-        Times times = Times.of(stored, writer, options.meanings(), lenient);
+        Times own = Times.of(stored, writer, options.meanings(), lenient);
+        Times times =
+                options.table() == null ? own : own.inTable(options.table().format());
         Unit unit = whole && !lenient ? options.side().units().get(column.name()) : null;
         String nullText = whole ? options.side().nulls().get(column.name()) : null;
         return new Conversion(

@@ -1,6 +1,7 @@
 package shardproof.format.parquet;
 
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.format.ColumnMatch;
@@ -8,11 +9,18 @@ import shardproof.format.FileFault;
 import shardproof.format.TableBinding;
 import shardproof.format.TableBinding.Match;
 import shardproof.format.TableField;
+import shardproof.job.TableSettings;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
+import shardproof.row.Encoding;
 
 /** Finds a table's fields in one of its data files, at every depth. It refuses whatever engines would match differently. */
 final class TableMatch {
+    /** The whole digits that Delta asks of a decimal which takes the place of an int, or of a long. */
+    private static final int INT_DIGITS = 10;
+
+    private static final int LONG_DIGITS = 20;
+
     private final TableBinding binding;
     private final Schema schema;
     private final boolean byId;
@@ -104,18 +112,18 @@ final class TableMatch {
                 .inColumn(struct.name());
     }
 
-    private static boolean fits(StoredColumn leaf, TableField field) throws FileFault {
+    private boolean fits(StoredColumn leaf, TableField field) throws FileFault {
         ColumnType type = field.type();
         return switch (leaf.meaning()) {
             // Only NULLs can be read of these, whatever the type.
             case OTHER, INVALID -> true;
-            case TEXT, JSON, BINARY, UUID ->
-                type == ColumnType.STRING || type == ColumnType.BYTES || type == ColumnType.UUID;
-            // Delta widens integers to decimals and doubles.
-            case SIGNED, UNSIGNED ->
-                type == ColumnType.INT
-                        ? leaf.parameter() <= field.width()
-                        : type == ColumnType.DECIMAL || (type == ColumnType.FLOAT && field.width() > leaf.parameter());
+            case TEXT, JSON -> type == ColumnType.STRING || type == ColumnType.BYTES;
+            case BINARY ->
+                type == ColumnType.STRING
+                        || type == ColumnType.BYTES
+                        || (type == ColumnType.UUID && leaf.length() == Encoding.UUID_BYTES);
+            case UUID -> type == ColumnType.UUID || type == ColumnType.BYTES;
+            case SIGNED, UNSIGNED -> integerFits(leaf, field);
             case DATE -> {
                 if (type == ColumnType.TIMESTAMP) {
                     throw unsupported("a date was promoted to a timestamp; have an engine rewrite the file")
@@ -124,8 +132,36 @@ final class TableMatch {
                 yield type == ColumnType.DATE;
             }
             case BOOL, DURATION, MONTHS, INTERVAL -> type == leaf.meaning().natural;
-            case DECIMAL, FLOAT, TIME, TIMESTAMP -> type == leaf.meaning().natural && leaf.parameter() <= field.width();
+            // Iceberg's readers take the digits at the table's scale, whichever the file has.
+            case DECIMAL ->
+                type == ColumnType.DECIMAL
+                        && (widens() ? leaf.parameter() <= field.width() : leaf.parameter() == field.width())
+                        && leaf.annotation().precision() - leaf.parameter() <= field.precision() - field.width();
+            case FLOAT ->
+                type == ColumnType.FLOAT && Float.SIZE <= leaf.parameter() && leaf.parameter() <= field.width();
+            case TIME, TIMESTAMP -> type == leaf.meaning().natural && leaf.parameter() <= field.width();
         };
+    }
+
+    private boolean integerFits(StoredColumn leaf, TableField field) {
+        boolean unsigned = leaf.meaning() == StoredColumn.Meaning.UNSIGNED;
+        int bits = leaf.parameter() + (unsigned ? 1 : 0);
+        // Nothing holds the values in a list or a map to a narrower type.
+        int width = leaf.repetition() > 0 ? field.width() : Math.max(field.width(), Integer.SIZE);
+        return switch (field.type()) {
+            case INT -> bits <= width && (widens() || !unsigned || bits <= Integer.SIZE);
+            case DECIMAL ->
+                widens()
+                        && field.precision() - field.width() >= (bits <= Integer.SIZE ? INT_DIGITS : LONG_DIGITS)
+                        && (!unsigned || (bits > Long.SIZE && field.precision() == LONG_DIGITS));
+            case FLOAT -> widens() && bits <= Integer.SIZE && field.width() == Double.SIZE;
+            default -> false;
+        };
+    }
+
+    /** Whether integers may have become decimals or doubles, and decimals may have gained a scale. */
+    private boolean widens() {
+        return binding.format() == TableSettings.Format.DELTA;
     }
 
     private boolean matches(TableField field, Field stored) {

@@ -3,8 +3,10 @@ package shardproof.format.parquet;
 import org.apache.parquet.format.Type;
 import shardproof.format.Meanings;
 import shardproof.format.parquet.StoredColumn.Meaning;
+import shardproof.job.TableSettings;
 import shardproof.row.ColumnType;
 import shardproof.row.ColumnVector;
+import shardproof.row.InvalidValueException;
 import shardproof.row.ValueWriter;
 
 /**
@@ -12,8 +14,9 @@ import shardproof.row.ValueWriter;
  *
  * @param perSecond the stored units in a second, or 0 for INT96
  * @param hasInfinity whether the greatest number and its negative stand for infinity, as DuckDB stores it
+ * @param onlyMicros whether an INT96 may hold no part of a microsecond
  */
-record Times(int perSecond, DayCount dayCount, boolean hasInfinity) {
+record Times(int perSecond, DayCount dayCount, boolean hasInfinity, boolean onlyMicros) {
     private static final int SECONDS_PER_DAY = 86_400;
     private static final int MICROS_PER_SECOND = 1_000_000;
     private static final int NANOS_PER_SECOND = 1_000_000_000;
@@ -43,7 +46,13 @@ record Times(int perSecond, DayCount dayCount, boolean hasInfinity) {
             count = lenient ? DayCount.ISO : DayCount.unknownDates(true);
         }
         // The greatest count of nanoseconds is a day in 2262, which other writers mean as it stands.
-        return new Times(stored.parameter(), count, !former && (!nanos || writer.isDuckDb()));
+        return new Times(stored.parameter(), count, !former && (!nanos || writer.isDuckDb()), false);
+    }
+
+    /** Iceberg's readers take every day as ISO's, whatever the footer says. Those of both formats cut an INT96 to microseconds. */
+    Times inTable(TableSettings.Format format) {
+        return new Times(
+                perSecond, format == TableSettings.Format.ICEBERG ? DayCount.ISO : dayCount, hasInfinity, true);
     }
 
     /** The stored days that mean what they say. */
@@ -114,6 +123,9 @@ record Times(int perSecond, DayCount dayCount, boolean hasInfinity) {
 
     void putInt96(byte[] bytes, int offset, ValueWriter out) {
         long nanos = LittleEndian.longAt(bytes, offset);
+        if (onlyMicros && nanos % (NANOS_PER_SECOND / MICROS_PER_SECOND) != 0) {
+            throw new InvalidValueException("it is stored as an INT96 with nanoseconds, which the table's engines cut");
+        }
         long day = LittleEndian.intAt(bytes, offset + Long.BYTES) - JULIAN_DAY_OF_EPOCH;
         long seconds = Math.floorDiv(nanos, NANOS_PER_SECOND);
         out.putTimestamp(dayCount.toIso(day * SECONDS_PER_DAY + seconds), nanos - seconds * NANOS_PER_SECOND);

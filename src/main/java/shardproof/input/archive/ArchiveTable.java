@@ -1,7 +1,5 @@
 package shardproof.input.archive;
 
-import shardproof.input.table.TableFolder;
-import shardproof.input.table.TableInput;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.URI;
@@ -17,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Json;
 import shardproof.format.FileContent;
-import shardproof.input.Input;
 import shardproof.input.InputException;
 import shardproof.input.RowSource;
 import shardproof.input.Snapshot;
@@ -26,6 +23,8 @@ import shardproof.input.Splits;
 import shardproof.input.delta.DeltaInput;
 import shardproof.input.iceberg.IcebergInput;
 import shardproof.input.iceberg.RestCatalog;
+import shardproof.input.table.TableFolder;
+import shardproof.input.table.TableInput;
 import shardproof.input.table.TableProjection;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
@@ -60,7 +59,9 @@ public final class ArchiveTable implements TableInput<JsonNode> {
             return input.plan(Json.MAPPER.treeToValue(part, partType), visitor);
         }
 
-List<StoredFile> planNames(JsonNode part, Predicate<Split> visitor) throws IOException { return input.planNames(Json.MAPPER.treeToValue(part, partType), visitor); }
+        List<StoredFile> planNames(JsonNode part, Predicate<Split> visitor) throws IOException {
+            return input.planNames(Json.MAPPER.treeToValue(part, partType), visitor);
+        }
     }
 
     /** Sends no request yet. {@code store} must have the archive's profile. */
@@ -75,9 +76,7 @@ List<StoredFile> planNames(JsonNode part, Predicate<Split> visitor) throws IOExc
                                 IcebergInput.PART_BYTES),
                         IcebergInput.ManifestRun.class);
             case DELTA ->
-                new Typed<>(
-                        new DeltaInput(projection, store, DeltaInput.PART_BYTES),
-                        DeltaInput.LogPiece.class);
+                new Typed<>(new DeltaInput(projection, store, DeltaInput.PART_BYTES), DeltaInput.LogPiece.class);
         };
     }
 
@@ -153,10 +152,14 @@ List<StoredFile> planNames(JsonNode part, Predicate<Split> visitor) throws IOExc
     }
 
     @Override
-    public List<StoredFile> planNames(JsonNode part, Predicate<Split> visitor) throws IOException { return table.planNames(part, visitor); }
+    public List<StoredFile> planNames(JsonNode part, Predicate<Split> visitor) throws IOException {
+        return table.planNames(part, visitor);
+    }
 
-@Override
-public TableFolder folder() { return table.input().folder(); }
+    @Override
+    public TableFolder folder() {
+        return table.input().folder();
+    }
 
     @Override
     public RowSource open(Split split, FileRole.Data role, Supplier<FileContent> content) {

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import shardproof.common.Json;
 import shardproof.format.FileFault;
-import shardproof.format.TableBinding;
 import shardproof.format.TableField;
 import shardproof.input.InputException;
 import shardproof.input.table.DeletedRows;
@@ -81,7 +80,7 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema) {
         }
         return new TableFile(
                 table.id(),
-                new TableBinding(schema.binding().match(), fields),
+                schema.binding().with(fields),
                 count(stated.path("numRecords")),
                 DeletedRows.encode(deleted),
                 claims);
@@ -124,6 +123,18 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema) {
         if (field.type() == ColumnType.STRUCT) {
             field.children().forEach(child -> addClaims(child, names, statistics.of(child), claims));
             return;
+        }
+        if (field.type() == ColumnType.INT && field.width() < Integer.SIZE) {
+            // A file may store a byte or a short as an int, which engines cut.
+            int most = (1 << (field.width() - 1)) - 1;
+            claims.add(new FieldClaim(
+                    names,
+                    HEX.formatHex(parse(field, "" + ~most)),
+                    HEX.formatHex(parse(field, "" + most)),
+                    null,
+                    null,
+                    null,
+                    List.of()));
         }
         FieldClaim claim = new FieldClaim(
                 names,

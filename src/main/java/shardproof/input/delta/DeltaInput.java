@@ -6,10 +6,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import shardproof.format.RowReader;
 import shardproof.input.Snapshot;
@@ -19,7 +17,6 @@ import shardproof.input.table.TableFolder;
 import shardproof.input.table.TableInput;
 import shardproof.input.table.TableProjection;
 import shardproof.store.FileChangedException;
-import shardproof.store.Listing;
 import shardproof.store.Store;
 import shardproof.store.StoredFile;
 
@@ -28,11 +25,9 @@ public final class DeltaInput implements TableInput<DeltaInput.LogPiece> {
     /** About 50,000 files with statistics for ten columns. */
     public static final long PART_BYTES = 16 << 20;
 
-    
-
     private final TableProjection projection;
     private final Store store;
-    
+
     private final long partBytes;
 
     /** A worker plans many parts of one version, and replays its commits once. */
@@ -48,11 +43,10 @@ public final class DeltaInput implements TableInput<DeltaInput.LogPiece> {
      */
     public record LogPiece(Version version, @Nullable StoredFile file, int share, int shares) {}
 
-    
-    public DeltaInput(TableProjection projection, Store store,  long partBytes) {
+    public DeltaInput(TableProjection projection, Store store, long partBytes) {
         this.projection = projection;
         this.store = store;
-        
+
         this.partBytes = partBytes;
     }
 
@@ -76,10 +70,13 @@ public final class DeltaInput implements TableInput<DeltaInput.LogPiece> {
     }
 
     @Override
-    public TableFolder folder() { return new TableFolder(store, store.listing(), projection.folder()); }
+    public TableFolder folder() {
+        return new TableFolder(store, store.listing(), projection.folder());
+    }
 
-@Override
-public List<StoredFile> planNames(LogPiece part, Predicate<Split> visitor) throws IOException { TableFolder folder = folder();
+    @Override
+    public List<StoredFile> planNames(LogPiece part, Predicate<Split> visitor) throws IOException {
+        TableFolder folder = folder();
         DeltaState state = state(folder, part.version());
         DeltaTable table = state.table(folder);
         Planning planning = new Planning(folder, new AddedFileFacts(table, table.bind(projection)), visitor);
@@ -97,11 +94,9 @@ public List<StoredFile> planNames(LogPiece part, Predicate<Split> visitor) throw
                 }
             });
         }
-        
+
         return List.copyOf(planning.read);
     }
-
-    
 
     private synchronized DeltaState state(TableFolder folder, Version version) throws IOException {
         if (last == null || !last.segment().digest().equals(version.digest())) {
@@ -120,7 +115,7 @@ public List<StoredFile> planNames(LogPiece part, Predicate<Split> visitor) throw
         final Set<StoredFile> read = new LinkedHashSet<>();
         private final TableFolder folder;
         private final Predicate<Split> visitor;
-        
+
         private boolean stopped;
 
         Planning(TableFolder folder, AddedFileFacts facts, Predicate<Split> visitor) {
@@ -138,7 +133,8 @@ public List<StoredFile> planNames(LogPiece part, Predicate<Split> visitor) throw
                         add.statedIn(), "it has a deletion vector, which the table's protocol does not allow");
             }
             StoredFile file = TableFolder.named(add.path(folder, folder.root()), add.count(add.action(), "size"));
-stopped = !visitor.test(facts.describe(file.path(), add.action(), new DeletionVectors(folder, read).of(add)).toSplit(file));
+            stopped = !visitor.test(facts.describe(file.path(), add.action(), new DeletionVectors(folder, read).of(add))
+                    .toSplit(file));
         }
     }
 }

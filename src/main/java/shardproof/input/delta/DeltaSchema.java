@@ -14,7 +14,7 @@ import tools.jackson.databind.node.JsonNodeFactory;
 
 /** Delta's fields. A field's one stored name is its physical one, by which the log's statistics know it too. */
 final class DeltaSchema extends TableSchema<JsonNode> {
-    private static final Pattern DECIMAL = Pattern.compile("decimal\\( *[0-9]+ *, *([0-9]{1,2}) *\\)");
+    private static final Pattern DECIMAL = Pattern.compile("decimal\\( *([0-9]{1,2}) *, *([0-9]{1,2}) *\\)");
     private static final int MICROS = 1_000_000;
 
     private final boolean mapped;
@@ -54,11 +54,18 @@ final class DeltaSchema extends TableSchema<JsonNode> {
         String type = (declared.isObject() ? declared.required("type") : declared).asString();
         Matcher decimal = DECIMAL.matcher(type);
         if (decimal.matches()) {
-            return field(field, jobName, ColumnType.DECIMAL, Integer.parseInt(decimal.group(1)));
+            return field(
+                    field,
+                    jobName,
+                    ColumnType.DECIMAL,
+                    Integer.parseInt(decimal.group(2)),
+                    Integer.parseInt(decimal.group(1)));
         }
         return switch (type) {
             case "boolean" -> field(field, jobName, ColumnType.BOOL, 0);
-            case "byte", "short", "integer" -> field(field, jobName, ColumnType.INT, Integer.SIZE);
+            case "byte" -> field(field, jobName, ColumnType.INT, Byte.SIZE);
+            case "short" -> field(field, jobName, ColumnType.INT, Short.SIZE);
+            case "integer" -> field(field, jobName, ColumnType.INT, Integer.SIZE);
             case "long" -> field(field, jobName, ColumnType.INT, Long.SIZE);
             case "float" -> field(field, jobName, ColumnType.FLOAT, Float.SIZE);
             case "double" -> field(field, jobName, ColumnType.FLOAT, Double.SIZE);
@@ -82,10 +89,14 @@ final class DeltaSchema extends TableSchema<JsonNode> {
     }
 
     private TableField field(JsonNode field, String jobName, ColumnType type, int width) {
+        return field(field, jobName, type, width, 0);
+    }
+
+    private TableField field(JsonNode field, String jobName, ColumnType type, int width, int precision) {
         int id = isMapped(field)
                 ? field.path("metadata").required("delta.columnMapping.id").asInt()
                 : TableField.NO_ID;
-        return new TableField(jobName, id, List.of(physicalName(field)), type, width, null, List.of());
+        return new TableField(jobName, id, List.of(physicalName(field)), type, width, precision, null, List.of());
     }
 
     private boolean isMapped(JsonNode field) {

@@ -13,6 +13,7 @@ import shardproof.format.TableField;
 import shardproof.input.InputException;
 import shardproof.input.table.TableFaults;
 import shardproof.input.table.TableProjection;
+import shardproof.job.TableSettings;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
@@ -104,7 +105,9 @@ final class DeltaTable {
             List<TableField> bound = fields.bind(projection, columns);
             return new DeltaSchema.Bound(
                     new TableBinding(
-                            mappingMode.equals("id") ? TableBinding.Match.IDS : TableBinding.Match.NAMES, bound),
+                            TableSettings.Format.DELTA,
+                            mappingMode.equals("id") ? TableBinding.Match.IDS : TableBinding.Match.NAMES,
+                            bound),
                     columns.stream()
                             .filter(column -> partitionColumns.stream().anyMatch(fields.name(column)::equalsIgnoreCase))
                             .map(fields::physicalName)

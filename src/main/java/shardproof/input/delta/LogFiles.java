@@ -20,6 +20,7 @@ import shardproof.input.RangedContent;
 import shardproof.input.table.MetadataRows;
 import shardproof.input.table.TableFaults;
 import shardproof.input.table.TableFolder;
+import shardproof.job.TableSettings;
 import shardproof.store.StoredFile;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -88,7 +89,11 @@ final class LogFiles {
                         ? FileContent.of(MemorySegment.ofArray(table.read(file)))
                         : new RangedContent(table.store(), file);
                 MetadataRows.read(
-                        file.path(), content, new TableBinding(TableBinding.Match.NAMES, columns), groups, visitor);
+                        file.path(),
+                        content,
+                        new TableBinding(TableSettings.Format.DELTA, TableBinding.Match.NAMES, columns),
+                        groups,
+                        visitor);
             } else {
                 readJson(table, file, visitor);
             }

@@ -25,6 +25,7 @@ import shardproof.input.table.FieldClaim;
 import shardproof.input.table.TableFaults;
 import shardproof.input.table.TableFile;
 import shardproof.input.table.TableProjection;
+import shardproof.job.TableSettings;
 import shardproof.row.ColumnType;
 
 /** Turns a manifest's entry into what it says of the job's columns. */
@@ -56,7 +57,7 @@ final class DataFileFacts {
         try {
             return new TableFile(
                     Objects.requireNonNullElse(table.uuid(), ""),
-                    new TableBinding(match, bind(path, file, fields, List.of(), claims)),
+                    new TableBinding(TableSettings.Format.ICEBERG, match, bind(path, file, fields, List.of(), claims)),
                     file.recordCount(),
                     DeletedRows.encode(deleted),
                     claims);

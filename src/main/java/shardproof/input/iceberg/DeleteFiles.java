@@ -32,6 +32,7 @@ import shardproof.input.table.DeletedRows;
 import shardproof.input.table.MetadataRows;
 import shardproof.input.table.TableFaults;
 import shardproof.input.table.TableFolder;
+import shardproof.job.TableSettings;
 import shardproof.row.ColumnType;
 import shardproof.store.StoredFile;
 
@@ -39,7 +40,8 @@ import shardproof.store.StoredFile;
 final class DeleteFiles {
     private static final TableField PATH = field(MetadataColumns.DELETE_FILE_PATH, ColumnType.STRING);
     private static final TableField POSITION = field(MetadataColumns.DELETE_FILE_POS, ColumnType.INT);
-    private static final TableBinding POSITIONS = new TableBinding(TableBinding.Match.IDS, List.of(PATH, POSITION));
+    private static final TableBinding POSITIONS =
+            new TableBinding(TableSettings.Format.ICEBERG, TableBinding.Match.IDS, List.of(PATH, POSITION));
 
     private final Set<StoredFile> manifests = new HashSet<>();
     private final ListMultimap<String, DeleteFile> byDataFile = ArrayListMultimap.create();
@@ -215,6 +217,6 @@ final class DeleteFiles {
     }
 
     private static TableField field(Types.NestedField field, ColumnType type) {
-        return new TableField(field.name(), field.fieldId(), List.of(), type, Long.SIZE, null, List.of());
+        return new TableField(field.name(), field.fieldId(), List.of(), type, Long.SIZE, 0, null, List.of());
     }
 }

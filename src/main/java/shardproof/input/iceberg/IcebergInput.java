@@ -4,10 +4,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileFormat;
@@ -21,7 +19,6 @@ import shardproof.input.table.TableFolder;
 import shardproof.input.table.TableInput;
 import shardproof.input.table.TableProjection;
 import shardproof.store.FileChangedException;
-import shardproof.store.Listing;
 import shardproof.store.Store;
 import shardproof.store.StoredFile;
 
@@ -32,7 +29,7 @@ public final class IcebergInput implements TableInput<IcebergInput.ManifestRun> 
 
     private final TableProjection projection;
     private final Store store;
-    
+
     private final @Nullable RestCatalog catalog;
     private final long partBytes;
 
@@ -47,15 +44,11 @@ public final class IcebergInput implements TableInput<IcebergInput.ManifestRun> 
      *
      * @param catalog null for a table that its folder alone describes
      */
-    public IcebergInput(
-            TableProjection projection,
-            Store store,
-            
-            @Nullable RestCatalog catalog,
-            long partBytes) {
+    public IcebergInput(TableProjection projection, Store store, @Nullable RestCatalog catalog, long partBytes) {
+
         this.projection = projection;
         this.store = store;
-        
+
         this.catalog = catalog;
         this.partBytes = partBytes;
     }
@@ -87,16 +80,19 @@ public final class IcebergInput implements TableInput<IcebergInput.ManifestRun> 
     }
 
     @Override
-    public TableFolder folder() { return new TableFolder(store, store.listing(), projection.folder()); }
+    public TableFolder folder() {
+        return new TableFolder(store, store.listing(), projection.folder());
+    }
 
-@Override
-public List<StoredFile> planNames(ManifestRun part, Predicate<Split> visitor) throws IOException { TableFolder folder = folder();
+    @Override
+    public List<StoredFile> planNames(ManifestRun part, Predicate<Split> visitor) throws IOException {
+        TableFolder folder = folder();
         IcebergState state = state(folder, part);
         Set<StoredFile> read = new LinkedHashSet<>();
         DeleteFiles.Reader deletes = state.deletes(folder).new Reader(folder, read);
         for (ManifestFile manifest : state.dataManifests().subList(part.from(), part.to())) {
             for (DataFile file : new ManifestReading(folder, state.specs(), read).dataFiles(manifest)) {
-String path = folder.pathOf(file.location());
+                String path = folder.pathOf(file.location());
                 if (file.format() != FileFormat.PARQUET) {
                     throw TableFaults.unsupported(
                             path, "it is " + file.format() + "; have an engine rewrite it as Parquet");
@@ -115,8 +111,6 @@ String path = folder.pathOf(file.location());
     public UnaryOperator<byte[]> transform(TableField field, String name) {
         return IcebergValues.transform(field, name);
     }
-
-    
 
     private synchronized IcebergState state(TableFolder folder, ManifestRun part) throws IOException {
         if (last == null

@@ -1,6 +1,7 @@
 package shardproof.input.iceberg;
 
 import java.util.List;
+import java.util.UUID;
 import org.apache.iceberg.mapping.MappedField;
 import org.apache.iceberg.mapping.NameMapping;
 import org.apache.iceberg.types.Type;
@@ -60,6 +61,7 @@ final class IcebergSchema extends TableSchema<Types.NestedField> {
                 mapped == null ? List.of() : mapped.names().stream().sorted().toList(),
                 own,
                 width(type),
+                type instanceof Types.DecimalType decimal ? decimal.precision() : 0,
                 initial == null ? null : IcebergValues.hex(type, initial),
                 List.of());
     }

@@ -1,10 +1,10 @@
 package shardproof.input.table;
 
-import java.util.BitSet;
 import static shardproof.row.Encoding.HEADER_BYTES;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -40,14 +40,14 @@ final class ClaimCheck {
     private final Encoder encoder = new Encoder();
     private @Nullable String contradiction;
 
-/** Whether every value within the bounds meets all other claims too. */
-private final boolean onlyBounds;
+    /** Whether every value within the bounds meets all other claims too. */
+    private final boolean onlyBounds;
 
-private @Nullable Object dictionary;
-private boolean dictionaryIsWithin;
+    private @Nullable Object dictionary;
+    private boolean dictionaryIsWithin;
 
-/** The entries of that dictionary which some row has held. */
-private final BitSet checkedEntries = new BitSet();
+    /** The entries of that dictionary which some row has held. */
+    private final BitSet checkedEntries = new BitSet();
 
     /** How many of a row group's rows were looked at, and how many of those are NULL. */
     record Nulls(long rows, long nulls) {
@@ -58,10 +58,12 @@ private final BitSet checkedEntries = new BitSet();
 
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     private record Partition(UnaryOperator<byte[]> transform, byte[] value) {
-boolean holds(byte[] encoded) {
-byte[] found = transform.apply(encoded);
-// The tags may differ, since the job may read text as bytes.
-return !Encoding.isNull(value, 0) && Arrays.equals(found, 1, found.length, value, 1, value.length); } }
+        boolean holds(byte[] encoded) {
+            byte[] found = transform.apply(encoded);
+            // The tags may differ, since the job may read text as bytes.
+            return !Encoding.isNull(value, 0) && Arrays.equals(found, 1, found.length, value, 1, value.length);
+        }
+    }
 
     ClaimCheck(
             int column,
@@ -90,7 +92,7 @@ return !Encoding.isNull(value, 0) && Arrays.equals(found, 1, found.length, value
         Long values = claim.values() != null ? claim.values() : records;
         claimsOnlyNulls = values != null && values.equals(claim.nulls());
         claimsOnlyNans = values != null && values.equals(claim.nans());
-onlyBounds = places.length == 0 && !claimsOnlyNulls && !claimsOnlyNans && boundsLieInPartitions();
+        onlyBounds = places.length == 0 && !claimsOnlyNulls && !claimsOnlyNans && boundsLieInPartitions();
     }
 
     /** The index of the job's column that holds the field. */
@@ -115,20 +117,24 @@ onlyBounds = places.length == 0 && !claimsOnlyNulls && !claimsOnlyNans && bounds
     void add(int rowGroup, ColumnValues values, boolean @Nullable [] unknown) {
         int nulls = values.size() - values.count();
         boolean allWithin = isAllWithin(values) && unknown == null;
-int known = allWithin ? values.count() : 0;
-for (int index = 0; !allWithin && index < values.count(); index++) {
-    int entry = values.indexes()[index];
-    if (unknown != null && unknown[values.rows()[index]]) { continue; }
-    known++;
-    // Only a dictionary repeats an entry, and none of its entries is NULL.
-    if (!checkedEntries.get(entry) && !(onlyBounds && bounds.plainlyContain(values.entries(), entry))) {
-        if (dictionary != null) { checkedEntries.set(entry); }
-        encoder.clear();
-        values.entries().encode(entry, encoder);
-        nulls += Encoding.isNull(encoder.array(), 0) ? 1 : 0;
-        checkRow(encoder.array());
-    }
-}
+        int known = allWithin ? values.count() : 0;
+        for (int index = 0; !allWithin && index < values.count(); index++) {
+            int entry = values.indexes()[index];
+            if (unknown != null && unknown[values.rows()[index]]) {
+                continue;
+            }
+            known++;
+            // Only a dictionary repeats an entry, and none of its entries is NULL.
+            if (!checkedEntries.get(entry) && !(onlyBounds && bounds.plainlyContain(values.entries(), entry))) {
+                if (dictionary != null) {
+                    checkedEntries.set(entry);
+                }
+                encoder.clear();
+                values.entries().encode(entry, encoder);
+                nulls += Encoding.isNull(encoder.array(), 0) ? 1 : 0;
+                checkRow(encoder.array());
+            }
+        }
         if (known < values.size() - count(unknown, values.size())) {
             checkNull(places.length == 0);
         }
@@ -153,27 +159,30 @@ for (int index = 0; !allWithin && index < values.count(); index++) {
     }
 
     /** Looks at each dictionary once. */
-private boolean isAllWithin(ColumnValues values) {
-    if (values.dictionary() == null || values.dictionary() != dictionary) {
-        dictionary = values.dictionary();
-        checkedEntries.clear();
-        dictionaryIsWithin = onlyBounds && bounds.plainlyContainAll(values.entries());
+    @SuppressWarnings("ReferenceEquality") // The very object stands for a dictionary.
+    private boolean isAllWithin(ColumnValues values) {
+        if (values.dictionary() == null || values.dictionary() != dictionary) {
+            dictionary = values.dictionary();
+            checkedEntries.clear();
+            dictionaryIsWithin = onlyBounds && bounds.plainlyContainAll(values.entries());
+        }
+        return dictionaryIsWithin;
     }
-    return dictionaryIsWithin;
-}
 
-/** A transform that keeps the order gives all values between two others the partition that those share. */
-private boolean boundsLieInPartitions() {
-    return claim.partitions().stream().allMatch(FieldClaim.Partition::keepsOrder)
-        && partitions.stream().allMatch(partition -> holdsBound(partition, claim.lower()) && holdsBound(partition, claim.upper()));
-}
+    /** A transform that keeps the order gives all values between two others the partition that those share. */
+    private boolean boundsLieInPartitions() {
+        return claim.partitions().stream().allMatch(FieldClaim.Partition::keepsOrder)
+                && partitions.stream()
+                        .allMatch(partition ->
+                                holdsBound(partition, claim.lower()) && holdsBound(partition, claim.upper()));
+    }
 
-/** A text's bound may be cut within a character, which no transform takes. */
-private boolean holdsBound(Partition partition, @Nullable String bound) {
-    return bound != null && type != ColumnType.STRING && partition.holds(HEX.parseHex(bound));
-}
+    /** A text's bound may be cut within a character, which no transform takes. */
+    private boolean holdsBound(Partition partition, @Nullable String bound) {
+        return bound != null && type != ColumnType.STRING && partition.holds(HEX.parseHex(bound));
+    }
 
-private static int count(boolean @Nullable [] marks, int size) {
+    private static int count(boolean @Nullable [] marks, int size) {
         int count = 0;
         for (int row = 0; marks != null && row < size; row++) {
             count += marks[row] ? 1 : 0;
@@ -218,7 +227,8 @@ private static int count(boolean @Nullable [] marks, int size) {
             require(bounds.contain(encoded, at), "a row lies outside the bounds that the table gives for its file");
         }
         for (Partition partition : partitions) {
-            require(partition.holds(Arrays.copyOfRange(encoded, at, at + Encoding.length(encoded, at))),
+            require(
+                    partition.holds(Arrays.copyOfRange(encoded, at, at + Encoding.length(encoded, at))),
                     "a row lies outside its file's partition");
         }
     }

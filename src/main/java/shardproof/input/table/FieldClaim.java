@@ -29,7 +29,9 @@ public record FieldClaim(
     public record Partition(String transform, String value) {
         public static final String IDENTITY = "identity";
 
-boolean keepsOrder() { return List.of(IDENTITY, "year", "month", "day", "hour").contains(transform); }
+        boolean keepsOrder() {
+            return List.of(IDENTITY, "year", "month", "day", "hour").contains(transform);
+        }
     }
 
     public FieldClaim {

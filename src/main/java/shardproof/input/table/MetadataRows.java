@@ -44,7 +44,7 @@ public final class MetadataRows {
         List<TableField> sorted = Arrays.stream(children)
                 .sorted(Comparator.comparing(TableField::name))
                 .toList();
-        return new TableField(name, TableField.NO_ID, List.of(name), type, Long.SIZE, null, sorted);
+        return new TableField(name, TableField.NO_ID, List.of(name), type, Long.SIZE, 0, null, sorted);
     }
 
     /** Visits the rows that have a value in any of the bound columns, and returns how many rows there are in all. */

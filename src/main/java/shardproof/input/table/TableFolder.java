@@ -75,21 +75,26 @@ public record TableFolder(Store store, Listing listing, String root) {
     }
 
     /** A file that the metadata names, and that has not been looked up. */
-public static StoredFile named(String path, long size) { return new StoredFile(path, size, "", true); }
+    public static StoredFile named(String path, long size) {
+        return new StoredFile(path, size, "", true);
+    }
 
-/** Looks up {@link #named} files, which must exist with their sizes. */
-public List<StoredFile> locate(List<StoredFile> named) throws IOException {
-    Map<String, StoredFile> found = find(Lists.transform(named, StoredFile::path));
-    List<StoredFile> files = new ArrayList<>();
-    for (StoredFile file : named) { files.add(require(found, file.path(), file.size())); }
-    return files;
-}
+    /** Looks up {@link #named} files, which must exist with their sizes. */
+    public List<StoredFile> locate(List<StoredFile> named) throws IOException {
+        Map<String, StoredFile> found = find(Lists.transform(named, StoredFile::path));
+        List<StoredFile> files = new ArrayList<>();
+        for (StoredFile file : named) {
+            files.add(require(found, file.path(), file.size()));
+        }
+        return files;
+    }
 
-/** A file that the metadata names, with the size that it gives, or any if that is negative. */
+    /** A file that the metadata names, with the size that it gives, or any if that is negative. */
     public static StoredFile require(Map<String, StoredFile> found, String path, long size) throws InputException {
         StoredFile file = found.get(path);
         if (file == null) {
-            throw TableFaults.damaged(path, "the table names this file, but it is missing");
+            throw TableFaults.damaged(
+                    path, "the table names this file, but it is missing, or lies behind a symbolic link");
         }
         if (!file.regular()) {
             throw TableFaults.unsupported(path, "is a symbolic link or another special file, which is never followed");

@@ -1,12 +1,11 @@
 package shardproof.input.table;
 
-import shardproof.store.StoredFile;
-import java.util.ArrayList;
-import com.google.common.collect.Streams;
-import java.util.List;
-import java.io.IOException;
-import java.util.function.Predicate;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import shardproof.format.FileContent;
@@ -15,28 +14,29 @@ import shardproof.input.Input;
 import shardproof.input.RowSource;
 import shardproof.input.Split;
 import shardproof.job.FileRole;
+import shardproof.store.StoredFile;
 
 /** A table as a job's archive. The formats differ only in how they plan. */
 public interface TableInput<P> extends Input<P> {
 
-/** A new look at the table's folder. */
-TableFolder folder();
+    /** A new look at the table's folder. */
+    TableFolder folder();
 
-/**
- * The same as {@link #plan}, but each split's file is only {@link TableFolder#named named}. A part's files lie all over
- * the table, so it is far cheaper to look them up once all parts have been merged.
- */
-List<StoredFile> planNames(P part, Predicate<Split> visitor) throws IOException;
+    /**
+     * The same as {@link #plan}, but each split's file is only {@link TableFolder#named named}. A part's files lie all over
+     * the table, so it is far cheaper to look them up once all parts have been merged.
+     */
+    List<StoredFile> planNames(P part, Predicate<Split> visitor) throws IOException;
 
-@Override
-default List<StoredFile> plan(P part, Predicate<Split> visitor) throws IOException {
-    List<Split> named = new ArrayList<>();
-    List<StoredFile> read = planNames(part, named::add);
-    List<StoredFile> files = folder().locate(Lists.transform(named, Split::file));
-    var _ = Streams.zip(files.stream(), named.stream().map(Split::details), Split::new).allMatch(visitor);
-    return read;
-}
-
+    @Override
+    default List<StoredFile> plan(P part, Predicate<Split> visitor) throws IOException {
+        List<Split> named = new ArrayList<>();
+        List<StoredFile> read = planNames(part, named::add);
+        List<StoredFile> files = folder().locate(Lists.transform(named, Split::file));
+        var _ = Streams.zip(files.stream(), named.stream().map(Split::details), Split::new)
+                .allMatch(visitor);
+        return read;
+    }
 
     @Override
     default FileRole roleOf(Split split) {

@@ -162,7 +162,7 @@ final class TableRows implements RowSource {
         for (Column column : columns) {
             fields.add(retype(fieldOf(column), column));
         }
-        return new TableBinding(file.binding().match(), fields);
+        return file.binding().with(fields);
     }
 
     private static TableField retype(TableField field, Column column) throws FileFault {

@@ -128,6 +128,7 @@ public abstract class TableSchema<F> {
                 List.of(),
                 column.type(),
                 0,
+                0,
                 value == null ? null : HexFormat.of().formatHex(value),
                 column.children().stream().map(TableSchema::lacking).toList());
     }

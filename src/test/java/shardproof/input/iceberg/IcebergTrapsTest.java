@@ -326,6 +326,39 @@ class IcebergTrapsTest {
         assertThat(refusal()).isEqualTo(READ_BACK);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        DECIMAL(9,2)  | decimal(12,2) | decimal | true
+        DECIMAL(9,2)  | decimal(12,4) | decimal | false
+        DECIMAL(20,2) | decimal(5,2)  | decimal | false
+        BIGINT        | decimal(30,2) | decimal | false
+        INTEGER       | double        | float   | false
+        USMALLINT     | int           | int     | true
+        UINTEGER      | long          | int     | false
+        """)
+    void onlyIcebergsOwnPromotionsAreRead(String stored, String inTable, String inJob, boolean sound) throws Exception {
+        Schema schema = new Schema(
+                optional(1, "id", Types.LongType.get()), optional(2, "body", Types.fromPrimitiveString(inTable)));
+        iceberg = new IcebergFolder(folder, 2, schema, PartitionSpec.unpartitioned());
+        iceberg.append(iceberg.write("SELECT 1::BIGINT AS id, 125::" + stored + " AS body", IDS, 1));
+        job = Inputs.job(folder, "id int", "body " + inJob);
+        if (sound) {
+            assertThat(rows()).containsExactly("1|125");
+        } else {
+            assertThat(refusal()).isEqualTo(READ_BACK);
+        }
+    }
+
+    @Test
+    void anImportedFilesLegacyCalendarIsIgnoredAsEnginesIgnoreIt() throws Exception {
+        Schema schema = new Schema(optional(1, "id", Types.LongType.get()), optional(2, "body", Types.DateType.get()));
+        iceberg = new IcebergFolder(folder, 2, schema, PartitionSpec.unpartitioned());
+        String options = IDS + ", KV_METADATA {'org.apache.spark.version': '2.4.8'}";
+        iceberg.append(iceberg.write("SELECT 1::BIGINT AS id, DATE '1000-01-06' AS body", options, 1));
+        job = Inputs.job(folder, "id int", "body date");
+        assertThat(rows()).containsExactly("1|1000-01-06");
+    }
+
     @Test
     void aColumnThatIsAddedAgainChangesEveryIdentity() throws Exception {
         create(2);

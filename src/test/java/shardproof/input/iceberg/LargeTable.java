@@ -1,38 +1,39 @@
 package shardproof.input.iceberg;
 
-import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.mapping.NameMappingParser;
-import java.io.IOException;
-import com.google.common.collect.Streams;
-import com.google.common.hash.Hashing;
-import java.nio.file.Files;
-import shardproof.input.Inputs;
-import org.apache.iceberg.TableProperties;
-import java.util.UUID;
-import org.apache.iceberg.types.Conversions;
-import java.util.Map;
-import com.google.common.io.MoreFiles;
-import shardproof.common.Json;
-import java.nio.file.StandardOpenOption;
-import org.apache.iceberg.DataFiles;
-import java.util.stream.IntStream;
+import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.List;
-import java.util.Set;
-import shardproof.format.TestFile;
-import shardproof.common.Parallel;
-import org.apache.iceberg.DataFile;
-import shardproof.format.TestColumn;
-import com.google.common.collect.ContiguousSet;
-import java.util.Arrays;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.IntStream;
 import org.apache.iceberg.AppendFiles;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.Metrics;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.types.Types;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.mapping.MappingUtil;
+import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Types;
+import shardproof.common.Json;
+import shardproof.common.Parallel;
+import shardproof.format.TestColumn;
+import shardproof.format.TestFile;
+import shardproof.input.Inputs;
+
 /**
  * Writes many one-row files as both an Iceberg and a Delta table, with a source and a job file for each format. Every commit
  * touches every folder, as commits in the order of time do. Usage: {@code LargeTable FOLDER FILES}
@@ -43,7 +44,8 @@ public final class LargeTable {
     private static final List<String> NAMES = List.of("id", "a", "b", "c", "d", "s", "t", "u", "v");
     private static final int NUMBERS = 5;
     private static final Schema SCHEMA = new Schema(IntStream.range(0, NAMES.size())
-            .mapToObj(column -> Types.NestedField.optional(column + 1, NAMES.get(column), column < NUMBERS ? Types.LongType.get() : Types.StringType.get()))
+            .mapToObj(column -> Types.NestedField.optional(
+                    column + 1, NAMES.get(column), column < NUMBERS ? Types.LongType.get() : Types.StringType.get()))
             .toList());
 
     private LargeTable() {}
@@ -52,18 +54,29 @@ public final class LargeTable {
         Path root = Path.of(arguments[0]).toAbsolutePath();
         Path table = root.resolve("table");
         IcebergFolder iceberg = new IcebergFolder(table, 2, SCHEMA, PartitionSpec.unpartitioned());
-        iceberg.table.updateProperties().set(TableProperties.DEFAULT_NAME_MAPPING, NameMappingParser.toJson(MappingUtil.create(SCHEMA))).commit();
+        iceberg.table
+                .updateProperties()
+                .set(TableProperties.DEFAULT_NAME_MAPPING, NameMappingParser.toJson(MappingUtil.create(SCHEMA)))
+                .commit();
         Path actions = root.resolve("actions.json");
         Files.writeString(actions, deltaHeader());
-        for (List<Integer> ids : Iterables.partition(ContiguousSet.closedOpen(0, Integer.parseInt(arguments[1])), FILES_A_COMMIT)) {
+        for (List<Integer> ids :
+                Iterables.partition(ContiguousSet.closedOpen(0, Integer.parseInt(arguments[1])), FILES_A_COMMIT)) {
             write(root.resolve("source/" + ids.getFirst() + ".parquet"), ids);
             List<DataFile> files = Parallel.map(ids, 8, id -> dataFile(table, id));
             AppendFiles commit = iceberg.table.newFastAppend();
             files.forEach(commit::appendFile);
             commit.commit();
-            Files.write(actions, Streams.zip(ids.stream(), files.stream(), (id, file) -> deltaAction(table, id, file)).toList(), StandardOpenOption.APPEND);
+            Files.write(
+                    actions,
+                    Streams.zip(ids.stream(), files.stream(), (id, file) -> deltaAction(table, id, file))
+                            .toList(),
+                    StandardOpenOption.APPEND);
         }
-        Inputs.writeParquet(table.resolve("_delta_log/%020d.checkpoint.parquet".formatted(0)), "FROM read_json('" + actions + "')", "");
+        Inputs.writeParquet(
+                table.resolve("_delta_log/%020d.checkpoint.parquet".formatted(0)),
+                "FROM read_json('" + actions + "')",
+                "");
         Files.writeString(table.resolve("_delta_log/%020d.json".formatted(0)), deltaHeader());
         Files.delete(actions);
         for (String format : List.of("iceberg", "delta")) {
@@ -87,7 +100,9 @@ public final class LargeTable {
         TestColumn[] columns = new TestColumn[NAMES.size()];
         Arrays.setAll(columns, column -> {
             Object[] values = ids.stream().map(id -> value(id, column)).toArray();
-            return column < NUMBERS ? TestColumn.longs(NAMES.get(column), values) : TestColumn.text(NAMES.get(column), values);
+            return column < NUMBERS
+                    ? TestColumn.longs(NAMES.get(column), values)
+                    : TestColumn.text(NAMES.get(column), values);
         });
         MoreFiles.createParentDirectories(file);
         return Files.size(Files.write(file, new TestFile(columns).bytes()));
@@ -96,24 +111,46 @@ public final class LargeTable {
     private static DataFile dataFile(Path table, int id) throws IOException {
         Path file = table.resolve("data/%d/%s.parquet".formatted(id % FOLDERS, UUID.randomUUID()));
         Set<Integer> fields = ContiguousSet.closed(1, NAMES.size());
-        Map<Integer, ByteBuffer> bounds = Maps.toMap(fields, field -> Conversions.toByteBuffer(SCHEMA.findType(field), value(id, field - 1)));
+        Map<Integer, ByteBuffer> bounds =
+                Maps.toMap(fields, field -> Conversions.toByteBuffer(SCHEMA.findType(field), value(id, field - 1)));
         return DataFiles.builder(PartitionSpec.unpartitioned())
                 .withPath(file.toString())
                 .withFileSizeInBytes(write(file, List.of(id)))
-                .withMetrics(new Metrics(1L, Maps.toMap(fields, _ -> 40L), Maps.toMap(fields, _ -> 1L), Maps.toMap(fields, _ -> 0L), null, bounds, bounds))
+                .withMetrics(new Metrics(
+                        1L,
+                        Maps.toMap(fields, _ -> 40L),
+                        Maps.toMap(fields, _ -> 1L),
+                        Maps.toMap(fields, _ -> 0L),
+                        null,
+                        bounds,
+                        bounds))
                 .build();
     }
 
     private static String deltaHeader() {
-        List<Map<String, String>> fields = SCHEMA.columns().stream().map(field -> Map.of("name", field.name(), "type", field.type().toString())).toList();
+        List<Map<String, String>> fields = SCHEMA.columns().stream()
+                .map(field -> Map.of("name", field.name(), "type", field.type().toString()))
+                .toList();
         return json(Map.of("protocol", Map.of("minReaderVersion", 1))) + "\n"
-                + json(Map.of("metaData", Map.of("id", "large", "schemaString", json(Map.of("type", "struct", "fields", fields))))) + "\n";
+                + json(Map.of(
+                        "metaData",
+                        Map.of("id", "large", "schemaString", json(Map.of("type", "struct", "fields", fields)))))
+                + "\n";
     }
 
     private static String deltaAction(Path table, int id, DataFile file) {
         Map<String, Object> bounds = Maps.toMap(NAMES, name -> value(id, NAMES.indexOf(name)));
-        String statistics = json(Map.of("numRecords", 1, "minValues", bounds, "maxValues", bounds, "nullCount", Maps.toMap(NAMES, _ -> 0)));
-        return json(Map.of("add", Map.of("path", table.relativize(Path.of(file.location())).toString(), "size", file.fileSizeInBytes(), "stats", statistics)));
+        String statistics = json(Map.of(
+                "numRecords", 1, "minValues", bounds, "maxValues", bounds, "nullCount", Maps.toMap(NAMES, _ -> 0)));
+        return json(Map.of(
+                "add",
+                Map.of(
+                        "path",
+                        table.relativize(Path.of(file.location())).toString(),
+                        "size",
+                        file.fileSizeInBytes(),
+                        "stats",
+                        statistics)));
     }
 
     private static String json(Object value) {

@@ -56,11 +56,7 @@ class RestCatalogTest {
         URI table = URI.create("http://127.0.0.1:" + server.getAddress().getPort() + "/v1/namespaces/n/tables/t");
         reader = new Inputs(Inputs.job(folder, "id int", "body string"), Inputs.LOCAL);
         RestCatalog catalog = new RestCatalog(table, () -> Map.of("Authorization", "Bearer token"));
-        input = new IcebergInput(
-                TableProjection.of(reader.job()),
-                Inputs.LOCAL,
-                catalog,
-                IcebergInput.PART_BYTES);
+        input = new IcebergInput(TableProjection.of(reader.job()), Inputs.LOCAL, catalog, IcebergInput.PART_BYTES);
     }
 
     @AfterEach

@@ -43,8 +43,7 @@ class SeaweedCatalogTest {
             IcebergInput input = new IcebergInput(TableProjection.of(reader.job()), store, catalog, 1);
             assertThat(reader.rows(input)).hasSize(58).containsExactlyInAnyOrderElementsOf(expected);
 
-            assertThat(reader.refusal(
-                            new IcebergInput(TableProjection.of(reader.job()), store, null, 1)))
+            assertThat(reader.refusal(new IcebergInput(TableProjection.of(reader.job()), store, null, 1)))
                     .isEqualTo(Code.TABLE_UNSUPPORTED);
             store.delete(Inputs.splits(input).getFirst().file().path());
             assertThat(reader.refusal(input)).isEqualTo(Code.TABLE_DAMAGED);

@@ -39,12 +39,15 @@ class ClaimedBoundsTest {
                     assertThat(bounds.contain(values.get(index), 0)).isEqualTo(inside);
                     vector.repeat(values.get(index), 1);
                     assertThat(bounds.plainlyContain(vector, 0) && !inside).isFalse();
-assertThat(bounds.plainlyContainAll(vector)).isEqualTo(bounds.plainlyContain(vector, 0));
+                    assertThat(bounds.plainlyContainAll(vector)).isEqualTo(bounds.plainlyContain(vector, 0));
                 }
                 vector.clear();
                 vector.putNull();
                 assertThat(bounds.plainlyContainAll(vector)).isFalse();
-if (type == ColumnType.FLOAT) { vector.repeat(Values.parse(type, "NaN"), 1); assertThat(bounds.plainlyContainAll(vector)).isFalse(); }
+                if (type == ColumnType.FLOAT) {
+                    vector.repeat(Values.parse(type, "NaN"), 1);
+                    assertThat(bounds.plainlyContainAll(vector)).isFalse();
+                }
             }
         }
     }
