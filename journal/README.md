@@ -68,6 +68,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Which bucket a key falls in](buckets.md)
 - [Proving "exactly once"](uniqueness.md)
 - [Naming bad keys at little cost](naming-bad-keys.md)
+- [Every offending key](every-offending-key.md)
 - [Read again, or keep a record of every row?](join-records.md)
 - [One shard of a billion unsorted rows](huge-shard.md)
 

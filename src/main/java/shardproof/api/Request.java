@@ -18,6 +18,7 @@ import shardproof.job.TopFolders;
 import shardproof.store.Place;
 import shardproof.task.Chunk;
 import shardproof.task.Report;
+import shardproof.workstore.Ref;
 
 /** Everything that can be asked of the service. Over HTTP each is a POST of the record as JSON. */
 public sealed interface Request<R> {
@@ -409,6 +410,29 @@ public sealed interface Request<R> {
     @SuppressWarnings("ArrayRecordComponent")
     @Route("/v1/import-node")
     record ImportNode(byte[] bytes) implements Request<Reply.Done> {}
+
+    /** A step in fetching every offending key. */
+    sealed interface OfFullList<R> extends Request<R> {
+        /** The job's. */
+        String name();
+    }
+
+    /**
+     * Has the workers write every offending key of some shards to the work store. It takes as long as they do.
+     *
+     * @param generations by shard, that of the verdict which the caller has seen
+     */
+    @Route("/v1/list-offenders")
+    record ListOffenders(String name, Map<Integer, Long> generations) implements OfFullList<FullList.Answer> {}
+
+    /** Reads one block of a list's object, counted from 0. An object has one for each 40 of its {@code indexBytes}. */
+    @Route("/v1/offender-block")
+    record OffenderBlock(String name, String list, Ref object, int block) implements OfFullList<Reply.Content> {}
+
+    /** Removes a list, and refuses it if its {@code generations} or its {@code advice} have ended meanwhile. */
+    @Route("/v1/end-offenders")
+    record EndOffenders(String name, String list, Map<Integer, Long> generations, String advice)
+            implements OfFullList<FullList.Answer> {}
 
     /** A request of a worker. */
     sealed interface Work<R> extends Request<R> {

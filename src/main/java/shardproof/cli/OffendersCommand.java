@@ -2,24 +2,34 @@ package shardproof.cli;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.Multimaps;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import shardproof.api.FullList;
 import shardproof.api.JobStatus;
+import shardproof.api.Request;
 import shardproof.api.ShardStatus;
 import shardproof.cli.client.Connection;
 import shardproof.cli.output.JsonOutput;
 import shardproof.cli.output.SpreadsheetCsv;
 import shardproof.cli.output.StatusReport;
 import shardproof.cli.output.Text;
+import shardproof.common.BadInputException;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
 import shardproof.job.Job;
+import shardproof.job.ShardSet;
 import shardproof.reconcile.Offender;
 import shardproof.reconcile.Verdict;
 
@@ -51,15 +61,78 @@ final class OffendersCommand extends JobCommand {
             names = "--format",
             paramLabel = "csv|jsonl",
             description = "csv (the default) is made safe for spreadsheets; jsonl holds every value exactly.")
-    private Format format = Format.CSV;
+    private @Nullable Format chosenFormat;
+
+    @Option(
+            names = "--all",
+            description = "Write every key, with no cap, as Parquet files. This reads the offending rows again.")
+    private boolean all;
+
+    @Option(names = "--out", paramLabel = "DIR", description = "For --all: an empty folder outside both sides.")
+    private @Nullable Path folder;
 
     @Override
     public Integer call() throws IOException {
         Job job = load().job();
         List<Integer> shards = scope.orAll(job);
+        if (all != (folder != null) || (all && chosenFormat != null)) {
+            throw new BadInputException("--all and --out DIR go together, and take no --format");
+        }
+        return folder == null ? printListed(job, shards) : writeAll(job, shards, folder);
+    }
+
+    private int writeAll(Job job, List<Integer> shards, Path out) throws IOException {
+        try (var files = new OffenderFolder(out, job, where.existingFolder());
+                Connection service = where.open()) {
+            Map<Integer, Long> generations = new TreeMap<>();
+            Map<Integer, Refusal> pending = new TreeMap<>();
+            for (ShardStatus shard : service.call(new Request.Status(job.name(), job, shards, false))
+                    .shards()) {
+                generations.put(shard.shard(), shard.generation());
+                if (shard.verdict() != Verdict.VERIFIED && shard.verdict() != Verdict.MISMATCH) {
+                    pending.put(
+                            shard.shard(),
+                            new Refusal(
+                                    Objects.requireNonNullElse(shard.code(), Code.VERIFY_AGAIN),
+                                    Objects.requireNonNullElse(shard.reason(), "it has no verdict yet; run verify")));
+                }
+            }
+            if (!pending.isEmpty()) {
+                return refuse(pending);
+            }
+            FullList.Answer answer = service.await(new Request.ListOffenders(job.name(), generations));
+            FullList list = answer.list();
+            if (list == null) {
+                return refuse(answer.refusals());
+            }
+            files.fetch(service, list);
+            answer = service.await(new Request.EndOffenders(job.name(), list.id(), list.generations(), list.advice()));
+            if (!answer.refusals().isEmpty()) {
+                return refuse(answer.refusals());
+            }
+            files.publish();
+            printTotals(list, out);
+            return ExitCode.OK;
+        }
+    }
+
+    private int refuse(Map<Integer, Refusal> refusals) {
+        Multimaps.index(new TreeSet<>(refusals.keySet()), shard -> Objects.requireNonNull(refusals.get(shard)))
+                .asMap()
+                .forEach((refusal, shards) -> remark("Shard " + ShardSet.format(List.copyOf(shards)) + " gets no list ("
+                        + refusal.code() + "): " + refusal.reason()));
+        remark("No key was written. --shards leaves shards out.");
+        return ExitCode.UNDECIDED;
+    }
+
+    private Format format() {
+        return Objects.requireNonNullElse(chosenFormat, Format.CSV);
+    }
+
+    private int printListed(Job job, List<Integer> shards) throws IOException {
         try (Connection service = where.read()) {
             JobStatus status = service.status(job, shards);
-            if (format == Format.CSV) {
+            if (format() == Format.CSV) {
                 printCsv("shard", "kind", job.key(), "source_files", "archive_files", "columns", "archive_copy");
             }
             int undecided = 0;
@@ -81,7 +154,7 @@ final class OffendersCommand extends JobCommand {
     }
 
     private void print(Job job, int shard, Offender offender) {
-        switch (format) {
+        switch (format()) {
             case JSONL ->
                 JsonOutput.print(
                         out(),
@@ -113,6 +186,22 @@ final class OffendersCommand extends JobCommand {
         cells.addAll(key);
         cells.addAll(List.of(rest));
         out().println(SpreadsheetCsv.line(cells));
+    }
+
+    private void printTotals(FullList list, Path out) {
+        long keys = 0;
+        for (FullList.ShardTotals shard : list.shards()) {
+            keys += shard.totals().values().stream().mapToLong(Long::longValue).sum();
+            remark(shard.totals().entrySet().stream()
+                    .map(total ->
+                            Text.count(total.getValue()) + " " + total.getKey().label())
+                    .collect(joining(
+                            ", ",
+                            "Shard " + shard.shard() + ": ",
+                            shard.reason() == null ? "" : "; " + shard.reason())));
+        }
+        remark("Keys written to " + out + ": " + Text.count(keys) + ". Keys with _keep, whose rows must stay: "
+                + Text.count(list.keptKeys()) + ".");
     }
 
     private void printTotals(ShardStatus shard) {

@@ -4,12 +4,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Caller;
 import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.Service;
+import shardproof.api.UnavailableException;
 import shardproof.certificate.SigningKey;
 import shardproof.common.BadInputException;
 import shardproof.common.Code;
@@ -111,6 +113,7 @@ final class Coordinator implements Service {
             case Request.Erase request -> change(caller, () -> erase(caller, request, name));
             case Request.Cancel request -> change(caller, () -> cancel(caller.name(), request.name(), name));
             case Request.Check request -> change(caller, () -> check(caller, request));
+            case Request.OfFullList<?> request -> change(caller, () -> fullList(caller, request));
             case Request.Poll request -> onLoop(() -> poll(request));
             case Request.Finish request -> onLoop(() -> finish(request));
             case Request.Finding request -> onLoop(() -> finding(request));
@@ -192,6 +195,18 @@ final class Coordinator implements Service {
 
     private Acts acts() {
         return new Acts(environment, ledger, log, new Erasing(environment, ledger, drivers), intake.removals());
+    }
+
+    private CompletableFuture<?> fullList(Caller caller, Request.OfFullList<?> request) {
+        return drivers.current(Views.require(ledger, request.name()).job().name())
+                .fullLists()
+                .answer(caller, request)
+                .exceptionally(failure -> {
+                    throw Futures.cause(failure) instanceof CancellationException
+                            ? new UnavailableException(
+                                    "the job was edited or cancelled while its keys were listed; run this again")
+                            : new CompletionException(Futures.cause(failure));
+                });
     }
 
     private CompletableFuture<Reply.Done> forget(Caller caller, String job, @Nullable String name) {

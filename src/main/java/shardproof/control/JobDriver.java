@@ -13,6 +13,7 @@ import shardproof.api.Caller;
 import shardproof.api.JobStatus;
 import shardproof.api.Reply;
 import shardproof.api.Request;
+import shardproof.control.erase.ArchiveTurns;
 import shardproof.control.erase.ErasureUpkeep;
 import shardproof.control.listing.ChangeDetector;
 import shardproof.control.listing.Findings;
@@ -26,6 +27,7 @@ import shardproof.control.session.JobLog;
 import shardproof.control.session.Session;
 import shardproof.control.session.TaskFailedException;
 import shardproof.control.session.TaskFailures;
+import shardproof.control.verify.FullLists;
 import shardproof.control.verify.Verification;
 import shardproof.ledger.Command;
 import shardproof.ledger.JobState;
@@ -89,6 +91,10 @@ final class JobDriver {
             tidying = false;
             resume();
         });
+    }
+
+    FullLists fullLists() {
+        return new FullLists(session, detector);
     }
 
     long listingHeapBytes() {

@@ -22,6 +22,7 @@ public sealed interface Result
                 CustodyResult,
                 DatabaseResult,
                 ProbeResult,
+                OffenderResult,
                 Result.Named,
                 Result.Done,
                 Result.Stale,

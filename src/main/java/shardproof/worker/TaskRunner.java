@@ -16,6 +16,7 @@ import shardproof.task.CustodyTask;
 import shardproof.task.DatabaseTask;
 import shardproof.task.ListingTask;
 import shardproof.task.ManifestTask;
+import shardproof.task.OffenderTask;
 import shardproof.task.ProbeTask;
 import shardproof.task.ProofTask;
 import shardproof.task.Report;
@@ -82,6 +83,7 @@ public final class TaskRunner {
             case ListingTask<?> task -> ListingRunner.run(task, context, stores);
             case ScanTask<?> task -> ScanRunner.run(task, context, stores, reader);
             case CompareTask<?> task -> CompareRunner.run(task, context, stores, reader);
+            case OffenderTask<?> task -> OffenderRunner.run(task, context, stores, reader);
             case ManifestTask<?> task -> ManifestRunner.run(task, context, stores);
             case CustodyTask<?> task -> CustodyRunner.run(task, context, stores);
             case DatabaseTask<?> task -> DatabaseRunner.run(task, context, stores);

@@ -6,6 +6,7 @@ import shardproof.job.FileRole;
 import shardproof.reconcile.Side;
 import shardproof.task.CompareTask;
 import shardproof.task.ListingTask;
+import shardproof.task.OffenderTask;
 import shardproof.task.ScanTask;
 import shardproof.task.Task;
 
@@ -27,7 +28,7 @@ record TaskTraits(int rank, int owner, long bytes, Kind kind, long effort) {
         // Sources come before the archive, so that their keys are checked while the archive is scanned.
         int rank = switch (task) {
             case ScanTask.Scan scan -> scan.chunk().owner() == FileRole.ARCHIVE ? 4 : 3;
-            case Task.Kept<?> _ -> 2;
+            case Task.Kept<?> _, OffenderTask<?> _ -> 2;
             case ListingTask.ListFiles _, ListingTask.Locate _, ListingTask.ResolveTable _, ListingTask.PlanTable _ ->
                 0;
             default -> 1;
@@ -38,6 +39,7 @@ record TaskTraits(int rank, int owner, long bytes, Kind kind, long effort) {
         Side side = task instanceof CompareTask.Extract extract ? extract.side() : Side.of(owner);
         long effort = switch (task) {
             case ScanTask.Scan scan -> Meter.effort(scan.chunk().span().files(), bytes);
+            case OffenderTask.ReadBuckets read -> Meter.effort(1, read.bytes());
             case CompareTask.Extract extract -> Meter.effort(1, extract.bytes());
             default -> 1;
         };

@@ -1,0 +1,31 @@
+# Every offending key
+
+## The problem
+
+A verdict lists at most 10,000 keys, because it lies in the ledger. Repairing 100,000 missing rows therefore took eleven runs.
+
+## The choice
+
+`offenders --all` reuses the kept scans to find each bucket that differs, reads those buckets' rows again, and joins them in slices within a task's memory. The
+report's own `KeyTable` gives each key its kind, `Judge` refuses the list unless the joined rows have the scans' digest, and `AdviceRule` judges the full totals. Only this design was built.
+
+| Question | Chosen | Lost, and why |
+|---|---|---|
+| Which rows are joined? | All of each bucket that differs | Larger difference tables. They and their keys grow with the damage, and every task would hold them. The price is that 100,000 scattered keys have their whole shard joined. |
+| Who writes the folder? | The client, which fetches blocks of 1 MiB through the leader | The workers, which need not share a disk with the client, and should write nowhere that a caller names. |
+| Where does a misplaced source row go? | To the join of the shard that its rule gives | Naming each such key to the archive's readers, as the drill-down does. That list has a cap. |
+| When is Parquet written? | In a task after all joins | In the join. The advice needs the totals, and one schema needs the widest value of all keys. |
+| What keeps a list's scratch? | A lease in the leader's memory | Kept results, which would put the list into the ledger. The price is that a new leader starts the list again. |
+
+Each task names its objects by one index, so the leader holds a few hashes for each task, and nothing for a key.
+
+## Where `_keep` says more than a report
+
+- A key without a source row may be listed as `duplicate` or `misplaced`. It is kept whenever `extra` keys are, since "remove the key's rows and copy the source's" would lose it.
+- A misplaced source row with an equal copy may be purged, and that copy is then `extra` in a later list. So the row is kept until the ledger has recorded its value of the shard column, for which there is room
+  for 10,000. Recording a new value voids the capped lists that have `extra` keys, as it does in `verify`.
+
+## Measured
+
+DuckDB's `EXCEPT ALL` both ways ran once on eight cores of a shared machine, with 32 GB, on generated sets in which every row is damaged. It took 82 s and 535 CPU seconds for
+100 million narrow rows a side, and 36 s and 196 CPU seconds for 10 million wide ones.

@@ -1,0 +1,187 @@
+package shardproof.control.verify;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import shardproof.api.Caller;
+import shardproof.api.FullList;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
+import shardproof.control.listing.ChangeDetector;
+import shardproof.control.listing.ListingSnapshot;
+import shardproof.control.session.Futures;
+import shardproof.control.session.ManifestInspector;
+import shardproof.control.session.Meter;
+import shardproof.control.session.Session;
+import shardproof.control.session.TaskFailures;
+import shardproof.format.keys.ValueShape;
+import shardproof.ledger.VerdictCommand;
+import shardproof.reconcile.Offender;
+import shardproof.reconcile.OffenderList;
+import shardproof.reconcile.Verdict;
+import shardproof.rules.Decision;
+import shardproof.rules.Judge;
+import shardproof.rules.custody.AdviceRule;
+import shardproof.task.OffenderResult;
+import shardproof.task.OffenderTask;
+
+/**
+ * One attempt at a {@link FullList}: list, compare by the kept scans, join, list again, advise, write. It is a {@link
+ * Round} without a cap, whose rulings go to the caller and not to the ledger.
+ */
+final class FullListRound {
+    private final Session session;
+    private final ChangeDetector detector;
+    private final Caller caller;
+    private final Map<Integer, Long> generations;
+    private final String id;
+    private final TaskFailures failures;
+    private final Map<Integer, Judge.Ruling> rulings = new TreeMap<>();
+    private final Map<Integer, Refusal> refusals = new TreeMap<>();
+    private final Map<Integer, Long> advised = new TreeMap<>();
+    private String advice = "";
+
+    FullListRound(
+            Session session,
+            ChangeDetector detector,
+            Caller caller,
+            Map<Integer, Long> generations,
+            String id,
+            TaskFailures failures) {
+        this.session = session;
+        this.detector = detector;
+        this.caller = caller;
+        this.generations = generations;
+        this.id = id;
+        this.failures = failures;
+    }
+
+    CompletableFuture<FullList.Answer> run() {
+        return afterListing(listing -> {
+            var sides = new ScanStage(session, listing, failures, new ManifestInspector(session), new Meter());
+            CompareStage stage = CompareStage.judgingAgain(sides);
+            List<Integer> shards = generations.keySet().stream()
+                    .filter(shard -> listing.state().shard(shard).verdict() == Verdict.MISMATCH)
+                    .sorted()
+                    .toList();
+            if (shards.isEmpty()) {
+                return completedFuture(
+                        new FullList.Answer(new FullList(id, List.of(), List.of(), 0, Map.of(), ""), Map.of()));
+            }
+            return Futures.each(shards, stage::open).thenCompose(compared -> {
+                ScanStage.Archive archive = stage.archive().join();
+                var joins = new BucketJoins(sides, id, archive);
+                return joins.run(compared)
+                        .thenCompose(joined -> afterListing(_ -> noteMisplaced(joins)
+                                .thenCompose(noted -> judge(sides, compared, archive, joins))
+                                .thenCompose(judged -> unlessRefused(() -> write(joins)))));
+            });
+        });
+    }
+
+    private CompletableFuture<FullList.Answer> afterListing(
+            Function<ListingSnapshot, CompletableFuture<FullList.Answer>> step) {
+        return detector.listAndRecord(List.of(), ChangeDetector.Scope.ALL, caller.name())
+                .thenCompose(listing -> {
+                    refusals.putAll(FullLists.refusals(session.state(), generations));
+                    return unlessRefused(() -> step.apply(listing));
+                });
+    }
+
+    private CompletableFuture<FullList.Answer> unlessRefused(Supplier<CompletableFuture<FullList.Answer>> step) {
+        caller.requireWaiting();
+        return refusals.isEmpty() ? step.get() : completedFuture(new FullList.Answer(null, refusals));
+    }
+
+    private CompletableFuture<?> judge(
+            ScanStage sides, List<ShardComparison> compared, ScanStage.Archive archive, BucketJoins joins) {
+        var adviser = new RepairAdvice(sides);
+        compared.forEach(found ->
+                advised.put(found.shard(), session.state().shard(found.shard()).generation()));
+        String grounds = FullLists.groundsOfAdvice(session, advised.keySet());
+        return Futures.each(compared, found -> {
+            int shard = found.shard();
+            var offences = new Decision.Offences(OffenderList.EMPTY, false, joins.totals(shard), true, null, null);
+            advice = AdviceRule.endangersRows(offences) ? grounds : advice;
+            return adviser.review(
+                            found,
+                            archive.scans(),
+                            Judge.decide(found.facts(), joins.drilled(shard), offences),
+                            offences)
+                    .thenAccept(ruling -> {
+                        rulings.put(shard, ruling);
+                        if (ruling.verdict() != Verdict.MISMATCH || ruling.code() != null) {
+                            refusals.put(
+                                    shard,
+                                    new Refusal(
+                                            Objects.requireNonNullElse(ruling.code(), Code.RESULTS_INCONSISTENT),
+                                            Objects.requireNonNullElse(
+                                                    ruling.reason(), "the join found no offending key")));
+                        }
+                    });
+        });
+    }
+
+    /** A misplaced row may be purged only once the ledger would guard its copy. That voids the capped lists with extra keys. */
+    private CompletableFuture<Void> noteMisplaced(BucketJoins joins) {
+        Set<String> known = session.state().misplacedValues();
+        return session.commit(
+                Sets.difference(joins.misplacedValues, known).stream()
+                        .limit(Math.max(0, BucketJoins.MOST_MISPLACED_VALUES - known.size()))
+                        .toList(),
+                part -> new VerdictCommand.NoteMisplaced(
+                        session.job.name(), new TreeSet<>(part), session.environment.stamp(caller.name())));
+    }
+
+    private CompletableFuture<FullList.Answer> write(BucketJoins joins) {
+        List<ValueShape> shapes = joins.found.stream()
+                .map(OffenderResult.Keys::shapes)
+                .reduce((some, more) -> Streams.zip(some.stream(), more.stream(), ValueShape::plus)
+                        .toList())
+                .orElseThrow();
+        Set<String> values = new TreeSet<>();
+        session.ledger.states().forEach(job -> values.addAll(job.misplacedValues()));
+        return Futures.each(
+                        joins.found,
+                        keys -> session.run(new OffenderTask.WriteKeys(
+                                id,
+                                keys.parts(),
+                                shapes,
+                                Maps.toMap(keys.totals().keySet(), this::keptKinds),
+                                values)))
+                .thenApply(written -> new FullList.Answer(
+                        new FullList(
+                                id,
+                                rulings.entrySet().stream()
+                                        .map(each -> new FullList.ShardTotals(
+                                                each.getKey(),
+                                                joins.totals(each.getKey()),
+                                                each.getValue().reason()))
+                                        .toList(),
+                                written.stream()
+                                        .map(OffenderResult.KeyFiles::files)
+                                        .toList(),
+                                written.stream()
+                                        .mapToLong(OffenderResult.KeyFiles::keptKeys)
+                                        .sum(),
+                                advised,
+                                advice),
+                        Map.of()));
+    }
+
+    private Set<Offender.Kind> keptKinds(int shard) {
+        return requireNonNull(rulings.get(shard)).kept();
+    }
+}
