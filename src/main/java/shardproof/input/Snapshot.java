@@ -1,6 +1,7 @@
 package shardproof.input;
 
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Json;
@@ -33,6 +34,10 @@ public record Snapshot<P>(
     public Snapshot {
         parts = List.copyOf(parts);
         metadata = List.copyOf(metadata);
+    }
+
+    public <Q> Snapshot<Q> map(Function<P, Q> mapping) {
+        return new Snapshot<>(name, parts.stream().map(mapping).toList(), metadata, totals);
     }
 
     /** Differs between two states of a table. */

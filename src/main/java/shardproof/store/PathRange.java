@@ -1,5 +1,7 @@
 package shardproof.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -18,6 +20,16 @@ public record PathRange(@Nullable String after, @Nullable String upTo) {
     public static final Comparator<String> FOLDER_ORDER = (first, second) -> compare(first, second, -1);
 
     private static final Comparator<String> BYTE_ORDER = (first, second) -> compare(first, second, '/');
+
+    /** Bytes whose unsigned order is {@link #FOLDER_ORDER}. They sort several times as fast as long paths do. */
+    public static byte[] folderOrderKey(String path) {
+        byte[] key = path.getBytes(UTF_8);
+        for (int index = 0; index < key.length; index++) {
+            // No UTF-8 has the greatest byte.
+            key[index] = (byte) (key[index] == '/' ? 0 : key[index] + 1);
+        }
+        return key;
+    }
 
     /** Whether {@code first} comes strictly before {@code second} in both orders. */
     public static boolean precedes(String first, String second) {

@@ -2,9 +2,12 @@ package shardproof.worker;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -15,12 +18,14 @@ import shardproof.input.InputException;
 import shardproof.input.Split;
 import shardproof.input.archive.ArchiveTable;
 import shardproof.input.folder.FolderInput;
+import shardproof.input.table.TableFile;
 import shardproof.input.table.TableProjection;
 import shardproof.job.Job;
 import shardproof.job.Layout;
 import shardproof.job.Surroundings;
 import shardproof.job.TableFormat;
 import shardproof.job.TableSettings;
+import shardproof.store.FileChangedException;
 import shardproof.store.PathRange;
 import shardproof.store.Store;
 import shardproof.store.StoredFile;
@@ -50,9 +55,7 @@ final class ArchiveListing {
         layout = new Layout(job);
         counters = context.counters;
         TableSettings settings = job.archiveSettings().table();
-        table = settings == null
-                ? null
-                : new ArchiveTable(settings, TableProjection.ignoringOthers(layout.archiveRoot(), terms), store);
+        table = settings == null ? null : new ArchiveTable(settings, TableProjection.ignoringOthers(job, terms), store);
     }
 
     Input<?> input() {
@@ -90,11 +93,28 @@ final class ArchiveListing {
         return selected;
     }
 
+    /** Scanned files, in this listing's columns. Those of a table must still be there, with the same rows deleted. */
+    List<Target> bind(List<Target> targets) throws IOException {
+        if (table == null) {
+            return targets;
+        }
+        Map<StoredFile, Target> scanned = Maps.uniqueIndex(targets, Target::file);
+        List<Target> bound = select(split -> Optional.ofNullable(scanned.get(split.file()))
+                .filter(target -> Objects.equals(
+                        TableFile.of(target.split()).deleted(),
+                        TableFile.of(split).deleted()))
+                .map(target -> new Target(target.page(), target.scanned(), split, target.wantedRows())));
+        if (bound.size() < targets.size()) {
+            throw new FileChangedException(layout.archiveRoot());
+        }
+        return bound;
+    }
+
     /** Plain folders have no such files. The question is asked again if it fails because the table has moved on. */
     <T> T askOfSupportingFiles(Question<T> question) throws IOException {
         ArchiveTable own = table;
         return own == null
                 ? question.about(Set.of())
-                : own.read(snapshot -> question.about(own.supportingFiles(snapshot, () -> counters.listed(1))));
+                : own.read(snapshot -> question.about(own.supportingFiles(snapshot)));
     }
 }

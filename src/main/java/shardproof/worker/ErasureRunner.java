@@ -20,6 +20,7 @@ import shardproof.scan.RowBatch;
 import shardproof.store.StoredFile;
 import shardproof.task.ClosestTally;
 import shardproof.task.ErasureTask;
+import shardproof.task.ProofTask;
 import shardproof.task.Result;
 import shardproof.task.SelectedSums;
 import shardproof.task.TenantSums;
@@ -58,7 +59,11 @@ record ErasureRunner(TaskContext context, TaskStores stores, InputReader reader)
                             task.pick(),
                             task.pick().reading().table().shards(),
                             Lists.transform(targets, Target::file));
-            new SecondRead(context, stores, reader).readInBlocks(targets, (target, open, role) -> {
+            ProofTask.Reading reading = task.pick().reading();
+            List<Target> bound = reading.ownSettings()
+                    ? Lister.refusing(() -> new ArchiveListing(context, context.job, reading.table()).bind(targets))
+                    : targets;
+            new SecondRead(context, stores, reader).readInBlocks(bound, (target, open, role) -> {
                 try {
                     rows.add(open, role, picked.test(target.file()) ? (_, _) -> true : null);
                 } catch (FileFault fault) {

@@ -6,9 +6,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import shardproof.common.Json;
 import shardproof.input.Split;
 import shardproof.store.PathRange;
@@ -38,7 +38,9 @@ final class SplitRun {
     /** Takes at least one split, in any order. */
     static ListingResult.SortedRun write(Scratch scratch, String state, List<Split> splits) throws IOException {
         List<Split> sorted = splits.stream()
-                .sorted(Comparator.comparing(split -> split.file().path(), PathRange.FOLDER_ORDER))
+                .map(split -> Map.entry(PathRange.folderOrderKey(split.file().path()), split))
+                .sorted(Map.Entry.comparingByKey(Arrays::compareUnsigned))
+                .map(Map.Entry::getValue)
                 .toList();
         List<List<Split>> groups = Lists.partition(sorted, GROUP_FILES);
         List<String> ends =

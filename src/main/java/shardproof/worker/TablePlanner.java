@@ -30,7 +30,8 @@ record TablePlanner(TaskContext context, Scratch scratch) {
         Runs runs = new Runs(task.state());
         Lister.refusing(() -> {
             try {
-                return context.table(task.pass()).planNames(task.part(), runs::add);
+                context.table(task.pass()).planNames(task.part(), runs::add);
+                return runs;
             } catch (IOException e) {
                 throw unlessSuperseded(task.state(), e);
             }

@@ -184,6 +184,52 @@ class TableStoriesTest {
     }
 
     @Test
+    void anAnnouncedDeletePassesTheAuditAndNoOther() throws IOException {
+        verify(0);
+        release();
+        erase(5);
+        site.onJob("audit").expect(0);
+
+        table.delete(5);
+        assertThat(site.onJob("audit", "--json").expect(0).json().path("erasures"))
+                .isEmpty();
+        site.run("certificate", verifyOtherJob(), "--shard", 0).expect(0);
+
+        table.delete(3);
+        JsonNode damaged = site.onJob("audit", "--json").expect(1).json().at("/shards/1/damaged");
+        assertThat(damaged.findValuesAsString("value")).containsExactly("3");
+    }
+
+    @Test
+    void anErasureCoversAColumnThatTheJobNoLongerCompares() throws IOException {
+        verify(0);
+        site.saveCertificate(1);
+        setJob(JOB.replace(", body: string", "").replace("{path:", "{uncompared: [body], path:"));
+        verify(0);
+
+        erase(5);
+        table.delete(5);
+
+        site.onJob("audit", "--shards", 1).expect(0);
+    }
+
+    @Test
+    void lateRowsAreReleasedAsATopUpEvenAfterACompaction() throws IOException {
+        verify(0);
+        release();
+        table.append(List.of(9L, 11L));
+        table.compact();
+        write("source/shard=1/late.parquet", EditableTable.query(List.of(11L, 9L)));
+
+        assertThat(verify(0).at("/shards/1/topUp/baseRows").asLong()).isEqualTo(4);
+        table.delete(3);
+        assertThat(each(verify(3), "code")).last().isEqualTo("released-rows-at-risk");
+        table.rollBack();
+        release();
+        site.onJob("audit").expect(0);
+    }
+
+    @Test
     void anotherJobFindsReleasedRowsInACompactedTable() throws IOException {
         verify(0);
         release();
@@ -298,6 +344,11 @@ class TableStoriesTest {
         Path key = Files.writeString(
                 site.root().resolve("key.pem"), site.run("public-key").expect(0).out());
         return Result.run("audit", "--bundle", bundle, "--key", key, "--passphrase-file", passphrase());
+    }
+
+    private void erase(long id) throws IOException {
+        Path match = Files.writeString(site.root().resolve("match.csv"), "id\n" + id + "\n");
+        site.onJob("erase", "--reason", "a customer has left", "--match", match).expect(0);
     }
 
     private void release() throws IOException {

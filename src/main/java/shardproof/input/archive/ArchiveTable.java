@@ -4,7 +4,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -55,12 +54,16 @@ public final class ArchiveTable implements TableInput<JsonNode> {
     }
 
     private record Typed<P>(TableInput<P> input, Class<P> partType) {
-        List<StoredFile> plan(JsonNode part, Predicate<Split> visitor) throws IOException {
-            return input.plan(Json.MAPPER.treeToValue(part, partType), visitor);
+        void planNames(JsonNode part, Predicate<Split> visitor) throws IOException {
+            input.planNames(parse(part), visitor);
         }
 
-        List<StoredFile> planNames(JsonNode part, Predicate<Split> visitor) throws IOException {
-            return input.planNames(Json.MAPPER.treeToValue(part, partType), visitor);
+        Set<StoredFile> supportingFiles(Snapshot<JsonNode> snapshot) throws IOException {
+            return input.supportingFiles(snapshot.map(this::parse));
+        }
+
+        private P parse(JsonNode part) {
+            return Json.MAPPER.treeToValue(part, partType);
         }
     }
 
@@ -99,11 +102,7 @@ public final class ArchiveTable implements TableInput<JsonNode> {
     public Snapshot<JsonNode> snapshot() throws IOException {
         for (int attempt = 1; ; attempt++) {
             try {
-                Snapshot<?> found = table.input().snapshot();
-                List<JsonNode> parts = found.parts().stream()
-                        .<JsonNode>map(Json.MAPPER::valueToTree)
-                        .toList();
-                return new Snapshot<>(found.name(), parts, found.metadata(), found.totals());
+                return table.input().snapshot().map(Json.MAPPER::valueToTree);
             } catch (IOException e) {
                 if (attempt == MOST_RESOLUTIONS || e instanceof StoreAccessException) {
                     throw e;
@@ -134,26 +133,14 @@ public final class ArchiveTable implements TableInput<JsonNode> {
         return read(snapshot -> Splits.select(this, snapshot, selector));
     }
 
-    /** The metadata and delete files of a state. If one of them were lost, its rows would be lost too, or come back. */
-    public Set<StoredFile> supportingFiles(Snapshot<JsonNode> snapshot, Runnable afterFile) throws IOException {
-        Set<StoredFile> files = new LinkedHashSet<>(snapshot.metadata());
-        for (JsonNode part : snapshot.parts()) {
-            files.addAll(planNames(part, _ -> {
-                afterFile.run();
-                return true;
-            }));
-        }
-        return files;
+    @Override
+    public Set<StoredFile> supportingFiles(Snapshot<JsonNode> snapshot) throws IOException {
+        return table.supportingFiles(snapshot);
     }
 
     @Override
-    public List<StoredFile> plan(JsonNode part, Predicate<Split> visitor) throws IOException {
-        return table.plan(part, visitor);
-    }
-
-    @Override
-    public List<StoredFile> planNames(JsonNode part, Predicate<Split> visitor) throws IOException {
-        return table.planNames(part, visitor);
+    public void planNames(JsonNode part, Predicate<Split> visitor) throws IOException {
+        table.planNames(part, visitor);
     }
 
     @Override

@@ -2,7 +2,7 @@ package shardproof.input.delta;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Set;
+import java.util.Optional;
 import java.util.UUID;
 import org.roaringbitmap.RoaringBitmap;
 import shardproof.format.FileFault;
@@ -15,10 +15,8 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Reads a data file's deletion vector, which lies in its action or in a file of vectors.
- *
- * @param read gains each such file
  */
-record DeletionVectors(TableFolder table, Set<StoredFile> read) {
+record DeletionVectors(TableFolder table) {
     private static final String Z85 =
             "0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ.-:+=^!/*?&<>()[]{}@%$#";
     private static final int Z85_WORD = 5;
@@ -37,9 +35,16 @@ record DeletionVectors(TableFolder table, Set<StoredFile> read) {
             return DeletedRows.ofVector(add.statedIn(), decode(add, text), rows);
         }
         StoredFile file = table.require(path(add, kind, text), -1);
-        read.add(file);
+
         long offset = vector.hasNonNull("offset") ? add.count(vector, "offset") : 0;
         return DeletedRows.ofFramedVector(file.path(), table.read(file, offset, bytes + DeletedRows.FRAME_BYTES), rows);
+    }
+
+    /** Empty unless the file has a vector, and that lies in a file. */
+    Optional<String> pathOf(FileAction add) throws InputException {
+        JsonNode vector = add.deletionVector();
+        String kind = vector.isObject() ? add.text(vector, "storageType") : "i";
+        return kind.equals("i") ? Optional.empty() : Optional.of(path(add, kind, add.text(vector, "pathOrInlineDv")));
     }
 
     private String path(FileAction add, String kind, String text) throws InputException {

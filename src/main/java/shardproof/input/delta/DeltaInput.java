@@ -1,15 +1,18 @@
 package shardproof.input.delta;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import shardproof.format.RowReader;
+import shardproof.format.TableField;
 import shardproof.input.Snapshot;
 import shardproof.input.Split;
 import shardproof.input.table.TableFaults;
@@ -75,27 +78,63 @@ public final class DeltaInput implements TableInput<DeltaInput.LogPiece> {
     }
 
     @Override
-    public List<StoredFile> planNames(LogPiece part, Predicate<Split> visitor) throws IOException {
+    public void planNames(LogPiece part, Predicate<Split> visitor) throws IOException {
         TableFolder folder = folder();
         DeltaState state = state(folder, part.version());
         DeltaTable table = state.table(folder);
-        Planning planning = new Planning(folder, new AddedFileFacts(table, table.bind(projection)), visitor);
+        var facts = new AddedFileFacts(table, table.bind(projection));
+        var vectors = new DeletionVectors(folder);
+        var wanted = new AtomicBoolean(true);
+        forEachLive(folder, state, part, LogFiles.adds(facts.parsedStatistics()), add -> {
+            if (add.deletionVector().isObject() && !table.hasDeletionVectors()) {
+                throw TableFaults.damaged(
+                        add.statedIn(), "it has a deletion vector, which the table's protocol does not allow");
+            }
+            if (wanted.get()) {
+                StoredFile file = TableFolder.named(add.path(folder, folder.root()), add.count(add.action(), "size"));
+                wanted.set(visitor.test(facts.describe(file.path(), add.action(), vectors.of(add))
+                        .toSplit(file)));
+            }
+        });
+    }
+
+    @Override
+    public Set<StoredFile> supportingFiles(Snapshot<LogPiece> snapshot) throws IOException {
+        TableFolder folder = folder();
+        DeltaState state = state(folder, snapshot.parts().getFirst().version());
+        var vectors = new DeletionVectors(folder);
+        Set<StoredFile> named = new HashSet<>();
+        for (LogPiece part : state.table(folder).hasDeletionVectors() ? snapshot.parts() : List.<LogPiece>of()) {
+            forEachLive(
+                    folder,
+                    state,
+                    part,
+                    LogFiles.VECTORS,
+                    add -> vectors.pathOf(add).ifPresent(path -> named.add(TableFolder.named(path, -1))));
+        }
+        return ImmutableSet.copyOf(Iterables.concat(snapshot.metadata(), folder.locate(List.copyOf(named))));
+    }
+
+    private interface AddVisitor {
+        void accept(FileAction add) throws IOException;
+    }
+
+    private static void forEachLive(
+            TableFolder folder, DeltaState state, LogPiece part, List<TableField> columns, AddVisitor visitor)
+            throws IOException {
         StoredFile file = part.file();
         if (file == null) {
             for (FileAction add : state.addedLater()) {
-                planning.add(add);
+                visitor.accept(add);
             }
-        } else {
-            RowReader.RowGroups share = RowReader.RowGroups.part(part.share(), part.shares());
-            LogFiles.read(folder, file, LogFiles.adds(planning.facts.parsedStatistics()), share, action -> {
-                FileAction add = new FileAction(file.path(), action.path("add"));
-                if (action.hasNonNull("add") && !state.supersedes(add)) {
-                    planning.add(add);
-                }
-            });
+            return;
         }
-
-        return List.copyOf(planning.read);
+        LogFiles.read(folder, file, columns, RowReader.RowGroups.part(part.share(), part.shares()), action -> {
+            FileAction add = new FileAction(file.path(), action.path("add"));
+            if (action.hasNonNull("add") && !state.supersedes(add)) {
+                visitor.accept(add);
+            }
+        });
     }
 
     private synchronized DeltaState state(TableFolder folder, Version version) throws IOException {
@@ -107,34 +146,5 @@ public final class DeltaInput implements TableInput<DeltaInput.LogPiece> {
             last = new DeltaState(folder, segment);
         }
         return last;
-    }
-
-    /** Turns one part's live actions into splits. */
-    private static final class Planning {
-        final AddedFileFacts facts;
-        final Set<StoredFile> read = new LinkedHashSet<>();
-        private final TableFolder folder;
-        private final Predicate<Split> visitor;
-
-        private boolean stopped;
-
-        Planning(TableFolder folder, AddedFileFacts facts, Predicate<Split> visitor) {
-            this.folder = folder;
-            this.facts = facts;
-            this.visitor = visitor;
-        }
-
-        void add(FileAction add) throws IOException {
-            if (stopped) {
-                return;
-            }
-            if (add.deletionVector().isObject() && !facts.table().hasDeletionVectors()) {
-                throw TableFaults.damaged(
-                        add.statedIn(), "it has a deletion vector, which the table's protocol does not allow");
-            }
-            StoredFile file = TableFolder.named(add.path(folder, folder.root()), add.count(add.action(), "size"));
-            stopped = !visitor.test(facts.describe(file.path(), add.action(), new DeletionVectors(folder, read).of(add))
-                    .toSplit(file));
-        }
     }
 }

@@ -43,6 +43,18 @@ final class LogFiles {
                     map("configuration")),
             field("sidecar", STRUCT, field("path", STRING), field("sizeInBytes", INT)));
 
+    private static final TableField VECTOR = field(
+            "deletionVector",
+            STRUCT,
+            field("storageType", STRING),
+            field("pathOrInlineDv", STRING),
+            field("offset", INT),
+            field("sizeInBytes", INT),
+            field("cardinality", INT));
+
+    /** A checkpoint's column of files, with only what names each and its deletion vector. */
+    static final List<TableField> VECTORS = List.of(field("add", STRUCT, field("path", STRING), VECTOR));
+
     /** A larger Parquet file is fetched in ranges, since a reader needs few of its columns or row groups. */
     private static final long WHOLE_BYTES = 16 << 20;
 
@@ -61,14 +73,7 @@ final class LogFiles {
                 map("partitionValues"),
                 field("stats", STRING),
                 parsedStatistics,
-                field(
-                        "deletionVector",
-                        STRUCT,
-                        field("storageType", STRING),
-                        field("pathOrInlineDv", STRING),
-                        field("offset", INT),
-                        field("sizeInBytes", INT),
-                        field("cardinality", INT))));
+                VECTOR));
     }
 
     static boolean isParquet(StoredFile file) {

@@ -43,7 +43,7 @@ final class DeleteFiles {
     private static final TableBinding POSITIONS =
             new TableBinding(TableSettings.Format.ICEBERG, TableBinding.Match.IDS, List.of(PATH, POSITION));
 
-    private final Set<StoredFile> manifests = new HashSet<>();
+    private final Set<String> paths = new HashSet<>();
     private final ListMultimap<String, DeleteFile> byDataFile = ArrayListMultimap.create();
     private final PartitionMap<List<DeleteFile>> byPartition;
 
@@ -57,10 +57,11 @@ final class DeleteFiles {
         this.specs = specs;
         byPartition = PartitionMap.create(specs);
         for (ManifestFile manifest : deleteManifests) {
-            for (DeleteFile file : new ManifestReading(folder, specs, manifests).deleteFiles(manifest)) {
+            for (DeleteFile file : new ManifestReading(folder, specs).deleteFiles(manifest)) {
                 if (file.dataSequenceNumber() == null) {
                     throw TableFaults.damaged(manifest.path(), "a delete file has no sequence number");
                 }
+                paths.add(folder.pathOf(file.location()));
                 String target = ContentFileUtil.referencedDataFileLocation(file);
                 if (target != null) {
                     byDataFile.put(target, file.copyWithoutStats());
@@ -76,22 +77,23 @@ final class DeleteFiles {
         }
     }
 
+    Set<String> paths() {
+        return paths;
+    }
+
     /** Reads the deleted positions for one part. A delete file that serves a whole partition is read once. */
     final class Reader {
         private final TableFolder folder;
-        private final Set<StoredFile> read;
+
         private final Map<String, Map<String, RoaringBitmap>> shared = new HashMap<>();
 
-        /** Adds every file on which the positions depend to {@code read}. */
-        Reader(TableFolder folder, Set<StoredFile> read) {
+        Reader(TableFolder folder) {
             this.folder = folder;
-            this.read = read;
-            read.addAll(manifests);
         }
 
         RoaringBitmap of(DataFile data) throws IOException {
             RoaringBitmap deleted = new RoaringBitmap();
-            if (manifests.isEmpty()) {
+            if (paths.isEmpty()) {
                 return deleted;
             }
             if (data.dataSequenceNumber() == null) {
@@ -192,9 +194,7 @@ final class DeleteFiles {
         }
 
         private StoredFile require(DeleteFile deletes) throws IOException {
-            StoredFile file = folder.require(folder.pathOf(deletes.location()), deletes.fileSizeInBytes());
-            read.add(file);
-            return file;
+            return folder.require(folder.pathOf(deletes.location()), deletes.fileSizeInBytes());
         }
     }
 

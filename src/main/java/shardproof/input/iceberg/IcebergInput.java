@@ -85,13 +85,13 @@ public final class IcebergInput implements TableInput<IcebergInput.ManifestRun> 
     }
 
     @Override
-    public List<StoredFile> planNames(ManifestRun part, Predicate<Split> visitor) throws IOException {
+    public void planNames(ManifestRun part, Predicate<Split> visitor) throws IOException {
         TableFolder folder = folder();
         IcebergState state = state(folder, part);
-        Set<StoredFile> read = new LinkedHashSet<>();
-        DeleteFiles.Reader deletes = state.deletes(folder).new Reader(folder, read);
+
+        DeleteFiles.Reader deletes = state.deletes(folder).new Reader(folder);
         for (ManifestFile manifest : state.dataManifests().subList(part.from(), part.to())) {
-            for (DataFile file : new ManifestReading(folder, state.specs(), read).dataFiles(manifest)) {
+            for (DataFile file : new ManifestReading(folder, state.specs()).dataFiles(manifest)) {
                 String path = folder.pathOf(file.location());
                 if (file.format() != FileFormat.PARQUET) {
                     throw TableFaults.unsupported(
@@ -100,11 +100,27 @@ public final class IcebergInput implements TableInput<IcebergInput.ManifestRun> 
                 StoredFile stored = TableFolder.named(path, file.fileSizeInBytes());
                 if (!visitor.test(
                         state.files().describe(path, file, deletes.of(file)).toSplit(stored))) {
-                    return List.copyOf(read);
+                    return;
                 }
             }
         }
-        return List.copyOf(read);
+    }
+
+    @Override
+    public Set<StoredFile> supportingFiles(Snapshot<ManifestRun> snapshot) throws IOException {
+        Set<StoredFile> files = new LinkedHashSet<>(snapshot.metadata());
+        if (!snapshot.parts().isEmpty()) {
+            TableFolder folder = folder();
+            IcebergState state = state(folder, snapshot.parts().getFirst());
+            List<StoredFile> manifests = new ArrayList<>();
+            for (ManifestFile manifest : state.manifests()) {
+                manifests.add(TableFolder.named(folder.pathOf(manifest.path()), manifest.length()));
+            }
+            files.addAll(folder.locate(manifests));
+            // One that applies to no data file may be gone. Planning refuses the absence of any other.
+            files.addAll(folder.find(state.deletes(folder).paths()).values());
+        }
+        return files;
     }
 
     @Override

@@ -100,6 +100,10 @@ final class IcebergState {
         return files;
     }
 
+    List<ManifestFile> manifests() {
+        return manifests;
+    }
+
     List<ManifestFile> dataManifests() {
         return manifests(ManifestContent.DATA).toList();
     }

@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
@@ -34,10 +33,8 @@ import shardproof.store.StoredFile;
 /**
  * Reads the live files of manifests, and holds each manifest to what the manifest list says of it. The library accepts a
  * manifest that is cut short, and the deleted rows of a cut one would come back.
- *
- * @param read gains each manifest
  */
-record ManifestReading(TableFolder folder, Map<Integer, PartitionSpec> specs, Set<StoredFile> read) {
+record ManifestReading(TableFolder folder, Map<Integer, PartitionSpec> specs) {
     List<DataFile> dataFiles(ManifestFile manifest) throws IOException {
         return files(manifest, io -> ManifestFiles.read(manifest, io, specs));
     }
@@ -75,7 +72,7 @@ record ManifestReading(TableFolder folder, Map<Integer, PartitionSpec> specs, Se
             }
         }
         StoredFile stored = folder.require(path, manifest.length());
-        read.add(stored);
+
         if (manifest.keyMetadata() != null) {
             throw TableFaults.unsupported(path, "it is encrypted");
         }

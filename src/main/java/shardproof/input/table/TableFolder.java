@@ -6,9 +6,10 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import shardproof.input.InputException;
@@ -66,10 +67,12 @@ public record TableFolder(Store store, Listing listing, String root) {
     /** The files that exist, by their paths. It takes at most one request for each, and one for a thousand neighbours. */
     public Map<String, StoredFile> find(Collection<String> paths) throws IOException {
         Map<String, StoredFile> found = new HashMap<>();
-        TreeSet<String> wanted = new TreeSet<>(PathRange.FOLDER_ORDER);
-        wanted.addAll(paths);
-        while (!wanted.isEmpty()) {
-            findFirst(wanted, found);
+        List<String> sorted = paths.stream().sorted(PathRange.FOLDER_ORDER).toList();
+        Set<String> wanted = new HashSet<>(sorted);
+        for (String path : sorted) {
+            if (wanted.contains(path)) {
+                findFrom(path, sorted.getLast(), wanted, found);
+            }
         }
         return found;
     }
@@ -136,14 +139,15 @@ public record TableFolder(Store store, Listing listing, String root) {
      * Settles the first wanted path, and as many more as follow it closely. It lists from the root, so that neighbouring
      * folders share a request, and no symbolic link leads out of the table.
      */
-    private void findFirst(TreeSet<String> wanted, Map<String, StoredFile> found) throws IOException {
-        String first = wanted.first();
+    private void findFrom(String first, String last, Set<String> wanted, Map<String, StoredFile> found)
+            throws IOException {
+
         String justBefore = first.substring(0, first.offsetByCodePoints(first.length(), -1));
         int mostGap = Stores.isRemote(root) ? REMOTE_GAP_FILES : LOCAL_GAP_FILES;
         int[] gap = {0};
         PathRange range = new PathRange(
                 justBefore.length() > root.length() ? justBefore : null,
-                PathRange.precedes(first, wanted.last()) ? wanted.last() : first);
+                PathRange.precedes(first, last) ? last : first);
         listing.visit(root, range, file -> {
             boolean isWanted = wanted.remove(file.path());
             if (isWanted) {

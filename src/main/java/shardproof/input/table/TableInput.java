@@ -5,6 +5,7 @@ import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -12,6 +13,7 @@ import shardproof.format.FileContent;
 import shardproof.format.TableField;
 import shardproof.input.Input;
 import shardproof.input.RowSource;
+import shardproof.input.Snapshot;
 import shardproof.input.Split;
 import shardproof.job.FileRole;
 import shardproof.store.StoredFile;
@@ -26,16 +28,19 @@ public interface TableInput<P> extends Input<P> {
      * The same as {@link #plan}, but each split's file is only {@link TableFolder#named named}. A part's files lie all over
      * the table, so it is far cheaper to look them up once all parts have been merged.
      */
-    List<StoredFile> planNames(P part, Predicate<Split> visitor) throws IOException;
+    void planNames(P part, Predicate<Split> visitor) throws IOException;
+
+    /** The metadata and delete files of a state. If one of them were lost, its rows would be lost too, or come back. */
+    Set<StoredFile> supportingFiles(Snapshot<P> snapshot) throws IOException;
 
     @Override
     default List<StoredFile> plan(P part, Predicate<Split> visitor) throws IOException {
         List<Split> named = new ArrayList<>();
-        List<StoredFile> read = planNames(part, named::add);
+        planNames(part, named::add);
         List<StoredFile> files = folder().locate(Lists.transform(named, Split::file));
         var _ = Streams.zip(files.stream(), named.stream().map(Split::details), Split::new)
                 .allMatch(visitor);
-        return read;
+        return List.of();
     }
 
     @Override

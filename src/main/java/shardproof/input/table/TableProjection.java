@@ -1,6 +1,9 @@
 package shardproof.input.table;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import shardproof.job.Job;
 import shardproof.job.Locations;
 import shardproof.job.SideSettings;
@@ -27,9 +30,21 @@ public record TableProjection(
                 job.range() == null);
     }
 
-    /** For a search for owed rows, which other columns do not concern. */
-    public static TableProjection ignoringOthers(String folder, Job terms) {
-        return new TableProjection(folder, terms.columns(), terms.optional(), terms.archiveSettings(), false);
+    /** For a search for owed rows: the columns of {@code terms}, and those others of the job by which an erasure may select. */
+    public static TableProjection ignoringOthers(Job job, Job terms) {
+        List<String> own = Column.names(terms.columns());
+        List<Column> others = job.columns().stream()
+                .filter(column -> !own.contains(column.name()))
+                .toList();
+        Map<String, List<String>> names = new HashMap<>(terms.archiveSettings().names());
+        names.putAll(job.archiveSettings().forColumns(Column.names(others)).names());
+        return new TableProjection(
+                Locations.topFolder(job.archivePath()),
+                Stream.concat(terms.columns().stream(), others.stream()).toList(),
+                Stream.concat(terms.optional().stream(), Column.names(others).stream())
+                        .toList(),
+                SideSettings.NONE.withColumns(names, Map.of(), Map.of()),
+                false);
     }
 
     public static TableProjection whole(String folder) {

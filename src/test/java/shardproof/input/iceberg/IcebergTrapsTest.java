@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -410,12 +411,11 @@ class IcebergTrapsTest {
     }
 
     @Test
-    void aPlanNamesEveryFileOnWhichItsRowsDepend() throws Exception {
+    void aSnapshotNamesEveryFileOnWhichItsRowsDepend() throws Exception {
         DeleteFile deletes = createWithoutTheFirstRow();
         IcebergInput input = IcebergFolder.input(job);
         var snapshot = input.snapshot();
-        List<StoredFile> read = new ArrayList<>(snapshot.metadata());
-        read.addAll(input.plan(snapshot.parts().getFirst(), _ -> true));
+        Set<StoredFile> read = input.supportingFiles(snapshot);
         List<String> expected =
                 new ArrayList<>(List.of(iceberg.metadataFile().toString(), list().toString(), deletes.location()));
         iceberg.table.currentSnapshot().allManifests(iceberg.io()).forEach(manifest -> expected.add(manifest.path()));
