@@ -53,5 +53,5 @@ The command took 24.6 s, where the rate alone needs 19. It counted 20 finished t
 - **A lossy exporter still passed.** It had typed the text `00501` as a decimal, and the reader parsed the database's text as it parses a file's. A file's text may be an exporter's spelling of a number,
   but a text column's spelling is its value. Such text must now be the one spelling of what it parses to. Asking whether the export stores text would not do, since the archive may still hold the number.
 - **A table that was merely out of sight counted as dropped,** after its user had lost the schema. A repeat now asks again under the qualified name, and without a script it licenses only the rows that it has just read.
-- **A stopped replica licensed an unguarded deletion.** The design relies on the script for replicas, so a release without one refuses a read-only server. A writable replica still looks like a primary.
-- The advice for a released row that the application had deleted led in a circle. It now says to put the row back. A rule for any subset of the released rows would need a hash for each row, or a join with the archive.
+- **A stopped replica licensed an unguarded deletion.** The design relies on the script for replicas, so a release without one refuses a read-only server, and a table that has a subscription. A writable replica of MySQL still looks like a primary.
+- The advice for a released row that the application had deleted led in a circle. The next advice, to put the row back, would have overwritten the only copy of an update, so it now says to save that first. A rule for any subset of the released rows would need a hash for each row, or a join with the archive.

@@ -7,6 +7,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -20,6 +21,7 @@ import shardproof.job.Locations;
 import shardproof.job.TableSettings;
 import shardproof.store.Store;
 import shardproof.store.Stores;
+import shardproof.survey.DatabaseDraft;
 import shardproof.survey.Drafter;
 import shardproof.survey.JobDraft;
 
@@ -27,7 +29,10 @@ import shardproof.survey.JobDraft;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class InitCommand extends Subcommand {
 
-    @Parameters(index = "0", paramLabel = "SOURCE", description = "The folder or s3:// URL above the shards' folders.")
+    @Parameters(
+            index = "0",
+            paramLabel = "SOURCE",
+            description = "The folder or s3:// URL above the shards' folders, or with --table a database's URL.")
     String source;
 
     @Parameters(index = "1", paramLabel = "ARCHIVE", description = "The archive's top folder or s3:// URL.")
@@ -58,41 +63,79 @@ final class InitCommand extends Subcommand {
     @Nullable
     String signAs;
 
+    @Option(
+            names = "--table",
+            paramLabel = "NAME",
+            description = "The table that is the source. It or the URL may have {shard}.")
+    @Nullable
+    String sourceTable;
+
+    @Option(
+            names = "--shard-count",
+            paramLabel = "N",
+            description = "With --table, how many shards there are (default: 1).")
+    int shardCount = 1;
+
     @Override
     public Integer call() throws IOException {
         Job.checkName(name);
         if (Files.exists(out, LinkOption.NOFOLLOW_LINKS)) {
             throw new FileAlreadyExistsException(out.toString());
         }
-        String sourceFolder = Locations.folder(source, Path.of(""));
         String archiveFolder = Locations.folder(archive, Path.of(""));
         String home = Locations.folder("", out.resolveSibling(""));
-        if (home.startsWith(sourceFolder) || home.startsWith(archiveFolder)) {
-            throw new BadInputException(out + " would lie in the input; choose another place with --out");
-        }
-        Map<String, String> profiles = new HashMap<>();
-        profiles.compute(sourceFolder, (_, _) -> sourceProfile);
-        profiles.compute(archiveFolder, (_, _) -> archiveProfile);
+        requireOutside(home, archiveFolder);
         TableSettings table = catalog == null && signAs == null
                 ? null
                 : new TableSettings(TableSettings.Format.ICEBERG, catalog, signAs);
-        JobDraft draft;
         try (Store store = Stores.open()) {
-            draft = Drafter.draft(sourceFolder, archiveFolder, table, profiles, store);
+            if (sourceTable == null) {
+                fromFiles(archiveFolder, table, home, store);
+            } else {
+                write(
+                        DatabaseDraft.yaml(
+                                name,
+                                source,
+                                sourceTable,
+                                shardCount,
+                                DatabaseDraft.archive(archiveFolder, table, archiveProfile, home, store)),
+                        List.of());
+            }
         } catch (InputException e) {
             throw new BadInputException(e.refusal().reason());
         }
-        String text = draft.yaml(name, home, sourceProfile, archiveProfile);
+        return ExitCode.OK;
+    }
+
+    private void fromFiles(String archiveFolder, @Nullable TableSettings table, String home, Store store)
+            throws IOException {
+        if (Stores.isDatabase(source) || shardCount != 1) {
+            throw new BadInputException("a database's URL and --shard-count need --table NAME");
+        }
+        String sourceFolder = Locations.folder(source, Path.of(""));
+        requireOutside(home, sourceFolder);
+        Map<String, String> profiles = new HashMap<>();
+        profiles.compute(sourceFolder, (_, _) -> sourceProfile);
+        profiles.compute(archiveFolder, (_, _) -> archiveProfile);
+        JobDraft draft = Drafter.draft(sourceFolder, archiveFolder, table, profiles, store);
+        write(draft.yaml(name, home, sourceProfile, archiveProfile), draft.warnings());
+    }
+
+    private void requireOutside(String home, String input) {
+        if (home.startsWith(input)) {
+            throw new BadInputException(out + " would lie in the input; choose another place with --out");
+        }
+    }
+
+    private void write(String text, List<String> warnings) throws IOException {
         try {
             Files.writeString(out, text, StandardOpenOption.CREATE_NEW);
         } catch (IOException e) {
             throw LostOutputException.of(out, e);
         }
-
         text.lines().forEach(this::say);
         say("");
-        draft.warnings().forEach(warning -> say("Note: " + warning));
+        warnings.forEach(warning -> say("Note: " + warning));
         say("Wrote " + out + ". Review it, above all the key, then run 'shardproof plan' on it.");
-        return ExitCode.OK;
     }
 }

@@ -266,7 +266,9 @@ final class Audits {
     /** An audit of the whole job has to see a source where the kept job has it, whatever the job file says now. */
     private static boolean canList(JobState kept, int shard, Job asked) {
         String path = kept.job().sources().get(shard).path();
-        return path != null && !Locations.overlap(Locations.topFolder(path), Locations.topFolder(asked.archivePath()));
+        return path != null
+                && !Stores.isDatabase(path)
+                && !Locations.overlap(Locations.topFolder(path), Locations.topFolder(asked.archivePath()));
     }
 
     /** An older job file may lack a column that the kept source's settings name. */

@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The keys of the job file's {@code source} that name each shard's table. */
-final class DatabaseSection {
+public final class DatabaseSection {
 
     static final List<String> KEYS = List.of("database", "table", "connections", "rowsPerSecond");
 
@@ -48,6 +48,11 @@ final class DatabaseSection {
                 .map(given -> given.number(1, Long.MAX_VALUE))
                 .orElse(null);
         return table.locate(() -> new SourceDatabase(url.text(), name, connections, rowsPerSecond));
+    }
+
+    /** A URL or a table's name for one of some shards that have no names. */
+    public static String forShard(String text, int shard) {
+        return new DatabaseSection(List.of()).forShard(text, shard, UnaryOperator.identity());
     }
 
     private String forShard(String text, int shard, UnaryOperator<String> escape) {

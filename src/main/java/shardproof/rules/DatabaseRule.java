@@ -32,11 +32,11 @@ public record DatabaseRule(
         List<Digest> released) {
 
     /** Null if a read of this server may license a deletion that no script guards. */
-    public static @Nullable Refusal unguardedRefusal(ServerPosition server) {
-        return server.readOnly()
+    public static @Nullable Refusal unguardedRefusal(ServerPosition server, boolean subscribed) {
+        return (server.readOnly() || subscribed)
                 ? new Refusal(
                         Code.DATABASE_UNSUPPORTED,
-                        "the server is read-only, so it may be a replica that lacks some writes. Name the primary, or on PostgreSQL use --sql, whose script tests the rows there.")
+                        "the server is read-only or subscribes to the table, so it may be a replica that lacks some writes. Name the primary, or on PostgreSQL use --sql, whose script tests the rows there.")
                 : null;
     }
 
@@ -62,11 +62,9 @@ public record DatabaseRule(
      */
     public @Nullable Refusal refusal(long counted, TableContent content, List<Digest> digests) {
         String label = content.selection().table().label();
-        if (content.rows() != counted) {
-            return new Refusal(
-                    Code.ROW_COUNT,
-                    label + " has " + counted + " rows to compare, but its primary key leads to " + content.rows()
-                            + ". Stop the writes to these rows; if there are none, check the index for damage.");
+        Refusal hidden = indexRefusal(counted, content);
+        if (hidden != null) {
+            return hidden;
         }
         Digest found = digests.stream().reduce(Digest.EMPTY, Digest::plus);
         // Otherwise the scanner has left out a row that a script would delete.
@@ -75,6 +73,17 @@ public record DatabaseRule(
                 || isUnchanged(content)
                 || (repeated != null && repeated.tails().contains(commitment(found)));
         return allHashed && known ? null : differs(label + " holds other rows than the certificate covers");
+    }
+
+    /** Null if the slices have as many rows as a count that used no index. */
+    public static @Nullable Refusal indexRefusal(long counted, TableContent content) {
+        return content.rows() == counted
+                ? null
+                : new Refusal(
+                        Code.ROW_COUNT,
+                        content.selection().table().label() + " has " + counted
+                                + " rows to compare, but its primary key leads to " + content.rows()
+                                + ". Stop the writes to these rows; if there are none, check the index for damage.");
     }
 
     /** Whether each slice is as the repeated release read it, or empty, so that its script still fits. */
@@ -124,7 +133,8 @@ public record DatabaseRule(
                 finding
                         + (repeated == null
                                 ? ". To find the keys, export the shard again with an exporter that keeps every value exactly, and run verify."
-                                : ". If no released row has been deleted yet, export the shard again, and run verify. Otherwise put back from the"
-                                        + " archive any row that was changed or deleted apart from its slice, and export only the later rows."));
+                                : ". If no released row has been deleted yet, export the shard again, and run verify. Otherwise export only the later rows."
+                                        + " If a released row was changed, save its new values elsewhere first, since the archive lacks them."
+                                        + " Then put back the archive's copy of each row that was changed, or deleted apart from its slice."));
     }
 }

@@ -80,7 +80,7 @@ public final class Drafter {
         }
         Drafter drafter = new Drafter(store, profiles);
         Side sourceSide = drafter.withoutTemporary(drafter.list(source));
-        TableSettings settings = known != null ? known : drafter.tableAt(archive);
+        TableSettings settings = known != null ? known : tableAt(archive, drafter.store, profiles);
         if (settings == null) {
             Side folders = drafter.list(archive);
             return drafter.guess(sourceSide, folders, drafter.read(archive, folders.data(), Excerpt::of));
@@ -97,7 +97,7 @@ public final class Drafter {
                 drafter.read(archive, data, item -> Excerpt.of(item, sample)));
     }
 
-    private @Nullable TableSettings tableAt(String top) throws IOException {
+    static @Nullable TableSettings tableAt(String top, Store store, Map<String, String> profiles) throws IOException {
         return new Surroundings(store, profiles, top + "data/")
                 .tableFiles().stream()
                         .map(TableFormat::of)

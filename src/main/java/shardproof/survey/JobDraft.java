@@ -140,14 +140,7 @@ public final class JobDraft {
                 "assume",
                 words(proposals.stores().source()),
                 "without rows, once you know that this store hides no file");
-        line(text, "archive:", "");
-        line(text, "  path: " + path(archivePattern, home), "");
-        if (table != null) {
-            line(text, "  format: " + table.format(), "");
-            setting(text, "catalog", table.catalog());
-            setting(text, "signAs", table.signAs());
-        }
-        setting(text, "profile", archiveProfile);
+        archive(text, archivePattern, table, archiveProfile, home);
         propose(text, proposals.archive());
         propose(text, "  ", "uncompared", differences.uncompared(), "columns that the source lacks");
         propose(text, "  ", "skip", proposals.archiveSkip(), "names that query engines pass over");
@@ -161,7 +154,23 @@ public final class JobDraft {
         return text.toString();
     }
 
-    private static void setting(StringBuilder text, String key, @Nullable String value) {
+    static void archive(
+            StringBuilder text,
+            String archivePattern,
+            @Nullable TableSettings table,
+            @Nullable String archiveProfile,
+            String home) {
+        line(text, "archive:", "");
+        line(text, "  path: " + path(archivePattern, home), "");
+        if (table != null) {
+            line(text, "  format: " + table.format(), "");
+            setting(text, "catalog", table.catalog());
+            setting(text, "signAs", table.signAs());
+        }
+        setting(text, "profile", archiveProfile);
+    }
+
+    static void setting(StringBuilder text, String key, @Nullable String value) {
         if (value != null) {
             line(text, "  " + key + ": " + name(value), "");
         }
@@ -199,12 +208,12 @@ public final class JobDraft {
         return assumptions.stream().map(Assumption::toString).toList();
     }
 
-    private static String list(List<String> names) {
+    static String list(List<String> names) {
         return names.stream().map(JobDraft::name).collect(Collectors.joining(", ", "[", "]"));
     }
 
     /** A remark may name a nested type's fields, which must not end the comment. */
-    private static void line(StringBuilder text, String setting, String remark) {
+    static void line(StringBuilder text, String setting, String remark) {
         text.append(setting);
         if (!remark.isEmpty()) {
             text.repeat(' ', Math.max(1, REMARK_COLUMN - setting.length()))
@@ -213,7 +222,7 @@ public final class JobDraft {
         text.append('\n');
     }
 
-    private static String name(String name) {
+    static String name(String name) {
         return PLAIN_NAME.matcher(name).matches() ? name : quote(name);
     }
 

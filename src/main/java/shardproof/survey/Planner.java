@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Parallel;
 import shardproof.format.FileDescription.FileColumn;
@@ -82,7 +83,7 @@ public final class Planner {
      */
     public static Plan plan(JobFile file, List<Integer> shards, Set<Integer> released, Store store) throws IOException {
         Planner planner = new Planner(file, released, store);
-        Plan.Side source = planner.source(shards);
+        Plan.Side source = planner.withTables(planner.source(shards), shards, file.map());
         Plan.Side archive = planner.archive();
         planner.judgeStores(shards);
         return new Plan(source, archive, planner.problems.all(), List.copyOf(planner.notes), planner.sourceFallsShort);
@@ -124,7 +125,8 @@ public final class Planner {
                 .filter(shard -> layout.sourceFolder(shard) == null)
                 .toList();
         List<Integer> shards = asked.stream()
-                .filter(shard -> layout.sourceFolder(shard) != null)
+                .filter(shard -> layout.sourceFolder(shard) != null
+                        && !job.sources().get(shard).readsDatabase())
                 .toList();
         if (!waiting.isEmpty()) {
             notes.add("Not exported yet, having no source path: shards " + ShardSet.format(waiting) + ".");
@@ -160,6 +162,28 @@ public final class Planner {
         return withCounts(
                 measure("source", tops, listed, Set.copyOf(shards)::contains, folderScan),
                 shards.stream().filter(shard -> !deleted.contains(shard)).toList());
+    }
+
+    private Plan.Side withTables(Plan.Side files, List<Integer> shards, byte @Nullable [] map) throws IOException {
+        if (shards.stream().allMatch(shard -> job.sources().get(shard).database() == null)) {
+            return files;
+        }
+        var trial = new DatabaseTrial(job, problems, notes);
+        long rows = trial.run(
+                shards.stream().filter(shard -> !released.contains(shard)).toList(), ShardRule.of(job, map));
+        if (rows == 0) {
+            return files;
+        }
+        judgePlacing("source", trial.misplacedRows, trial.sampledRows);
+        return new Plan.Side(
+                files.files(),
+                files.bytes(),
+                new Figure(files.rows().value() + rows, false),
+                files.sampledFiles(),
+                files.sampledRows() + trial.sampledRows,
+                files.sampledOutside(),
+                files.bytesByClass(),
+                files.coreSeconds());
     }
 
     /** A shard of which the database counted no row needs no file. */

@@ -3,6 +3,7 @@ package shardproof.task;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Refusal;
 import shardproof.input.database.KeySlice;
 import shardproof.input.database.RowSelection;
 import shardproof.input.database.ServerPosition;
@@ -14,7 +15,7 @@ public sealed interface DatabaseResult extends Result {
     /** {@code wholeTable} says that no row lies outside the range. A script tests that itself, so then it is null. */
     @JsonTypeName("table-count")
     record TableCount(
-            RowSelection selection, long rows, @Nullable Boolean wholeTable, ServerPosition server)
+            RowSelection selection, long rows, @Nullable Boolean wholeTable, boolean subscribed, ServerPosition server)
             implements DatabaseResult {}
 
     @JsonTypeName("table-cut")
@@ -28,6 +29,20 @@ public sealed interface DatabaseResult extends Result {
      */
     @JsonTypeName("slice-read")
     record SliceRead(long rows, String sha256, Digest digest) implements DatabaseResult {}
+
+    /**
+     * A read of a table that is a source. The ledger keeps each shard's last.
+     *
+     * @param reading names the table, and how the job reads it
+     * @param number rises with each of the shard's surveys
+     * @param content the slices' name in the evidence. Beside a refusal they are earlier ones, which only give bounds.
+     */
+    @JsonTypeName("surveyed")
+    record Surveyed(
+            String reading,
+            long number,
+            @Nullable String content,
+            @Nullable Refusal refusal) implements DatabaseResult {}
 
     /** Names in the evidence. */
     @JsonTypeName("slices-saved")

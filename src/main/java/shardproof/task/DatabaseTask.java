@@ -1,14 +1,16 @@
 package shardproof.task;
 
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import shardproof.input.database.KeySlice;
 import shardproof.input.database.ReleasedSlices;
 import shardproof.input.database.RowSelection;
 import shardproof.input.database.ScriptOptions;
+import shardproof.input.database.TableContent;
 import shardproof.job.SourceDatabase;
 
-/** Reads a shard's table for a release. Bounds quote keys, so no result that the ledger keeps has any. */
+/** Reads a shard's table. Bounds quote keys, so no result that the ledger keeps has any. */
 public sealed interface DatabaseTask<R extends Result> extends Task<R> {
 
     /** A task that holds one connection while it runs. */
@@ -39,6 +41,16 @@ public sealed interface DatabaseTask<R extends Result> extends Task<R> {
     @JsonTypeName("read-slice")
     record ReadSlice(SourceDatabase database, int shard, RowSelection selection, KeySlice slice, long expectedRows)
             implements OnServer<DatabaseResult.SliceRead>, Task.Kept<DatabaseResult.SliceRead> {}
+
+    /**
+     * Makes a chunk of each slice that has rows.
+     *
+     * @param scanned the ids of the chunks' spans that need no list of their split; null if none does
+     */
+    @JsonTypeName("list-slices")
+    record ListSlices(
+            int shard, TableContent content, @Nullable List<String> scanned)
+            implements DatabaseTask<ListingResult.Listed> {}
 
     /** Puts the slices into the evidence, and their script if one is asked for. */
     @JsonTypeName("save-slices")

@@ -20,6 +20,7 @@ import shardproof.reconcile.KeyIndex;
 import shardproof.reconcile.SourceIndex;
 import shardproof.reconcile.Summary;
 import shardproof.store.StoredFile;
+import shardproof.store.Stores;
 import shardproof.task.Result;
 import shardproof.task.ScanResult;
 import shardproof.task.ScanTask;
@@ -129,8 +130,15 @@ final class ChunkScan {
                 index.finish(),
                 ScanFaults.deferred(all, context.job.shardCount()),
                 otherContent,
-                archive && context.job.archiveSettings().table() != null ? task.files() : null,
+                hasDetails() ? task.files() : null,
                 tenants == null ? null : tenants.store(stores.scratch()));
+    }
+
+    /** Whether a second read needs more of the splits than their manifest page has. */
+    private boolean hasDetails() {
+        return archive
+                ? context.job.archiveSettings().table() != null
+                : Stores.isDatabase(task.chunk().span().first());
     }
 
     private Ref storeSummary(List<ScannedFile> all) throws IOException {

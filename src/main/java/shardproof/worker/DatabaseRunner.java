@@ -1,23 +1,40 @@
 package shardproof.worker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import shardproof.common.Code;
 import shardproof.common.Json;
 import shardproof.input.InputException;
+import shardproof.input.Split;
+import shardproof.input.SplitOpener;
 import shardproof.input.database.Database;
+import shardproof.input.database.DatabaseInput;
 import shardproof.input.database.GuardScript;
 import shardproof.input.database.ReadLimits;
 import shardproof.input.database.RowSelection;
 import shardproof.input.database.ScriptOptions;
 import shardproof.input.database.ServerPosition;
 import shardproof.job.Job;
+import shardproof.job.ListingFindings;
+import shardproof.job.SourceDatabase;
+import shardproof.manifest.Span;
 import shardproof.scan.RowScanner;
+import shardproof.task.Chunk;
 import shardproof.task.DatabaseResult;
 import shardproof.task.DatabaseTask;
+import shardproof.task.ListingResult;
 import shardproof.task.Result;
+import shardproof.task.ServerLoad;
+import shardproof.task.Task;
 import shardproof.workstore.EvidenceStore;
+import shardproof.workstore.Scratch;
 
 /** Runs each kind of {@link DatabaseTask}. A task's connection is closed before it reports. */
 final class DatabaseRunner {
@@ -31,6 +48,7 @@ final class DatabaseRunner {
         try {
             return switch (any) {
                 case DatabaseTask.OnServer<?> task -> onServer(task, context);
+                case DatabaseTask.ListSlices task -> list(task, context, stores.scratch());
                 case DatabaseTask.SaveSlices task -> save(task, stores.evidence());
             };
         } catch (InputException e) {
@@ -38,8 +56,50 @@ final class DatabaseRunner {
         }
     }
 
+    /** Reads the slices of a shard whose source is a table. A server that fails refuses the task, and is no fault of the rows. */
+    static SplitOpener slicesOf(Job job, int shard) {
+        return new DatabaseInput(
+                () -> open(requireNonNull(job.sources().get(shard).database())),
+                shard,
+                outage -> new RefusalException(Result.Refused.of(outage)));
+    }
+
+    private static Database open(SourceDatabase source) {
+        return new Database(source.address(), System.getenv(), ReadLimits.DEFAULT);
+    }
+
+    private static Result list(DatabaseTask.ListSlices task, TaskContext context, Scratch scratch) throws IOException {
+        int shard = task.shard();
+        List<Split> splits = DatabaseInput.splits(
+                requireNonNull(context.job.sources().get(shard).path()), task.content());
+        Set<String> scanned = task.scanned() == null ? null : Set.copyOf(task.scanned());
+        List<Task.Files> chunks = new ArrayList<>();
+        scratch.readAhead()
+                .forEach(
+                        splits,
+                        _ -> 0,
+                        split -> {
+                            var chunk = new Chunk(
+                                    shard,
+                                    Span.of(List.of(split.identity())),
+                                    split.file().size() * ServerLoad.BYTES_PER_ROW);
+                            boolean wanted = scanned != null
+                                    && !scanned.contains(chunk.span().id());
+                            return new Task.Files(chunk, null, wanted ? FileLists.put(scratch, List.of(split)) : null);
+                        },
+                        (_, chunk) -> chunks.add(chunk));
+        return new ListingResult.Listed(
+                chunks,
+                Map.of(shard, context.listingDigest.of(Lists.transform(splits, Split::identity))),
+                List.of(),
+                0,
+                List.of(),
+                Map.of(shard, splits.size()),
+                ListingFindings.NONE);
+    }
+
     private static Result onServer(DatabaseTask.OnServer<?> any, TaskContext context) throws IOException {
-        try (var database = new Database(any.database().address(), System.getenv(), ReadLimits.DEFAULT)) {
+        try (var database = open(any.database())) {
             return switch (any) {
                 case DatabaseTask.CountTable task -> count(database, task, context.job);
                 case DatabaseTask.CutTable task ->
@@ -58,7 +118,11 @@ final class DatabaseRunner {
         }
         ServerPosition server = database.position();
         return new DatabaseResult.TableCount(
-                selection, database.count(selection), script == null ? database.isWhole(selection) : null, server);
+                selection,
+                database.count(selection),
+                script == null ? database.isWhole(selection) : null,
+                database.isSubscribed(selection.table()),
+                server);
     }
 
     private static Result read(Database database, DatabaseTask.ReadSlice task, TaskContext context) throws IOException {

@@ -18,6 +18,7 @@ import shardproof.common.Refusal;
 import shardproof.format.Meanings;
 import shardproof.input.Input;
 import shardproof.input.Split;
+import shardproof.input.SplitOpener;
 import shardproof.input.archive.ArchiveTable;
 import shardproof.input.folder.FolderInput;
 import shardproof.job.Job;
@@ -240,7 +241,10 @@ public final class TaskContext {
         return ArchiveTable.of(job, store).orElseThrow();
     }
 
-    Input<?> inputOf(Split split) {
+    SplitOpener inputOf(Split split) {
+        if (Stores.isDatabase(split.file().path())) {
+            return DatabaseRunner.slicesOf(job, layout.ownerOf(split.file()));
+        }
         return split.file().path().startsWith(layout.archiveRoot()) ? archive : folders;
     }
 

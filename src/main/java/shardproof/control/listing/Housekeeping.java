@@ -18,6 +18,7 @@ import shardproof.job.FileRole;
 import shardproof.ledger.KeptResult;
 import shardproof.ledger.TaskCommand;
 import shardproof.task.Chunk;
+import shardproof.task.DatabaseResult;
 import shardproof.task.Result;
 import shardproof.task.ScanResult;
 import shardproof.task.ScratchTask;
@@ -102,6 +103,7 @@ public final class Housekeeping {
         Set<String> used = session.tasks.used();
         Set<Chunk> chunks = Set.copyOf(session.ledger.chunks(job));
         List<String> unused = session.ledger.results(job).entrySet().stream()
+                .filter(entry -> !(entry.getValue().result() instanceof DatabaseResult.Surveyed))
                 .filter(entry -> entry.getValue().result() instanceof ScanResult.ScanOutcome kept
                         ? !chunks.contains(kept.scan().chunk()) || isSuperseded(entry.getKey(), kept)
                         : reworked.contains(entry.getValue().owner()) && !used.contains(entry.getKey()))

@@ -5,10 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNullElseGet;
 
 import com.google.common.base.Ascii;
-import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
-import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,8 +17,10 @@ import org.jspecify.annotations.Nullable;
 import shardproof.api.Request;
 import shardproof.certificate.ComparedTable;
 import shardproof.common.Code;
-import shardproof.common.Json;
 import shardproof.common.Refusal;
+import shardproof.control.database.LicensedRows;
+import shardproof.control.database.TableRead;
+import shardproof.control.database.TableSurveys;
 import shardproof.control.session.Futures;
 import shardproof.control.session.Session;
 import shardproof.control.session.TaskFailedException;
@@ -31,11 +30,8 @@ import shardproof.input.database.ScriptOptions;
 import shardproof.input.database.ServerPosition;
 import shardproof.job.Job;
 import shardproof.job.SourceDatabase;
-import shardproof.ledger.KeptResult;
-import shardproof.ledger.TaskCommand;
 import shardproof.reconcile.Digest;
 import shardproof.rules.DatabaseRule;
-import shardproof.rules.Release;
 import shardproof.task.DatabaseResult;
 import shardproof.task.DatabaseTask;
 import shardproof.task.Result;
@@ -56,13 +52,12 @@ final class DatabaseStep {
     private final Session session;
     private final Request.Check request;
     private final Patience patience;
+    private final TableSurveys surveys;
     private final Map<Integer, ComparedTable> compared = new HashMap<>();
     private final Set<Integer> read = new HashSet<>();
 
-    /** A receipt's table, with the slices that it names and the digest of its release. */
-    private record Licensed(Digest certified, ComparedTable table, ReleasedSlices slices) {}
-
-    DatabaseStep(Candidates candidates, Patience patience) {
+    DatabaseStep(Candidates candidates, Patience patience, TableSurveys surveys) {
+        this.surveys = surveys;
         this.candidates = candidates;
         this.patience = patience;
         session = candidates.session;
@@ -71,6 +66,7 @@ final class DatabaseStep {
 
     /** Reads the tables of these shards, which nothing is known against so far. */
     CompletableFuture<?> compare(List<Integer> shards) {
+        var evidence = new EvidenceStore(session.environment.store(), session.environment.workFolder());
         return Futures.each(shards, shard -> {
             SourceDatabase database = databaseOf(shard);
             if (database == null) {
@@ -80,15 +76,17 @@ final class DatabaseStep {
             read.add(shard);
             return candidates.objectIfFailed(
                     List.of(shard),
-                    session.offLoop(() -> licensed(shard))
-                            .thenCompose(licensed -> compare(shard, database, licensed))
-                            .thenAccept(table -> compared.put(shard, table)));
+                    !request.release()
+                            ? survey(shard, database)
+                            : session.offLoop(() -> LicensedRows.of(candidates.before.shard(shard), evidence))
+                                    .thenCompose(licensed -> compare(shard, database, licensed))
+                                    .thenAccept(table -> compared.put(shard, table)));
         });
     }
 
-    /** Whether a release of this shard needs {@link #compare}. */
+    /** Whether this shard needs {@link #compare}. Every gate reads a table that is the source. */
     boolean concerns(int shard) {
-        return request.release() && (request.sql() != null || databaseOf(shard) != null);
+        return isSource(shard) || (request.release() && (request.sql() != null || databaseOf(shard) != null));
     }
 
     /** Null unless the shard's table has passed. */
@@ -99,23 +97,64 @@ final class DatabaseStep {
 
     /** Drops the slices' results once the gate has its answer, so that the next release reads afresh. */
     CompletableFuture<Void> forgetSlices() {
-        String job = session.job.name();
-        return read.isEmpty()
-                ? Futures.done()
-                : session.settle()
-                        .thenCompose(settled -> session.commit(
-                                List.copyOf(Maps.filterValues(session.ledger.results(job), this::isOwn)
-                                        .keySet()),
-                                part -> new TaskCommand.Forget(job, part, List.of())));
+        return read.isEmpty() ? Futures.done() : TableRead.forgetSlices(session, read);
     }
 
-    private boolean isOwn(KeptResult kept) {
-        return kept.result() instanceof DatabaseResult.SliceRead && read.contains(kept.owner());
+    /** The gate's listing then voids the verdict if a slice has changed. */
+    private CompletableFuture<?> survey(int shard, SourceDatabase database) {
+        return surveys.survey(readOf(shard, database)).thenRun(() -> {}).exceptionally(failure -> {
+            Refusal refusal = TableRead.refusalOf(failure);
+            boolean dropped = refusal.code() == Code.SOURCE_ABSENT
+                    && candidates.before.shard(shard).sourceIsReleased();
+            TableRead.require(dropped ? null : refusal);
+            return null;
+        });
     }
 
-    private CompletableFuture<ComparedTable> compare(int shard, SourceDatabase database, List<Licensed> licensed) {
+    private TableRead readOf(int shard, SourceDatabase database) {
+        String scope = request.sql() != null
+                ? GUARDED
+                : "command " + requireNonNullElseGet(request.id(), session.environment::randomId);
+        return new TableRead(
+                session, new DatabaseTask.CountTable(database, shard, request.sql()), scope, patience::require);
+    }
+
+    /** One read serves a table that is the source as its survey too. Beside an export, a wrong count spares the read. */
+    private CompletableFuture<TableRead.Found> read(int shard, SourceDatabase database, DatabaseRule rule) {
+        TableRead table = readOf(shard, database);
+        return isSource(shard)
+                ? surveys.survey(table)
+                : table.count().thenCompose(count -> {
+                    requireCurrent(count);
+                    TableRead.require(rule.countRefusal(count.selection().table(), count.rows()));
+                    return table.read(
+                            count,
+                            rule.repeated() == null ? null : rule.repeated().content());
+                });
+    }
+
+    private ReleasedSlices judge(TableRead.Found found, DatabaseRule rule) {
+        requireCurrent(found.count());
+        TableRead.require(rule.refusal(found.count().rows(), found.content(), found.digests()));
+        // A drop insists on every slice of its script, so it must not name those that have been deleted.
+        boolean drops = request.sql() != null && request.sql().action() == ScriptOptions.Action.DROP;
+        return rule.isUnchanged(found.content()) && !drops
+                ? requireNonNull(rule.repeated())
+                : rule.released(found.content(), found.digests());
+    }
+
+    private void requireCurrent(DatabaseResult.TableCount count) {
+        TableRead.require(
+                request.sql() == null ? DatabaseRule.unguardedRefusal(count.server(), count.subscribed()) : null);
+    }
+
+    private boolean isSource(int shard) {
+        return session.job.sources().get(shard).readsDatabase();
+    }
+
+    private CompletableFuture<ComparedTable> compare(int shard, SourceDatabase database, List<LicensedRows> licensed) {
         Digest certified = candidates.basis(shard).source().exportedRows();
-        Licensed last = Streams.findLast(
+        LicensedRows last = Streams.findLast(
                         licensed.stream().filter(each -> each.certified().equals(certified)))
                 .orElse(null);
         var rule = new DatabaseRule(
@@ -124,19 +163,14 @@ final class DatabaseStep {
                 last == null ? null : last.slices(),
                 licensed.stream()
                         .filter(each -> !each.certified().equals(certified))
-                        .map(Licensed::slices)
+                        .map(LicensedRows::slices)
                         .toList(),
                 candidates.before.shard(shard).releases().stream()
                         .flatMap(release -> Stream.of(
                                 release.source().rows(), release.source().exportedRows()))
                         .toList());
-        String scope = request.sql() != null
-                ? GUARDED
-                : "command " + requireNonNullElseGet(request.id(), session.environment::randomId);
-        return new TableComparison(
-                        session, patience, new DatabaseTask.CountTable(database, shard, request.sql()), rule, scope)
-                .run()
-                .thenCompose(passed -> save(shard, database, passed.slices(), passed.count(), last))
+        return read(shard, database, rule)
+                .thenCompose(found -> save(shard, database, judge(found, rule), found.count(), last))
                 .exceptionallyCompose(failure -> last != null && isDropped(failure, database, last.table())
                         ? isHidden(shard, database, last)
                                 .thenCompose(hidden -> hidden
@@ -146,7 +180,7 @@ final class DatabaseStep {
     }
 
     /** A name without its schema also finds nothing once the user has lost that schema, or has another search path. */
-    private CompletableFuture<Boolean> isHidden(int shard, SourceDatabase database, Licensed released) {
+    private CompletableFuture<Boolean> isHidden(int shard, SourceDatabase database, LicensedRows released) {
         String name = released.slices().content().selection().table().qualifiedName();
         var qualified = new SourceDatabase(database.url(), name, database.connections(), database.rowsPerSecond());
         return session.run(new DatabaseTask.CountTable(qualified, shard, null))
@@ -159,7 +193,7 @@ final class DatabaseStep {
             SourceDatabase database,
             ReleasedSlices slices,
             DatabaseResult.@Nullable TableCount count,
-            @Nullable Licensed last) {
+            @Nullable LicensedRows last) {
         ScriptOptions options = request.sql();
         ComparedTable.Script kept =
                 last != null && last.slices().equals(slices) ? last.table().script() : null;
@@ -180,21 +214,6 @@ final class DatabaseStep {
                                 : new ComparedTable.Script(
                                         options.action().toString(), options.allow(), requireNonNull(saved.script())),
                         count == null ? requireNonNull(last).table().server() : describe(count.server())));
-    }
-
-    /** Oldest first. Slices that the work store has lost excuse no difference any more. */
-    private List<Licensed> licensed(int shard) throws IOException {
-        var evidence = new EvidenceStore(session.environment.store(), session.environment.workFolder());
-        List<Licensed> licensed = new ArrayList<>();
-        for (Release release : candidates.before.shard(shard).releases()) {
-            for (ComparedTable table : release.tables()) {
-                evidence.find(table.slicesSha256())
-                        .map(json -> Json.parse(json, ReleasedSlices.class))
-                        .ifPresent(slices ->
-                                licensed.add(new Licensed(release.source().exportedRows(), table, slices)));
-            }
-        }
-        return licensed;
     }
 
     private @Nullable SourceDatabase databaseOf(int shard) {

@@ -17,6 +17,7 @@ import shardproof.common.BadInputException;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.common.Sha256;
+import shardproof.control.database.TableSurveys;
 import shardproof.control.listing.ChangeDetector;
 import shardproof.control.listing.ListingSnapshot;
 import shardproof.control.listing.LocalSources;
@@ -74,7 +75,7 @@ public final class ReleaseCheck {
         manifests = new ManifestStep(candidates);
         storage = new StorageStep(candidates);
         deletable = new DeletableStep(candidates);
-        databases = new DatabaseStep(candidates, patience);
+        databases = new DatabaseStep(candidates, patience, new TableSurveys(session));
         custody = new CustodyStep(candidates, databases);
     }
 

@@ -25,6 +25,7 @@ import shardproof.manifest.Page;
 import shardproof.rules.Decision;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.Proofs;
+import shardproof.store.Stores;
 import shardproof.task.CustodyResult;
 import shardproof.task.CustodyTask;
 
@@ -79,7 +80,7 @@ public final class TableNames {
         boolean mayBeExported = source.pages().stream()
                 .flatMap(page -> Stream.of(page.span().first(), page.span().last()))
                 .anyMatch(ExportedTables::mayBeExported);
-        return path == null || !mayBeExported
+        return path == null || Stores.isDatabase(path) || !mayBeExported
                 ? completedFuture(new CustodyResult.Tables(Set.of(), false))
                 : ofSources.computeIfAbsent(
                         source.pages(),

@@ -113,7 +113,11 @@ public final class ShardViews {
                         : reason,
                 released ? true : null,
                 state.releases().isEmpty() ? null : state.releases().size(),
-                released
+                (released
+                                && !Objects.requireNonNull(state.release())
+                                        .source()
+                                        .export()
+                                        .readsDatabase())
                         ? trail.deletableFiles(
                                 Objects.requireNonNull(state.release()).source(), state.dataFiles())
                         : null,

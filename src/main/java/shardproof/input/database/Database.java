@@ -15,6 +15,7 @@ import shardproof.common.Code;
 import shardproof.format.FileFault;
 import shardproof.input.InputException;
 import shardproof.job.DatabaseUrl;
+import shardproof.job.Engine;
 
 /**
  * Reads tables over one connection, which it opens when it is needed and drops after any failure. Each step is a
@@ -63,6 +64,17 @@ public final class Database implements AutoCloseable {
 
     public ServerPosition position() throws InputException {
         return transaction(limits.statementTimeout(), dialect::position);
+    }
+
+    /** Whether logical replication fills the table from another server. MySQL tells that to no user who may only SELECT. */
+    public boolean isSubscribed(DatabaseTable table) throws InputException {
+        return url.engine() == Engine.POSTGRESQL
+                && transaction(limits.statementTimeout(), sql -> {
+                    sql.execute(PostgresSql.searchPath(List.of()));
+                    return !sql.rows(PostgresSql.tree(table.schema(), table.name())
+                                    + "SELECT 1 FROM pg_subscription_rel WHERE srrelid IN " + PostgresSql.FAMILY)
+                            .isEmpty();
+                });
     }
 
     /** Counts in the table itself. A damaged index can hide rows from the slices, but not from this. */
@@ -117,6 +129,21 @@ public final class Database implements AutoCloseable {
                             sql -> dialect.nextBound(sql, selection, from, sliceRows))));
         } while (!slices.getLast().before().isEmpty());
         return slices;
+    }
+
+    /** The slice of the first so many selected rows. */
+    public KeySlice firstSlice(RowSelection selection, int rows) throws InputException {
+        return new KeySlice(
+                List.of(),
+                locked(
+                        selection,
+                        limits.statementTimeout(),
+                        sql -> dialect.nextBound(sql, selection, List.of(), rows)));
+    }
+
+    public TableSize estimate(DatabaseTable table) throws InputException {
+        List<String> found = transaction(limits.statementTimeout(), sql -> dialect.estimate(sql, table));
+        return new TableSize(Long.parseLong(found.get(0)), Long.parseLong(found.get(1)));
     }
 
     /** Reads a slice for its checksum alone. */

@@ -49,6 +49,9 @@ abstract sealed class Dialect permits PostgresDialect, MysqlDialect {
 
     abstract ServerPosition position(Sql sql) throws SQLException;
 
+    /** The table's rows and bytes, by the server's statistics. */
+    abstract List<String> estimate(Sql sql, DatabaseTable table) throws SQLException;
+
     /** Counts without any index that could be damaged apart from the rows. */
     abstract long count(Sql sql, RowSelection selection) throws SQLException;
 

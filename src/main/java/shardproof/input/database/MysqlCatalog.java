@@ -15,7 +15,7 @@ final class MysqlCatalog {
     /** Converting any other to UTF-8 can turn different bytes into the same question mark. */
     private static final Set<String> CHARACTER_SETS = Set.of("utf8mb4", "utf8mb3", "utf8", "ascii");
 
-    private static final String OF_TABLE = " WHERE table_schema = ? AND table_name = ?";
+    static final String OF_TABLE = " WHERE table_schema = ? AND table_name = ?";
 
     /** A name or a string. A name at the start of a line is a column's. */
     private static final Pattern QUOTED =

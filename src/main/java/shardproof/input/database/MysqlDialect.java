@@ -125,6 +125,16 @@ final class MysqlDialect extends Dialect {
         return new ServerPosition(row.get(0), row.get(2), Boolean.parseBoolean(row.get(1)), row.get(3));
     }
 
+    @Override
+    List<String> estimate(Sql sql, DatabaseTable table) throws SQLException {
+        return sql.rows(
+                        "SELECT COALESCE(table_rows, 0), COALESCE(data_length, 0) FROM information_schema.tables"
+                                + MysqlCatalog.OF_TABLE,
+                        table.schema(),
+                        table.name())
+                .getFirst();
+    }
+
     /** InnoDB keeps the rows in the primary key itself. */
     @Override
     long count(Sql sql, RowSelection selection) throws SQLException {

@@ -102,6 +102,15 @@ final class PostgresDialect extends Dialect {
     }
 
     @Override
+    List<String> estimate(Sql sql, DatabaseTable table) throws SQLException {
+        sql.execute(PostgresSql.searchPath(List.of()));
+        return sql.rows(PostgresSql.tree(table.schema(), table.name())
+                        + "SELECT coalesce(sum(greatest(reltuples, 0)::int8), 0), coalesce(sum(pg_table_size(id)), 0)"
+                        + " FROM tree JOIN pg_class ON oid = id WHERE relkind = 'r'")
+                .getFirst();
+    }
+
+    @Override
     long count(Sql sql, RowSelection selection) throws SQLException {
         sql.execute(String.join("; ", PostgresSql.WITHOUT_INDEXES));
         return Long.parseLong(sql.values("SELECT pg_catalog.count(*) FROM " + from(selection.table()) + " WHERE "

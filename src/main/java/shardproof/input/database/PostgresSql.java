@@ -81,6 +81,9 @@ final class PostgresSql {
             WHERE to_jsonb(i) ->> 'inhdetachpending' = 'true'
             """;
 
+    /** After {@link #tree}, its members and their parents, through which a partition is replicated too. */
+    static final String FAMILY = "(SELECT id FROM tree UNION SELECT relid::oid FROM tree, pg_partition_ancestors(id))";
+
     private static String escape(String text, String form) {
         return text.codePoints()
                 .mapToObj(point -> isPlain(point) ? Character.toString(point) : String.format(form, point))

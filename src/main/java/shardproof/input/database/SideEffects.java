@@ -16,10 +16,10 @@ final class SideEffects {
     private static final String OF_DELETE = """
             SELECT 'the publication ', pubname::text FROM pg_publication JOIN pg_publication_tables USING (pubname)
               JOIN pg_namespace n ON nspname = schemaname JOIN pg_class c ON relnamespace = n.oid AND relname = tablename
-            WHERE pubdelete AND c.oid IN (SELECT id FROM tree UNION SELECT relid::oid FROM tree, pg_partition_ancestors(id))
+            WHERE pubdelete AND c.oid IN %s
             UNION ALL SELECT 'the replication slot ', slot_name::text FROM pg_replication_slots
             WHERE database = current_database() AND plugin <> 'pgoutput'
-            """;
+            """.formatted(PostgresSql.FAMILY);
 
     private static final String OF_DROP = """
             SELECT 'the event trigger ', evtname::text FROM pg_event_trigger

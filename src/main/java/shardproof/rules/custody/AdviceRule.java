@@ -183,6 +183,9 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> ta
         if (unsafe != null) {
             return "the rows of " + ObligationText.describe(unsafe.obligation()) + " are not proved anywhere else";
         }
+        if (job.sources().stream().anyMatch(Job.Source::readsDatabase)) {
+            return "a database may be a replica that lags, or may have had rows deleted";
+        }
         return doubts.restored() ? "the ledger has been restored or recovered, and may lack a release" : null;
     }
 

@@ -4,22 +4,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
-import shardproof.common.Code;
+import shardproof.format.FileContent;
+import shardproof.input.Input;
 import shardproof.input.InputContract;
-import shardproof.input.Inputs;
+import shardproof.input.RowSource;
 import shardproof.input.Snapshot;
 import shardproof.input.Split;
 import shardproof.input.Splits;
-import shardproof.input.database.DatabaseInput.PlannedSlice;
 import shardproof.input.database.DatabaseServer.Product;
+import shardproof.job.FileRole;
 import shardproof.job.Job;
+import shardproof.store.StoredFile;
 
 @ParameterizedClass
 @EnumSource(names = {"POSTGRES", "MYSQL"})
@@ -44,36 +49,32 @@ class DatabaseInputTest extends OnDatabase {
     }
 
     @Test
-    void anEmptyTableIsAnAbsentSource() {
-        assertRefused(Code.SOURCE_ABSENT, () -> inputOf(List.of()).snapshot());
-    }
-
-    @Test
     void underKeptBoundsALateRowChangesOneSplitAndNoNameShowsAKey() throws Exception {
         splitRows = 1;
         admin.execute("INSERT INTO notes VALUES (1000000001, 'a'), (1000000003, 'b'), (1000000005, 'c')");
-        Snapshot<PlannedSlice> first = inputOf(List.of()).snapshot();
-        DatabaseInput input =
-                inputOf(first.parts().stream().map(PlannedSlice::slice).toList());
-        List<Split> before = Inputs.splits(input);
+        var input = new ReadAfresh();
+        Snapshot<Bounds> first = input.snapshot();
+        List<Split> before = Splits.of(input, first);
 
         admin.execute("INSERT INTO notes VALUES (1000000002, 'late')");
 
-        assertThat(Inputs.splits(input)).hasSize(3).filteredOn(before::contains).hasSize(2);
+        assertThat(Splits.of(input, first))
+                .hasSize(3)
+                .filteredOn(before::contains)
+                .hasSize(2);
         assertThat(before).noneMatch(split -> split.identity().toString().contains("100000000"));
-        assertRefused(Code.TABLE_DAMAGED, () -> Splits.of(input, first));
     }
 
     @Nested
-    class AsAnInput extends InputContract<PlannedSlice> {
+    class AsAnInput extends InputContract<Bounds> {
         @Override
         protected Job job() {
             return job;
         }
 
         @Override
-        protected DatabaseInput input() {
-            return inputOf(List.of());
+        protected Input<Bounds> input() {
+            return new ReadAfresh();
         }
 
         @Override
@@ -94,8 +95,42 @@ class DatabaseInputTest extends OnDatabase {
         }
     }
 
-    private DatabaseInput inputOf(List<KeySlice> kept) {
-        return new DatabaseInput(this::connect, "notes", job, 0, splitRows, kept);
+    record Bounds(List<KeySlice> slices) {}
+
+    /** Plans the table as a survey does. */
+    private final class ReadAfresh implements Input<Bounds> {
+        private final DatabaseInput opener = new DatabaseInput(
+                DatabaseInputTest.this::connect, 0, outage -> new IllegalStateException(outage.reason()));
+
+        @Override
+        public Snapshot<Bounds> snapshot() throws IOException {
+            return Snapshot.of(List.of(new Bounds(database.slices(selection(), splitRows))));
+        }
+
+        @Override
+        public List<StoredFile> plan(Bounds part, Predicate<Split> visitor) throws IOException {
+            List<SliceSum> sums = new ArrayList<>();
+            for (KeySlice slice : part.slices()) {
+                sums.add(database.checksum(selection(), slice));
+            }
+            var _ = DatabaseInput.splits("notes/", new TableContent(selection(), sums)).stream()
+                    .allMatch(visitor);
+            return List.of();
+        }
+
+        @Override
+        public FileRole roleOf(Split split) {
+            return opener.roleOf(split);
+        }
+
+        @Override
+        public RowSource open(Split split, FileRole.Data role, Supplier<FileContent> content) {
+            return opener.open(split, role, content);
+        }
+
+        private RowSelection selection() throws IOException {
+            return RowSelection.of(database.inspect("notes"), job, 0);
+        }
     }
 
     private Database connect() {

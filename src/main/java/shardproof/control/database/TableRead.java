@@ -1,0 +1,162 @@
+package shardproof.control.database;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
+import shardproof.common.Json;
+import shardproof.common.Refusal;
+import shardproof.control.session.Futures;
+import shardproof.control.session.Session;
+import shardproof.control.session.TaskFailedException;
+import shardproof.input.database.KeySlice;
+import shardproof.input.database.ReadLimits;
+import shardproof.input.database.SliceSum;
+import shardproof.input.database.TableContent;
+import shardproof.ledger.TaskCommand;
+import shardproof.reconcile.Digest;
+import shardproof.task.DatabaseResult;
+import shardproof.task.DatabaseTask;
+import shardproof.task.Result;
+
+/** Has workers read one shard's table once, with a task for each slice. */
+public final class TableRead {
+
+    /** A low rate makes slices smaller, but never so small that a table has more than these. */
+    private static final int MOST_SMALL_SLICES = 10_000;
+
+    final DatabaseTask.CountTable count;
+
+    private final Session session;
+    private final String scope;
+    private final Runnable requireWanted;
+
+    /**
+     * What the read has found.
+     *
+     * @param count the last that was made
+     * @param digests of each slice
+     */
+    public record Found(DatabaseResult.TableCount count, TableContent content, List<Digest> digests) {}
+
+    /**
+     * @param scope a slice that was finished under the same one is not read again
+     * @param requireWanted throws once nobody waits for the read
+     */
+    public TableRead(Session session, DatabaseTask.CountTable count, String scope, Runnable requireWanted) {
+        this.session = session;
+        this.count = count;
+        this.scope = scope;
+        this.requireWanted = requireWanted;
+    }
+
+    public CompletableFuture<DatabaseResult.TableCount> count() {
+        return session.run(count);
+    }
+
+    /** Keeps the bounds of an {@code earlier} read, so that a late or deleted row changes only its own slice. */
+    public CompletableFuture<Found> read(DatabaseResult.TableCount table, @Nullable TableContent earlier) {
+        if (earlier == null || !earlier.selection().equals(table.selection())) {
+            return session.run(new DatabaseTask.CutTable(count.database(), table.selection(), sliceRows(table)))
+                    .thenCompose(cut -> readWithin(table, cut.slices()));
+        }
+        return readWithin(
+                        table,
+                        table.rows() == 0 ? List.of(KeySlice.ALL) : Lists.transform(earlier.slices(), SliceSum::slice))
+                .exceptionallyCompose(failure -> refusalOf(failure).code() == Code.FILE_OVER_LIMIT
+                        ? read(table, null)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /** Drops the kept results of these shards' slices, so that the next read is a fresh one. */
+    public static CompletableFuture<Void> forgetSlices(Session session, Set<Integer> shards) {
+        String job = session.job.name();
+        return session.settle()
+                .thenApply(settled -> Maps.filterValues(
+                        session.ledger.results(job),
+                        kept -> kept.result() instanceof DatabaseResult.SliceRead && shards.contains(kept.owner())))
+                .thenCompose(kept -> session.commit(
+                        List.copyOf(kept.keySet()), part -> new TaskCommand.Forget(job, part, List.of())));
+    }
+
+    /** Why a read has failed. The only work object that it needs is the shard map. */
+    public static Refusal refusalOf(Throwable failure) {
+        return TaskFailedException.of(failure) instanceof Result.Refused refused
+                ? refused.refusals().getFirst()
+                : new Refusal(Code.WORK_STORE, "the work store has lost the shard map; verify again to restore it");
+    }
+
+    /** Ends a chain of steps unless {@code refusal} is null. */
+    public static void require(@Nullable Refusal refusal) {
+        if (refusal != null) {
+            throw new TaskFailedException(Result.Refused.of(refusal));
+        }
+    }
+
+    /** A slice is read in one burst, so under a rate it has the rows of one second. */
+    private int sliceRows(DatabaseResult.TableCount table) {
+        long wanted = requireNonNullElse(count.database().rowsPerSecond(), Long.MAX_VALUE);
+        return Math.clamp(Math.max(wanted, table.rows() / MOST_SMALL_SLICES), 1, ReadLimits.MAX_SLICE_ROWS);
+    }
+
+    /** Only as many slices are asked for at once as can run, so a caller who leaves ends the load on the server. */
+    private CompletableFuture<Found> readWithin(DatabaseResult.TableCount table, List<KeySlice> slices) {
+        var sums = new SliceSum[slices.size()];
+        var digests = new Digest[slices.size()];
+        Queue<Integer> unread = new ArrayDeque<>(ContiguousSet.closedOpen(0, slices.size()));
+        String reading = Json.sha256(
+                scope,
+                session.state().readingOf(count.shard()),
+                count.database().address().place(),
+                table.selection(),
+                table.rows());
+        IntFunction<CompletableFuture<Void>> one = index -> session.run(
+                        count.shard(),
+                        new DatabaseTask.ReadSlice(
+                                count.database(),
+                                count.shard(),
+                                table.selection(),
+                                slices.get(index),
+                                sliceRows(table)),
+                        List.of(reading, slices.get(index)))
+                .thenAccept(read -> {
+                    sums[index] = new SliceSum(slices.get(index), read.rows(), read.sha256());
+                    digests[index] = read.digest();
+                });
+        return Futures.each(Collections.nCopies(count.database().connections(), unread), queue -> drain(queue, one))
+                .thenCompose(done -> recount(table, slices))
+                .thenApply(
+                        last -> new Found(last, new TableContent(table.selection(), List.of(sums)), List.of(digests)));
+    }
+
+    private CompletableFuture<Void> drain(Queue<Integer> unread, IntFunction<CompletableFuture<Void>> read) {
+        Integer next = unread.poll();
+        return next == null
+                ? Futures.done()
+                : read.apply(next)
+                        .thenRun(requireWanted)
+                        .exceptionallyCompose(failure -> {
+                            unread.clear();
+                            return CompletableFuture.failedFuture(failure);
+                        })
+                        // Thousands of slices may be finished already, which would overflow the stack.
+                        .thenComposeAsync(done -> drain(unread, read), session.environment.loop());
+    }
+
+    /** Without a script, nothing else would notice a row that arrived in a slice after that was read. */
+    private CompletableFuture<DatabaseResult.TableCount> recount(
+            DatabaseResult.TableCount table, List<KeySlice> slices) {
+        return (count.script() != null || slices.size() == 1) ? completedFuture(table) : count();
+    }
+}

@@ -1,0 +1,254 @@
+package shardproof.control.database;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
+import shardproof.common.Json;
+import shardproof.common.Refusal;
+import shardproof.control.session.Futures;
+import shardproof.control.session.Session;
+import shardproof.input.database.SliceSum;
+import shardproof.input.database.TableContent;
+import shardproof.job.Job;
+import shardproof.job.ListingFindings;
+import shardproof.ledger.JobState;
+import shardproof.ledger.KeptResult;
+import shardproof.ledger.TaskCommand;
+import shardproof.rules.DatabaseRule;
+import shardproof.rules.ShardState;
+import shardproof.task.DatabaseResult;
+import shardproof.task.DatabaseTask;
+import shardproof.task.ListingResult;
+import shardproof.workstore.EvidenceStore;
+
+/**
+ * Lists the tables that are sources. Only a read of every row shows whether a table has changed, so a listing gives the slices
+ * of the last such read, its <i>survey</i>. Whoever is about to decide on a shard has it surveyed anew first. The timer, audits
+ * and the commands for other shards thus put no load on its server.
+ */
+public final class TableSurveys {
+
+    /** These say something of the table itself. Any other failure leaves the last survey standing. */
+    private static final Set<Code> FINDINGS = Set.of(
+            Code.SOURCE_ABSENT,
+            Code.DATABASE_UNSUPPORTED,
+            Code.COLUMNS_DIFFER,
+            Code.VALUE_INVALID,
+            Code.NULL_KEY,
+            Code.ROW_COUNT,
+            Code.FILE_CHANGED);
+
+    private final Session session;
+
+    /** A shard's surveys run in turn, so that an older read never replaces a newer one. */
+    private final Map<Integer, CompletableFuture<?>> underWay = new HashMap<>();
+
+    public TableSurveys(Session session) {
+        this.session = session;
+    }
+
+    /** Before a run's first listing. A shard without a verdict can start from old slices, since it is surveyed before it gets one. */
+    public CompletableFuture<?> beforeRun(List<Integer> shards) {
+        List<Integer> tables = tablesOf(shards);
+        Map<Integer, DatabaseResult.Surveyed> last = last(tables);
+        return forRun(
+                tables.stream()
+                        .filter(shard -> session.state().shard(shard).standing() != null
+                                || !last.containsKey(shard)
+                                || last.get(shard).refusal() != null)
+                        .toList(),
+                "start");
+    }
+
+    /** Before the listing that precedes these shards' verdicts. */
+    public CompletableFuture<?> beforeVerdicts(List<Integer> shards) {
+        return forRun(tablesOf(shards), "verdict");
+    }
+
+    /** Makes this read its shard's survey. A fault of the table is recorded too, unless it may be the script's. */
+    public CompletableFuture<TableRead.Found> survey(TableRead read) {
+        int shard = read.count.shard();
+        CompletableFuture<TableRead.Found> found = underWay.getOrDefault(shard, Futures.done())
+                .handle((_, _) -> shard)
+                .thenCompose(this::earlier)
+                .thenCompose(earlier -> survey(read, earlier.orElse(null)));
+        underWay.put(shard, found.thenRun(() -> {}));
+        return found;
+    }
+
+    /** What a listing shows of each table. The slices of the shards in {@code keep} can then be scanned. */
+    public CompletableFuture<List<ListingResult.Listed>> list(List<Integer> keep) {
+        List<Integer> tables = tablesOf(session.job.shards());
+        Map<Integer, DatabaseResult.Surveyed> last = last(tables);
+        return Futures.each(tables, shard -> list(shard, last.get(shard), keep.contains(shard)));
+    }
+
+    private CompletableFuture<ListingResult.Listed> list(
+            int shard, DatabaseResult.@Nullable Surveyed survey, boolean keep) {
+        if (survey != null && survey.refusal() != null) {
+            return completedFuture(nothing(List.of(new ListingFindings.Objection(List.of(shard), survey.refusal()))));
+        }
+        ShardState state = session.state().shard(shard);
+        return session.offLoop(() -> content(survey)).thenCompose(content -> {
+            if (content.isEmpty() && state.standing() != null && !state.sourceIsReleased()) {
+                // The loss of a survey is no change of the table.
+                return forRun(List.of(shard), session.environment.randomId())
+                        .thenCompose(done -> list(shard, last(List.of(shard)).get(shard), keep));
+            }
+            return session.offLoop(() -> content.isEmpty() || holdsOnlyReleasedRows(state, content.get()))
+                    .thenCompose(none -> none
+                            ? completedFuture(nothing(List.of()))
+                            : session.run(new DatabaseTask.ListSlices(
+                                    shard, content.orElseThrow(), keep ? scanned(shard) : null)));
+        });
+    }
+
+    /** No survey follows the deletion, so released slices count as gone. No audit then tries to read them again. */
+    private boolean holdsOnlyReleasedRows(ShardState state, TableContent content) throws IOException {
+        Set<SliceSum> left = content.slices().stream()
+                .filter(slice -> slice.rows() > 0)
+                .collect(Collectors.toCollection(HashSet::new));
+        for (TableContent released : released(state)) {
+            if (released.selection().equals(content.selection())) {
+                released.slices().forEach(left::remove);
+            }
+        }
+        return left.isEmpty();
+    }
+
+    private List<String> scanned(int shard) {
+        return session.ledger.chunks(session.job.name()).stream()
+                .filter(chunk -> chunk.owner() == shard && session.scans.scanned(chunk) != null)
+                .map(chunk -> chunk.span().id())
+                .toList();
+    }
+
+    /** A finding is left to the listing, which refuses only its shard. */
+    private CompletableFuture<?> forRun(List<Integer> tables, String step) {
+        return Futures.each(tables, shard -> {
+            JobState state = session.state();
+            String scope = Json.sha256(
+                    state.runs().keySet().stream().limit(1).toList(),
+                    state.shard(shard).generation(),
+                    step);
+            var count = new DatabaseTask.CountTable(requireNonNull(source(shard).database()), shard, null);
+            return survey(new TableRead(session, count, scope, () -> {}))
+                    .thenRun(() -> {})
+                    .exceptionally(failure -> {
+                        Refusal refusal = TableRead.refusalOf(failure);
+                        TableRead.require(FINDINGS.contains(refusal.code()) ? null : refusal);
+                        return null;
+                    });
+        });
+    }
+
+    private CompletableFuture<TableRead.Found> survey(TableRead read, @Nullable TableContent earlier) {
+        int shard = read.count.shard();
+        return read.count()
+                .thenCompose(table -> read.read(table, earlier))
+                .thenCompose(found -> {
+                    TableRead.require(DatabaseRule.indexRefusal(found.count().rows(), found.content()));
+                    return save(shard, found.content(), null).thenApply(saved -> found);
+                })
+                .exceptionallyCompose(failure -> {
+                    Refusal refusal = TableRead.refusalOf(failure);
+                    boolean ofTable = read.count.script() == null && FINDINGS.contains(refusal.code());
+                    return (ofTable ? save(shard, earlier, refusal) : Futures.done())
+                            .thenCompose(saved -> CompletableFuture.failedFuture(failure));
+                });
+    }
+
+    /** The new survey is kept before the old one goes, so that no listing finds neither. */
+    private CompletableFuture<Void> save(int shard, @Nullable TableContent content, @Nullable Refusal refusal) {
+        String job = session.job.name();
+        Map<String, KeptResult> old = Map.copyOf(Maps.filterValues(
+                session.ledger.results(job),
+                kept -> kept.owner() == shard && kept.result() instanceof DatabaseResult.Surveyed));
+        long number = old.values().stream()
+                .mapToLong(kept -> ((DatabaseResult.Surveyed) kept.result()).number() + 1)
+                .max()
+                .orElse(0);
+        String reading = session.state().readingOf(shard);
+        return session.offLoop(() -> new DatabaseResult.Surveyed(
+                        reading, number, content == null ? null : evidence().put(Json.bytes(content)), refusal))
+                .thenCompose(survey -> session.commit(new TaskCommand.RecordResults(
+                        job, Map.of(session.environment.randomId(), new KeptResult(shard, survey)), Map.of())))
+                .thenCompose(saved -> TableRead.forgetSlices(session, Set.of(shard)))
+                .thenCompose(done -> session.commit(
+                        List.copyOf(old.keySet()), part -> new TaskCommand.Forget(job, part, List.of())));
+    }
+
+    /** The read whose bounds the next one keeps. After a restore, only the release has them. */
+    private CompletableFuture<Optional<TableContent>> earlier(int shard) {
+        DatabaseResult.Surveyed survey = last(List.of(shard)).get(shard);
+        ShardState state = session.state().shard(shard);
+        return session.offLoop(() -> {
+            Optional<TableContent> surveyed = content(survey);
+            return surveyed.isPresent()
+                    ? surveyed.filter(content -> content.rows() > 0)
+                    : Streams.findLast(released(state).stream());
+        });
+    }
+
+    /** By shard, the newest survey that has read its table as the job now would. */
+    private Map<Integer, DatabaseResult.Surveyed> last(List<Integer> tables) {
+        Map<Integer, DatabaseResult.Surveyed> last = new HashMap<>();
+        if (!tables.isEmpty()) {
+            Map<Integer, String> readings = Maps.toMap(tables, session.state()::readingOf);
+            for (KeptResult kept : session.ledger.results(session.job.name()).values()) {
+                if (kept.result() instanceof DatabaseResult.Surveyed survey
+                        && survey.reading().equals(readings.get(kept.owner()))) {
+                    last.merge(
+                            kept.owner(),
+                            survey,
+                            BinaryOperator.maxBy(Comparator.comparingLong(DatabaseResult.Surveyed::number)));
+                }
+            }
+        }
+        return last;
+    }
+
+    private Optional<TableContent> content(DatabaseResult.@Nullable Surveyed survey) throws IOException {
+        return (survey == null || survey.content() == null)
+                ? Optional.empty()
+                : evidence().find(survey.content()).map(json -> Json.parse(json, TableContent.class));
+    }
+
+    private List<TableContent> released(ShardState state) throws IOException {
+        return Lists.transform(
+                LicensedRows.of(state, evidence()), each -> each.slices().content());
+    }
+
+    private EvidenceStore evidence() {
+        return new EvidenceStore(session.environment.store(), session.environment.workFolder());
+    }
+
+    private List<Integer> tablesOf(List<Integer> shards) {
+        return shards.stream().filter(shard -> source(shard).readsDatabase()).toList();
+    }
+
+    private Job.Source source(int shard) {
+        return session.job.sources().get(shard);
+    }
+
+    private static ListingResult.Listed nothing(List<ListingFindings.Objection> objections) {
+        return new ListingResult.Listed(
+                List.of(), Map.of(), List.of(), 0, List.of(), Map.of(), new ListingFindings(objections, Map.of()));
+    }
+}

@@ -1,0 +1,89 @@
+package shardproof.survey;
+
+import com.google.common.collect.Streams;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import shardproof.input.InputException;
+import shardproof.input.database.Database;
+import shardproof.input.database.DatabaseTable;
+import shardproof.input.database.NaturalTypes;
+import shardproof.input.database.ReadLimits;
+import shardproof.job.DatabaseSection;
+import shardproof.job.DatabaseUrl;
+import shardproof.job.Locations;
+import shardproof.job.TableSettings;
+import shardproof.row.Column;
+import shardproof.row.ColumnType;
+import shardproof.store.Store;
+
+/** Drafts a job whose source is a table, from that table's definition. */
+public final class DatabaseDraft {
+
+    private DatabaseDraft() {}
+
+    /**
+     * Returns the job file's text.
+     *
+     * @param url as in a job file, like {@code table}, so either may have {@code {shard}}
+     * @param archive the lines of the job file's {@code archive}
+     */
+    public static String yaml(String name, String url, String table, int shardCount, String archive)
+            throws InputException {
+        DatabaseUrl first = DatabaseUrl.parse(DatabaseSection.forShard(url, 0));
+        DatabaseTable definition;
+        try (var database = new Database(first, System.getenv(), ReadLimits.DEFAULT)) {
+            definition = database.inspect(DatabaseSection.forShard(table, 0));
+        }
+        List<Column> columns = NaturalTypes.of(definition);
+        String placing = definition.primaryKey().getFirst();
+        boolean modulo = Set.of(ColumnType.INT, ColumnType.UUID)
+                .contains(columns.get(Column.names(columns).indexOf(placing)).type());
+
+        var text = new StringBuilder(
+                "# Made from the table's definition. Review every line, then run 'shardproof plan'.\n");
+        JobDraft.line(text, "name: " + JobDraft.name(name), "");
+        JobDraft.line(text, "columns:", "");
+        Streams.forEachPair(
+                columns.stream(),
+                definition.columns().stream(),
+                (column, stored) -> JobDraft.line(
+                        text,
+                        "  " + JobDraft.name(column.name()) + ": " + JobDraft.name(column.typeText()),
+                        stored.declared()));
+        JobDraft.line(text, "key: " + JobDraft.list(definition.primaryKey()), "the primary key");
+        JobDraft.line(
+                text,
+                "# range: {column: NAME, before: VALUE}",
+                "if only some rows are archived, or others are still written");
+        JobDraft.line(text, "shards:", "");
+        JobDraft.line(text, "  count: " + shardCount, "");
+        JobDraft.line(text, "  column: " + JobDraft.name(placing), "must be part of the key");
+        JobDraft.line(
+                text,
+                "  rule: " + (modulo ? "modulo" : "crc32"),
+                shardCount == 1 ? "there is only one shard" : "a guess, which plan tests");
+        JobDraft.line(text, "source:", "");
+        JobDraft.setting(text, "database", url);
+        JobDraft.setting(text, "table", table);
+        JobDraft.line(text, "  # rowsPerSecond: 200000", "limits the load on each server");
+        return text.append(archive).toString();
+    }
+
+    /** The lines for an archive in this top folder, in a job file that lies in {@code home}. */
+    public static String archive(
+            String folder, @Nullable TableSettings known, @Nullable String profile, String home, Store store)
+            throws IOException {
+        Map<String, String> profiles = profile == null ? Map.of() : Map.of(folder, profile);
+        var text = new StringBuilder();
+        JobDraft.archive(
+                text,
+                Locations.literal(folder),
+                known != null ? known : Drafter.tableAt(folder, store.withProfiles(profiles), profiles),
+                profile,
+                home);
+        return text.toString();
+    }
+}
