@@ -137,4 +137,7 @@ public interface Reply {
     record Assigned(List<Assignment> tasks, List<String> dropped, int workers) {}
 
     record Context(JobContext context, String revision, String workFolder) {}
+
+    /** A job as it was last submitted, and whether it has an open obligation. */
+    record Kept(Job job, boolean owes) {}
 }

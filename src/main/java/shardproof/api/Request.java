@@ -388,6 +388,10 @@ public sealed interface Request<R> {
     @Route("/v1/overview")
     record Overview() implements Read<Reply.Deployment> {}
 
+    /** Reads a job's definition. */
+    @Route("/v1/job")
+    record KeptJob(String name) implements Read<Reply.Kept> {}
+
     /** Reads all that an audit of a job's released shards needs. The reply holds the job's hash key. */
     @Route("/v1/export")
     record Export(String name) implements Request<Reply.Content> {}

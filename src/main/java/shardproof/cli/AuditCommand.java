@@ -3,6 +3,8 @@ package shardproof.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -12,6 +14,7 @@ import shardproof.api.JobStatus;
 import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.ShardStatus;
+import shardproof.api.UnavailableException;
 import shardproof.cli.client.AuditRun;
 import shardproof.cli.client.Connection;
 import shardproof.cli.output.AuditCoverage;
@@ -45,6 +48,12 @@ final class AuditCommand extends Subcommand {
     @Mixin
     private final ShardOptions scope = new ShardOptions();
 
+    @Option(
+            names = "--all",
+            description =
+                    "Audit every job that has an open obligation, at its own archive. With --json, each gets a line.")
+    private boolean all;
+
     @Option(names = "--json", description = "Print the result as one JSON object.")
     private boolean json;
 
@@ -56,6 +65,9 @@ final class AuditCommand extends Subcommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (all) {
+            return auditAll();
+        }
         JobFile file = jobFile == null ? null : JobFile.load(jobFile);
         if (bundleOptions.file != null && !where.given()) {
             if (folder != null) {
@@ -69,18 +81,50 @@ final class AuditCommand extends Subcommand {
         }
         EvidenceFolder records = folder == null ? null : EvidenceFolder.create(folder);
         try (Connection service = where.open()) {
-            AuditRun audit = AuditRun.complete(service, file, chosen(file), false, err());
-            int exitCode = report(file.job(), audit);
-            JobStatus.Audit ended = audit.ended().status().lastAudit();
-            if (records != null && ended != null) {
-                Reply.Content record =
-                        service.call(new Request.AuditRecord(audit.job().name()));
-                remark("Saved " + records.saveAudit(ended.id(), record.bytes()) + ".");
-            } else if (records != null) {
-                remark("The audit was cut short, so there is no record to save.");
-            }
-            return exitCode;
+            return auditKept(service, file, records);
         }
+    }
+
+    /** One job's trouble keeps no other from its audit. */
+    private int auditAll() throws IOException, InterruptedException {
+        if (jobFile != null || bundleOptions.file != null || bundleOptions.hasKey() || scope.given()) {
+            throw new BadInputException("--all takes no job file, bundle or shards");
+        }
+        EvidenceFolder records = folder == null ? null : EvidenceFolder.create(folder);
+        SortedSet<Integer> exitCodes = new TreeSet<>();
+        try (Connection service = where.open()) {
+            for (String name :
+                    new TreeSet<>(service.call(new Request.Overview()).jobs())) {
+                try {
+                    Reply.Kept kept = service.call(new Request.KeptJob(name));
+                    if (kept.owes()) {
+                        exitCodes.add(auditKept(service, new JobFile(kept.job(), null), records));
+                    }
+                } catch (BadInputException | UnavailableException e) {
+                    remark("NOT AUDITED: the job " + name + ".");
+                    exitCodes.add(Main.failed(e, err()));
+                }
+            }
+        }
+        if (exitCodes.isEmpty()) {
+            throw new BadInputException("no job has an open obligation");
+        }
+        return exitCodes.contains(ExitCode.FAILED) ? ExitCode.FAILED : exitCodes.last();
+    }
+
+    private int auditKept(Connection service, JobFile file, @Nullable EvidenceFolder records)
+            throws IOException, InterruptedException {
+        AuditRun audit = AuditRun.complete(service, file, chosen(file), false, err());
+        int exitCode = report(file.job(), audit);
+        JobStatus.Audit ended = audit.ended().status().lastAudit();
+        if (records != null && ended != null) {
+            Reply.Content record =
+                    service.call(new Request.AuditRecord(audit.job().name()));
+            remark("Saved " + records.saveAudit(ended.id(), record.bytes()) + ".");
+        } else if (records != null) {
+            remark("The audit was cut short, so there is no record to save.");
+        }
+        return exitCode;
     }
 
     private int auditBundle(Path path, @Nullable JobFile file) throws IOException, InterruptedException {

@@ -69,6 +69,7 @@ public final class Main {
         // Verifying
         commands.put("verify", VerifyCommand.class);
         commands.put("status", StatusCommand.class);
+        commands.put("jobs", JobsCommand.class);
         commands.put("cancel", CancelCommand.class);
         commands.put("forget", ForgetCommand.class);
         commands.put("offenders", OffendersCommand.class);
@@ -162,7 +163,7 @@ public final class Main {
         return ExitCode.BAD_INPUT;
     }
 
-    private static int failed(Throwable failure, PrintWriter err) {
+    static int failed(Throwable failure, PrintWriter err) {
         switch (failure) {
             case BadInputException _ -> complain(err, failure.getMessage());
             case NoSuchFileException e -> complain(err, e.getFile() + ": no such file or folder");

@@ -51,6 +51,7 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
             case Request.AuditRecord request -> auditRecord(request.name());
             case Request.History request -> history(request);
             case Request.ManifestNode request -> node(request.sha256());
+            case Request.KeptJob request -> kept(require(ledger, request.name()));
             case Request.Folders _ -> folders();
             case Request.Overview _ ->
                 new Reply.Deployment(
@@ -90,6 +91,10 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
             }
             seen.set(shard);
         }
+    }
+
+    private static Reply.Kept kept(JobState state) {
+        return new Reply.Kept(state.job(), !state.custody().shards().isEmpty());
     }
 
     private TopFolders folders() {
@@ -214,7 +219,7 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
                 .map(Reply.WorkerStatus::throttled)
                 .filter(Objects::nonNull)
                 .findFirst()
-                .ifPresent(cause -> warnings.add("The store is throttling requests, so workers wait: " + cause));
+                .ifPresent(warnings::add);
         List<Reply.WorkerStatus> setAside = live.workers().stream()
                 .filter(worker -> worker.setAside() != null)
                 .toList();

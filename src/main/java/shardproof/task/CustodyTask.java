@@ -59,6 +59,8 @@ public sealed interface CustodyTask<R extends Result> extends Task<R> {
         public enum By {
             CONTENT,
             LOCAL_VERSION,
+            /** The same, among the files that a release can print. */
+            DELETABLE_VERSION,
             /** The same path, or the same local file, whatever has been done to its name, mode or times. */
             SAME_FILE
         }

@@ -186,7 +186,8 @@ record SameFiles(TaskContext context, Manifests manifests) {
         return index >= 0
                 && switch (task.by()) {
                     case CONTENT -> true;
-                    case LOCAL_VERSION -> FileIdentities.hasOneName(entry) && !FileIdentities.changedSince(entry);
+                    case LOCAL_VERSION, DELETABLE_VERSION ->
+                        FileIdentities.hasOneName(entry) && !FileIdentities.changedSince(entry);
                     case SAME_FILE -> isAsOld(entry, earlier, index) && FileIdentities.hasOneName(entry);
                 };
     }
@@ -262,6 +263,7 @@ record SameFiles(TaskContext context, Manifests manifests) {
             // No release prints a file with rows outside its range.
             case SAME_FILE ->
                 entry.outside() > 0 ? LongStream.empty() : LongStream.of(mark, FileIdentities.path(entry));
+            case DELETABLE_VERSION -> entry.outside() > 0 ? LongStream.empty() : LongStream.of(mark);
             case CONTENT, LOCAL_VERSION -> LongStream.of(mark);
         };
     }

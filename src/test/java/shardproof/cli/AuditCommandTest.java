@@ -68,6 +68,40 @@ class AuditCommandTest {
     }
 
     @Test
+    void everyJobThatOwesIsListedAndAudited() throws IOException {
+        site.onJob("verify").expect(0);
+        site.run("audit", "--all").expect(2);
+        String text = Files.readString(site.job());
+        for (String name : List.of("another", "trial")) {
+            Path job = Files.writeString(
+                    site.job().resolveSibling(name + ".yaml"), text.replace("tallybook-revisions", name));
+            site.run("verify", job).expect(0);
+        }
+        site.run("certificate", site.job().resolveSibling("another.yaml"), "--shard", 3)
+                .expect(0);
+        site.onJob("verify", "--release", "--shards", "0-2").expect(0);
+
+        assertThat(site.run("audit", "--all", "--json")
+                        .expect(0)
+                        .out()
+                        .lines()
+                        .map(line -> Json.MAPPER.readTree(line).get("job").asString()))
+                .containsExactly("another", "tallybook-revisions");
+        JsonNode jobs = site.run("jobs", "--json").expect(0).json().get("jobs");
+        assertThat(jobs.valueStream()
+                        .map(job -> job.get("job").asString() + " " + job.get("released") + " " + job.has("auditedAt")
+                                + " " + job.get("verdicts").propertyNames()))
+                .containsExactly(
+                        "another 0 true [VERIFIED]",
+                        "tallybook-revisions 3 true [VERIFIED]",
+                        "trial 0 false [VERIFIED]");
+        assertThat(site.run("jobs").expect(0).out()).containsPattern("trial +all rows +\\d+ VERIFIED +0 +none");
+
+        loseAFile();
+        site.run("audit", "--all").expect(1);
+    }
+
+    @Test
     void everyAuditLeavesASignedRecord() throws IOException {
         releaseAndDelete();
         Path key = Files.writeString(

@@ -730,6 +730,9 @@ class OnlyCopiesTest extends OnSite {
         List<Row> late = Row.range(0, 11, 13);
         site.write("hot/early", early);
         site.write("hot/late", late);
+        site.write("hot/both", Row.range(0, 9, 10));
+        site.write("cold/last", Row.range(0, 9, 9));
+        site.write("export/first", Row.range(0, 10, 10));
         site.write("cold/early", early.reversed());
         site.write("export/late", late.reversed());
         site.write("again/early", early.reversed());

@@ -143,7 +143,7 @@ public final class ArchiveFolder {
                 pages,
                 List.of(),
                 List.copyOf(listing.chunks().get(FileRole.ARCHIVE)),
-                CustodyTask.Recognize.By.LOCAL_VERSION);
+                CustodyTask.Recognize.By.DELETABLE_VERSION);
         // A lost manifest must not stop the audit of an archive that has moved. The gate searches again.
         return TaskFailures.ignore(session.run(task).thenApply(found -> releasedRefusals(found.paths())), List.of());
     }

@@ -242,6 +242,7 @@ final class S3Client implements AutoCloseable {
         } catch (RetryableException.TimedOut e) {
             // A store that has never answered is not overloaded, and holding back would only delay the news.
             load = endpointKnown ? Load.LATE : Load.UNKNOWN;
+            bucket.throttling.unanswered(String.valueOf(e.getMessage()));
             throw e;
         } finally {
             bucket.limiter.release(load);

@@ -27,7 +27,7 @@ final class Throttling {
 
     private volatile @Nullable Notice latest;
 
-    private record Notice(long atNanos, String message) {}
+    private record Notice(long untilNanos, String message) {}
 
     Throttling(S3Path bucket, RetryPolicy policy) {
         this.bucket = bucket;
@@ -50,7 +50,9 @@ final class Throttling {
 
     private synchronized Duration turnedAway(String cause, long beganNanos, boolean fewest) throws ThrottledException {
         long now = System.nanoTime();
-        latest = new Notice(now, bucket + ": " + cause);
+        latest = new Notice(
+                now + REPORTED_FOR.toNanos(),
+                "The store is throttling requests, so workers wait: " + bucket + ": " + cause);
         streakFromNanos = Objects.requireNonNullElse(streakFromNanos, now);
         long waitedNanos = now - beganNanos;
         if (Math.min(waitedNanos, now - streakFromNanos) > policy.attemptLimit().toNanos()
@@ -61,9 +63,18 @@ final class Throttling {
         return Duration.ofNanos((long) (policy.firstPause().toNanos() * stretch));
     }
 
+    /** The notice lasts until the next attempt has had its own time to fail. */
+    void unanswered(String cause) {
+        latest = new Notice(
+                System.nanoTime()
+                        + policy.stall().multipliedBy(2).plus(REPORTED_FOR).toNanos(),
+                "The store has left a request unanswered, so workers wait: " + bucket + ": " + cause);
+    }
+
+    /** Why the store has lately made requests wait. */
     Optional<String> notice() {
         return Optional.ofNullable(latest)
-                .filter(notice -> System.nanoTime() - notice.atNanos < REPORTED_FOR.toNanos())
+                .filter(notice -> System.nanoTime() - notice.untilNanos < 0)
                 .map(Notice::message);
     }
 }

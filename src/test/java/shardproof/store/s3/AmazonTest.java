@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
@@ -289,6 +290,22 @@ class AmazonTest {
 
         assertThat(read(file)).isEqualTo(CONTENT);
         assertThat(store.throttling()).get().asString().contains("s3://data/", code);
+    }
+
+    @Test
+    void aSilenceIsReportedWhileTheRequestIsStillTried() throws IOException {
+        Store impatient = open(
+                server.environment("http://s3.test"), new RetryPolicy(10, Duration.ofMillis(2), Duration.ofSeconds(1)));
+        var reported = new CompletableFuture<String>();
+        server.handle(request -> {
+            if (impatient.throttling().map(reported::complete).isEmpty()) {
+                Thread.sleep(Duration.ofSeconds(3));
+            }
+            return bucket.answer(request);
+        });
+
+        assertThat(impatient.read(file.path())).isEqualTo(CONTENT);
+        assertThat(reported.getNow("")).contains("s3://data/", "unanswered");
     }
 
     @Test
