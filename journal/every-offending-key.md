@@ -27,5 +27,12 @@ Each task names its objects by one index, so the leader holds a few hashes for e
 
 ## Measured
 
-DuckDB's `EXCEPT ALL` both ways ran once on eight cores of a shared machine, with 32 GB, on generated sets in which every row is damaged. It took 82 s and 535 CPU seconds for
-100 million narrow rows a side, and 36 s and 196 CPU seconds for 10 million wide ones.
+Each figure is one run on eight cores of a shared machine, on generated sets in which every row is damaged. Ours had no start-up cache. DuckDB ran `EXCEPT ALL` both ways, with 32 GB.
+
+| Offending keys | Clean `verify` | `offenders --all` | DuckDB |
+|---|---|---|---|
+| 100 million, narrow | 14 s, 55 CPU s | 190 s, 858 CPU s | 82 s, 535 CPU s |
+| 10 million, wide | 12 s, 35 CPU s | 33 s, 120 CPU s | 36 s, 196 CPU s |
+
+**Both goals are missed on narrow rows, and the one for CPU on wide rows too.** The list takes 15.5 and 3.5 times a clean run's CPU, where the goal is 2. Nothing has been profiled.
+Our guesses are the filtered second read, `batch.key()`, and cache misses in `KeyTable`.

@@ -19,3 +19,8 @@ The pause grows only while the limiter is at its least. Otherwise the first burs
 
 **The goal of under 20 is missed from six clients on, and up to a tenth of the rate is now unused.** We did not trace either. The pause ends at 5 s, so a run's last requests may sleep while the store is idle, and 24 clients' 192 requests still wake about 50 times a second.
 A lower bound than eight for each client is the next thing to try.
+
+## A store that hangs
+
+`status` named no cause for 151 s, because a worker said nothing until a request had used up its attempts. The notice that each poll carries for throttling now also tells of the first request that times out, after 15 s.
+The reproduction, which allows 60 s, now ends after 24 s with the start of its cluster.

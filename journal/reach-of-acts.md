@@ -25,8 +25,8 @@ would have stayed `unaccounted` after its retirement, with no way out. Times wou
 those for its own rows. The number is 0 in older ledgers, which therefore read as before.
 
 **Files with rows on both sides of the range could stay covered.** That would protect an operator who deletes rows from such a file by hand. But the file at a month's boundary would
-block the next month for good, and the manual lets only printed files go. A proof at a home still leaves all of a cover's files out, which errs towards a refusal. We first mended only the gate's search, by
-reading. The test then showed that the refusal came from `verify`'s own search.
+block the next month for good, and the manual lets only printed files go. Four searches use covers, and we first mended one, by reading. A test found the second, and the tester the other two.
+The search for a second mount of the source still looks at every file, since a database's rows may go even where no file does.
 
 **The bundle's signature could cover a hash of the job.** A later version that adds a field would write the job otherwise, and the hash would fail. The signed text is parsed and compared instead.
 A bundle of format 5 or earlier cannot be signed afterwards.
