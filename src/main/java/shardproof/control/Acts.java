@@ -42,12 +42,12 @@ record Acts(Environment environment, Ledger ledger, Log log, Erasing erasing, Re
     CompletableFuture<Reply.Acted> end(Caller caller, Request.Ending request, @Nullable String name) {
         Request.Ending.checkReason(request.reason());
         String id = idOf(name);
-        Act earlier = findAct(id);
+        Act earlier = ledger.findAct(id);
         if (earlier != null) {
             return completedFuture(recorded(earlier));
         }
         if (request.ids().stream()
-                .flatMap(each -> Stream.ofNullable(findAct(each)))
+                .flatMap(each -> Stream.ofNullable(ledger.findAct(each)))
                 .anyMatch(act -> act.type() == Act.Type.ERASE)) {
             return withdrawErasures(caller, request, name);
         }
@@ -67,16 +67,14 @@ record Acts(Environment environment, Ledger ledger, Log log, Erasing erasing, Re
     CompletableFuture<Reply.Acted> erase(Caller caller, Request.Erase request, @Nullable String name) {
         request.check();
         Views.require(ledger, request.job().name());
-        String id = idOf(name);
-        Act earlier = findAct(id);
-        return earlier != null ? completedFuture(recorded(earlier)) : erasing.erase(caller, request, id);
+        return erasing.erase(caller, request, idOf(name));
     }
 
     private CompletableFuture<Reply.Acted> withdrawErasures(
             Caller caller, Request.Ending request, @Nullable String name) {
         List<String> ids = request.ids().stream().distinct().toList();
         List<Act> acts =
-                ids.stream().flatMap(id -> Stream.ofNullable(findAct(id))).toList();
+                ids.stream().flatMap(id -> Stream.ofNullable(ledger.findAct(id))).toList();
         String job = requireNonNullElse(request.name(), acts.getFirst().job());
         if (request instanceof Request.Retire
                 || !request.shards().isEmpty()
@@ -115,13 +113,7 @@ record Acts(Environment environment, Ledger ledger, Log log, Erasing erasing, Re
         return name == null ? environment.randomId() : Obligation.idOf(name);
     }
 
-    private @Nullable Act findAct(String id) {
-        return ledger.custodies().stream()
-                .flatMap(custody -> custody.acts().stream())
-                .filter(act -> act.id().equals(id))
-                .findFirst()
-                .orElse(null);
-    }
+    
 
     private CompletableFuture<Reply.Acted> commit(
             Caller caller, Request.Ending request, @Nullable String name, Act act) {

@@ -1,5 +1,6 @@
 package shardproof.ledger;
 
+import shardproof.rules.custody.Act;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Instant;
@@ -164,7 +165,15 @@ public final class Ledger implements Machine {
         return Stream.concat(kept, Stream.of(held.custody().left())).toList();
     }
 
-    /** Those that apply at a job's archive. A copy that serves an audit knows only the ones that it came with. */
+    public synchronized @Nullable Act findAct(String id) {
+return custodies().stream()
+                .flatMap(custody -> custody.acts().stream())
+                .filter(act -> act.id().equals(id))
+                .findFirst()
+                .orElse(null);
+    }
+
+/** Those that apply at a job's archive. A copy that serves an audit knows only the ones that it came with. */
     public synchronized OpenErasures openErasures(JobState job) {
         return OpenErasures.at(job.home(null), job.custody(), job.temporary() ? List.of() : custodies());
     }

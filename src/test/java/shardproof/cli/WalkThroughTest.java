@@ -75,7 +75,7 @@ class WalkThroughTest {
                             "revisions-2024: 2 VERIFIED.",
                             "revisions-2024: 2 VERIFIED; 2 released",
                             "a top-up",
-                            "revisions-2025: 2 VERIFIED.",
+                            "revisions-2025: 2 VERIFIED.", "rows left to erase",
                             "revisions-2024: 2 VERIFIED; 2 released",
                             "covered 2 of the job's 2 shards",
                             "revisions-2025: 2 VERIFIED; 2 released",

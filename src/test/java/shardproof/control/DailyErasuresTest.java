@@ -55,9 +55,7 @@ class DailyErasuresTest extends OnErasures {
             }
         }
 
-        System.out.println("BYTES " + ledgerBytes + scratchFiles
-                + site.filesBelow("state/work/evidence").size());
-        for (List<Integer> sizes : List.of(ledgerBytes, scratchFiles)) {
+                for (List<Integer> sizes : List.of(ledgerBytes, scratchFiles)) {
             int early = Collections.max(sizes.subList(0, 8));
             assertThat(Collections.max(sizes)).as("%s", sizes).isLessThanOrEqualTo(early + early / 20);
         }

@@ -423,4 +423,29 @@ class ErasureTest extends OnErasures {
 
         assertThat(damaged()).containsExactly("3 2 0");
     }
+
+    @Test
+    void anAuditCountsTenantsInItsOneReadAndAgainIfTheTalliesAreLost() throws Exception {
+        releaseAll();
+        passes();
+        assertThat(site.counter("sumTenantsTasks")).isZero();
+        assertThat(holding("shardproof-tally")).hasSize(Site.SHARDS);
+        site.delete("state/work/evidence");
+
+        passes();
+
+        site.delete(archive(3));
+        assertThat(damaged()).containsExactly("3 3 0");
+    }
+
+    @Test
+    void anErasureReadsOnlyTheFilesThatHaveChangedOrWhosePathsAdmitItsRows() throws Exception {
+        releaseAll();
+        site.write(archive(1), Row.all(1).reversed());
+        long before = site.counter("filesRead");
+
+        erase(tenants(3));
+
+        assertThat(site.counter("filesRead") - before).isEqualTo(2);
+    }
 }

@@ -1,5 +1,6 @@
 package shardproof.control.erase;
 
+import shardproof.rules.custody.Home;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
@@ -52,11 +53,12 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
                                 .thenAccept(clash -> clash.ifPresent(total.refusals::add))));
     }
 
-    /** For those open obligations of a custody that {@code here} accepts. */
-    CompletableFuture<Void> subtract(Custody custody, Predicate<Obligation> here) {
+    /** For the obligations whose home lies in this archive. The scanning job's others count too, if they are found here. */
+    CompletableFuture<Void> subtract(Custody custody, Home archive) {
+Predicate<Obligation> here = owed -> owed.home().liesIn(archive);
         ErasedRows rows = scanned.search(custody);
-        return rows.find(custody.open().stream().filter(here).toList())
-                .thenCompose(found -> evenIfAnnouncedAgain(custody, found.unproved())
+        return rows.find(custody.open().stream().filter(here.or(owed -> scanned.open().custody().find(owed.id()) != null)).toList())
+                .thenCompose(found -> evenIfAnnouncedAgain(custody, found.unproved().stream().filter(here).toList())
                         .thenCompose(this::refuse)
                         .thenCompose(judged -> rows.subtract(found.records(), stored)))
                 .thenRun(() -> total.reduce(

@@ -81,6 +81,11 @@ public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns
     }
 
     private CompletableFuture<Reply.Acted> attempt(Caller caller, Request.Erase request, String id, int attempt) {
+        // A repeat of the request may have overtaken this one.
+        Act earlier = ledger.findAct(id);
+        if (earlier != null) {
+            return completedFuture(Statements.sign(Statements.signingKey(ledger), earlier));
+        }
         if (attempt > MAX_ATTEMPTS) {
             throw new UnavailableException(
                     "the archive or its obligations keep changing, so nothing is recorded; try again");
@@ -151,9 +156,7 @@ public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns
                                                     custodies,
                                                     custody -> announcement.subtract(
                                                             custody,
-                                                            owed -> custody.lineage(owed).stream()
-                                                                    .anyMatch(each -> each.home()
-                                                                            .liesIn(archive)))));
+                                                            archive)));
                                 }))
                         .thenApply(done -> stored));
     }

@@ -1,5 +1,6 @@
 package shardproof.control.erase;
 
+import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -101,6 +102,20 @@ record Tallies(ScannedArchive scanned) {
     CompletableFuture<Void> store(ErasureTask.Addends addends, Provable record, Map<String, String> tallies) {
         return run(new ErasureTask.StoreTally(addends, requireNonNull(record.digest())))
                 .thenAccept(stored -> stored.names().forEach(name -> tallies.put(record.rowsId(), name)));
+    }
+
+    /** The shards of those of these records whose tallies the evidence still has. */
+    CompletableFuture<Set<Integer>> counted(List<Provable> records) {
+        Custody custody = scanned.open().custody();
+        Set<Integer> shards = new HashSet<>();
+        return Futures.each(records, record -> {
+                    String name = custody.tallyOf(record);
+                    return name == null
+                            ? Futures.done()
+                            : closest(new ErasureTask.Addends(record.shard(), record.hashKey(), name, List.of(), List.of()), Set.of(name), List.of())
+                                    .thenAccept(found -> Stream.ofNullable(found.closest()).forEach(_ -> shards.add(record.shard())));
+                })
+                .thenApply(done -> shards);
     }
 
     /** Those of these records whose tallies can be held against the job's present rows, by the tallies' names, oldest first. */

@@ -1,5 +1,6 @@
 package shardproof.control.erase;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -31,11 +32,13 @@ public record TenantAudit(Map<String, Long> rowsLeft, Map<Integer, String> damag
 
     /** Gives each whole shard its tally, if the archive is the job's own, and holds each other one against those it has. */
     public static CompletableFuture<TenantAudit> of(ScannedArchive scanned, List<OwedRows> shards) {
-        return scanned.search().pending().thenCompose(pending -> of(scanned, shards, pending));
+        return scanned.search().pending().thenCompose(pending -> new Tallies(scanned)
+  .counted(shards.stream().flatMap(rows -> Stream.ofNullable(wholeOnceErased(rows, scanned.open().custody(), pending))).toList())
+  .thenCompose(counted -> of(scanned, shards, pending, counted)));
     }
 
     private static CompletableFuture<TenantAudit> of(
-            ScannedArchive scanned, List<OwedRows> shards, SelectedSums pending) {
+            ScannedArchive scanned, List<OwedRows> shards, SelectedSums pending, Set<Integer> counted) {
         Custody custody = scanned.open().custody();
         var tallies = new Tallies(scanned);
         Map<Integer, Provable> uncounted = new TreeMap<>();
@@ -43,7 +46,7 @@ public record TenantAudit(Map<String, Long> rowsLeft, Map<Integer, String> damag
         for (OwedRows rows : shards) {
             Provable whole = wholeOnceErased(rows, custody, pending);
             if (whole != null
-                    && custody.tallyOf(whole) == null
+                    && !counted.contains(rows.shard())
                     && !scanned.job().temporary()) {
                 uncounted.put(rows.shard(), whole);
             }

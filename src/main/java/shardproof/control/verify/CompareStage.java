@@ -48,7 +48,7 @@ final class CompareStage {
     private final ScanStage sides;
     private final Layout layout;
     private final boolean audit;
-    private final Supplier<CompletableFuture<List<Refusal>>> folder;
+    
 
     private boolean judgesAgain;
     private @Nullable CompletableFuture<ScanStage.Archive> archive;
@@ -60,7 +60,7 @@ final class CompareStage {
         listing = sides.listing();
         failures = sides.failures();
         layout = new Layout(session.job);
-        folder = Suppliers.memoize(() -> failures.watch(ArchiveFolder.objections(session, listing)));
+        
     }
 
     /** Gathers all the facts even for a shard whose verdict stands. */
@@ -73,7 +73,7 @@ final class CompareStage {
     /** The archive, which is not read until a shard has a source to compare it with. */
     CompletableFuture<ScanStage.Archive> archive() {
         if (archive == null) {
-            archive = requireFolder().thenCompose(there -> sides.archive());
+            archive = failures.watch(ArchiveFolder.require(session, listing)).thenCompose(there -> sides.archive());
         }
         return archive;
     }
@@ -161,25 +161,6 @@ final class CompareStage {
                 basis.withSource(basis.manifest(), basis.source().with(topUp)));
     }
 
-    /** An archive that is not there is more likely mistyped or not mounted than short of every row. */
-    private CompletableFuture<Void> requireFolder() {
-        String root = layout.archiveRoot();
-        CompletableFuture<Boolean> absent =
-                listing.chunks().get(FileRole.ARCHIVE).isEmpty()
-                        ? session.run(new ListingTask.FindAbsent(root))
-                                .thenApply(found -> !found.names().isEmpty())
-                        : CompletableFuture.completedFuture(false);
-        return failures.watch(absent.thenAcceptBoth(folder.get(), (isAbsent, found) -> {
-            if (isAbsent) {
-                throw TaskFailedException.finding(
-                        Code.ARCHIVE_ABSENT,
-                        root + ": the archive's folder is absent; check archive.path, and that it is mounted");
-            }
-            if (!found.isEmpty()) {
-                throw new TaskFailedException(new Result.Refused(found, found.getFirst()));
-            }
-        }));
-    }
 
     private CompletableFuture<ShardComparison> compare(
             int shard, ScanStage.Source source, ReleasedShard.@Nullable StandIn standIn, boolean whole) {
