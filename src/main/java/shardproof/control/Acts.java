@@ -73,8 +73,9 @@ record Acts(Environment environment, Ledger ledger, Log log, Erasing erasing, Re
     private CompletableFuture<Reply.Acted> withdrawErasures(
             Caller caller, Request.Ending request, @Nullable String name) {
         List<String> ids = request.ids().stream().distinct().toList();
-        List<Act> acts =
-                ids.stream().flatMap(id -> Stream.ofNullable(ledger.findAct(id))).toList();
+        List<Act> acts = ids.stream()
+                .flatMap(id -> Stream.ofNullable(ledger.findAct(id)))
+                .toList();
         String job = requireNonNullElse(request.name(), acts.getFirst().job());
         if (request instanceof Request.Retire
                 || !request.shards().isEmpty()
@@ -112,8 +113,6 @@ record Acts(Environment environment, Ledger ledger, Log log, Erasing erasing, Re
     private String idOf(@Nullable String name) {
         return name == null ? environment.randomId() : Obligation.idOf(name);
     }
-
-    
 
     private CompletableFuture<Reply.Acted> commit(
             Caller caller, Request.Ending request, @Nullable String name, Act act) {

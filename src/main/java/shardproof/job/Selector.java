@@ -38,6 +38,7 @@ public record Selector(
     public boolean isReadAs(String own, SideSettings others, Column other) {
         return isSame(own, others, other.name())
                 && column(own).typeText().equals(other.typeText())
-                && Objects.equals(settings.units().get(own), others.units().get(other.name())) && Objects.equals(settings.nulls().get(own), others.nulls().get(other.name()));
+                && Objects.equals(settings.units().get(own), others.units().get(other.name()))
+                && Objects.equals(settings.nulls().get(own), others.nulls().get(other.name()));
     }
 }

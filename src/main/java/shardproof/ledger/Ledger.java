@@ -1,6 +1,5 @@
 package shardproof.ledger;
 
-import shardproof.rules.custody.Act;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Instant;
@@ -19,6 +18,7 @@ import shardproof.api.Event;
 import shardproof.common.BadInputException;
 import shardproof.common.Json;
 import shardproof.log.Machine;
+import shardproof.rules.custody.Act;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.OpenErasures;
 import shardproof.task.Chunk;
@@ -166,14 +166,14 @@ public final class Ledger implements Machine {
     }
 
     public synchronized @Nullable Act findAct(String id) {
-return custodies().stream()
+        return custodies().stream()
                 .flatMap(custody -> custody.acts().stream())
                 .filter(act -> act.id().equals(id))
                 .findFirst()
                 .orElse(null);
     }
 
-/** Those that apply at a job's archive. A copy that serves an audit knows only the ones that it came with. */
+    /** Those that apply at a job's archive. A copy that serves an audit knows only the ones that it came with. */
     public synchronized OpenErasures openErasures(JobState job) {
         return OpenErasures.at(job.home(null), job.custody(), job.temporary() ? List.of() : custodies());
     }

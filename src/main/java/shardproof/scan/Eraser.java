@@ -36,6 +36,7 @@ import shardproof.row.ColumnVector;
  */
 public final class Eraser implements AutoCloseable {
     private final List<Column> columns;
+    private final int hashedColumns;
     private final List<RowSelector> selectors = new ArrayList<>();
     private final Set<String> optional;
     private final RowReader reader;
@@ -56,6 +57,7 @@ public final class Eraser implements AutoCloseable {
      */
     public Eraser(List<Selector> all, List<Column> hashed, ReadOptions options, Job layout) {
         columns = new ArrayList<>(hashed);
+        hashedColumns = hashed.size();
         side = options.side().forColumns(Column.names(hashed));
         optional = new HashSet<>(options.optional());
         List<Map<String, Integer>> indexes = all.stream()
@@ -187,7 +189,7 @@ public final class Eraser implements AutoCloseable {
 
         @Override
         public boolean needs(int column) {
-            return (within != null && within.needs(column))
+            return (within != null && column < hashedColumns && within.needs(column))
                     || selectors.stream()
                             .anyMatch(each ->
                                     each.selectsBy(column) || each.redactions().containsKey(column));

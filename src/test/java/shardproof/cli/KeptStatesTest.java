@@ -1,5 +1,7 @@
 package shardproof.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.ObjectArrays;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
@@ -15,7 +17,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -34,7 +35,8 @@ class KeptStatesTest {
 
     @BeforeEach
     void unpack() throws IOException {
-        try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/resources/launcher-format-" + format + ".zip"));
+        try (FileSystem zip =
+                        FileSystems.newFileSystem(Path.of("src/test/resources/launcher-format-" + format + ".zip"));
                 Stream<Path> files = Files.walk(zip.getPath(""))) {
             for (Path file : files.filter(Files::isRegularFile).toList()) {
                 MoreFiles.createParentDirectories(root.resolve(file.toString()));
@@ -55,14 +57,19 @@ class KeptStatesTest {
     }
 
     private void auditsWith(Object... where) throws IOException {
-        Object[] audit = ObjectArrays.concat(new Object[] {"audit", root.resolve("job.yaml"), "--json"}, where, Object.class);
+        Object[] audit =
+                ObjectArrays.concat(new Object[] {"audit", root.resolve("job.yaml"), "--json"}, where, Object.class);
         JsonNode whole = Result.run(audit).expect(0).json();
         assertThat(whole.required("shards")).hasSize(3);
         assertThat(whole.required("erasures")).hasSize(format - 6);
 
         Files.delete(Site.dataFiles(root.resolve("archive/workspace=6")).getFirst());
 
-        assertThat(Result.run(audit).expect(1).json().requiredAt("/shards/0/damaged").findValuesAsString("value"))
+        assertThat(Result.run(audit)
+                        .expect(1)
+                        .json()
+                        .requiredAt("/shards/0/damaged")
+                        .findValuesAsString("value"))
                 .isEqualTo(format == 6 ? List.of() : List.of("6"));
     }
 }

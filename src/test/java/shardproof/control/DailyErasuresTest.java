@@ -55,7 +55,7 @@ class DailyErasuresTest extends OnErasures {
             }
         }
 
-                for (List<Integer> sizes : List.of(ledgerBytes, scratchFiles)) {
+        for (List<Integer> sizes : List.of(ledgerBytes, scratchFiles)) {
             int early = Collections.max(sizes.subList(0, 8));
             assertThat(Collections.max(sizes)).as("%s", sizes).isLessThanOrEqualTo(early + early / 20);
         }

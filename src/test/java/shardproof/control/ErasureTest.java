@@ -448,4 +448,40 @@ class ErasureTest extends OnErasures {
 
         assertThat(site.counter("filesRead") - before).isEqualTo(2);
     }
+
+    @Test
+    void anErasureReachesAJobThatDoesNotCompareItsColumns() throws Exception {
+        String narrow = Site.JOB.replace(", body: string", "").replace("  path:", "  uncompared: [body]\n  path:")
+                + "range: {column: id, before: 3}\n";
+        for (String job : List.of(narrow, Site.JOB.replace("notes", "wide") + "range: {column: id, from: 3}\n")) {
+            site.write("job.yaml", job);
+            assertThat(site.verifyAndRelease().shards())
+                    .map(ShardStatus::released)
+                    .containsOnly(true);
+        }
+
+        erase(setting(matching("body", "body 0/1"), "title", null));
+        site.write(archive(0), List.of(new Row(0, 1, null, "body 0/1"), Row.of(0, 2), Row.of(0, 3)));
+        erase(setting(tenants(3), "body", null));
+
+        site.write("job.yaml", narrow);
+        passes(3);
+        site.write(archive(3), Lists.transform(Row.all(3), row -> row.withBody(null)));
+        passes();
+    }
+
+    @Test
+    void aJobsOwnObligationIsReducedInACopyThatIsNotYetItsHome() throws Exception {
+        site.verify();
+        site.certificate(0);
+        site.move("archive", "moved");
+        site.write(source(0), Row.range(0, 1, 4));
+        assertThat(Site.verdicts(site.verifyAs(Site.JOB.replace("archive/", "moved/"))))
+                .startsWith(Verdict.MISMATCH);
+
+        assertThat(erase(tenants(3)).obligations()).hasSize(1);
+
+        site.delete("moved/workspace=3");
+        passes();
+    }
 }

@@ -1,5 +1,7 @@
 package shardproof.control;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -7,14 +9,15 @@ import shardproof.input.Inputs;
 import shardproof.input.delta.EditableDelta;
 import shardproof.input.iceberg.EditableIceberg;
 import shardproof.input.table.EditableTable;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Only the rows of a table's current snapshot are selected, whatever its data files still hold. */
 class TableErasureTest extends OnErasures {
     @ParameterizedTest
     @CsvSource({"iceberg,false", "iceberg,true", "delta,false", "delta,true"})
     void anErasureIsCarriedOutByDeletesThatChangeNoDataFile(String format, boolean live) throws Exception {
-        EditableTable table = format.equals("iceberg") ? new EditableIceberg(site.path("table")) : new EditableDelta(site.path("table"));
+        EditableTable table = format.equals("iceberg")
+                ? new EditableIceberg(site.path("table"))
+                : new EditableDelta(site.path("table"));
         table.append(List.of(1L, 2L, 3L, 4L));
         table.append(List.of(5L, 6L));
         table.delete(2);

@@ -63,6 +63,7 @@ class LedgerGuardsTest {
                                 VerdictCommand.class,
                                 EvidenceCommand.class,
                                 CustodyCommand.class,
+                                ErasureCommand.class,
                                 OldCommand.class)
                         .flatMap(kind -> Stream.of(kind.getPermittedSubclasses()))
                         .filter(Class::isRecord)
@@ -80,6 +81,11 @@ class LedgerGuardsTest {
                         "Owe[job, shards, fence, stamp, waiver, moved, voids, cautions]",
                         "Prove[job, revision, proofs]",
                         "End[act, voids]",
+                        "StageSelector[folder]",
+                        "Subtract[obligations, act, opened, jobs, remainders, stamp]",
+                        "CloseErasures[ids]",
+                        "KeepTallies[tallies]",
+                        "ShelveActs[job, ids, earlier, volume]",
                         "RecordAudit[job, report, proofs]",
                         "Recover[cause, stamp]",
                         "AdmitWorker[name]",
@@ -89,7 +95,7 @@ class LedgerGuardsTest {
                         "Plan[job, removedChunks, addedChunks]",
                         "Keep[job, results, counts]",
                         "Forget[job, tasks, objects]",
-                        "Observe[job, revision, archive, sources, dataFiles, causes, emptied, live, strays, stamp]",
+                        "Observe[job, revision, archive, sources, dataFiles, causes, emptied, live, strays, stamp, shards]",
                         "Raise[job, shards, cause, stamp]",
                         "Decide[job, decisions, stamp, earlierRows, obligations, proofs]",
                         "CountDeletable[job, counts]",

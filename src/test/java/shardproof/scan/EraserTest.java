@@ -1,5 +1,7 @@
 package shardproof.scan;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,7 +31,6 @@ import shardproof.job.Selector;
 import shardproof.oracle.DuckDb;
 import shardproof.row.ColumnType;
 import shardproof.row.Values;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Selects from a file by DuckDB, whose ten row groups are in the order of every column. */
 class EraserTest {
@@ -75,7 +76,8 @@ class EraserTest {
         // The order of a number's text says nothing of the number.
         "digits, 10000, 10"
     })
-    void aLineIsSoughtOnlyInTheRowGroupsWhoseStatisticsAdmitIt(String column, String value, int groups) throws FileFault {
+    void aLineIsSoughtOnlyInTheRowGroupsWhoseStatisticsAdmitIt(String column, String value, int groups)
+            throws FileFault {
         assertThat(count(new Selection(List.of(column), List.of(List.of(value)), null, List.of())))
                 .isEqualTo(new Count(1, groups));
     }
@@ -96,9 +98,13 @@ class EraserTest {
 
     @Test
     void aPathAdmitsOnlyItsOwnValue() {
-        try (Eraser eraser = eraser(new Selection(List.of("id"), List.of(List.of("3"), List.of("5")), null, List.of()))) {
-            assertThat(Stream.of("2", "3", "4", "5", "6").filter(id -> eraser.admits(
-                            new FileRole.Data(FileRole.ARCHIVE, -1, Map.of("id", Values.parse(ColumnType.INT, id))), 0)))
+        try (Eraser eraser =
+                eraser(new Selection(List.of("id"), List.of(List.of("3"), List.of("5")), null, List.of()))) {
+            assertThat(Stream.of("2", "3", "4", "5", "6")
+                            .filter(id -> eraser.admits(
+                                    new FileRole.Data(
+                                            FileRole.ARCHIVE, -1, Map.of("id", Values.parse(ColumnType.INT, id))),
+                                    0)))
                     .containsExactly("3", "5");
         }
     }
@@ -106,15 +112,21 @@ class EraserTest {
     private record Count(int rows, int groupsRead) {}
 
     private static Eraser eraser(Selection selection) {
-        return new Eraser(List.of(Selector.of(selection, job, "")), List.of(), ReadOptions.of(job, FileRole.ARCHIVE), job);
+        return new Eraser(
+                List.of(Selector.of(selection, job, "")), List.of(), ReadOptions.of(job, FileRole.ARCHIVE), job);
     }
 
     private static Count count(Selection selection) throws FileFault {
-        var rows = new FileRows(new FileRole.Data(FileRole.ARCHIVE, -1, Map.of()), () -> FileContent.of(TestFile.segment(file)));
+        var rows = new FileRows(
+                new FileRole.Data(FileRole.ARCHIVE, -1, Map.of()), () -> FileContent.of(TestFile.segment(file)));
         Set<Integer> groups = new HashSet<>();
-        RowSource watched = (reader, options, all, choice, sink) -> rows.read(reader, options, all, new Watched(choice, groups), sink);
+        RowSource watched = (reader, options, all, choice, sink) ->
+                rows.read(reader, options, all, new Watched(choice, groups), sink);
         try (Eraser eraser = eraser(selection)) {
-            return new Count(eraser.count(watched, ReadOptions.of(job, FileRole.ARCHIVE), 0).size(), groups.size());
+            return new Count(
+                    eraser.count(watched, ReadOptions.of(job, FileRole.ARCHIVE), 0)
+                            .size(),
+                    groups.size());
         }
     }
 

@@ -1,6 +1,5 @@
 package shardproof.control.erase;
 
-import shardproof.rules.custody.Home;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
@@ -21,6 +20,7 @@ import shardproof.rules.Placing;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Erasure;
 import shardproof.rules.custody.ErasureRule;
+import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.Remainder;
@@ -55,10 +55,13 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
 
     /** For the obligations whose home lies in this archive. The scanning job's others count too, if they are found here. */
     CompletableFuture<Void> subtract(Custody custody, Home archive) {
-Predicate<Obligation> here = owed -> owed.home().liesIn(archive);
+        Predicate<Obligation> here = owed -> owed.home().liesIn(archive);
         ErasedRows rows = scanned.search(custody);
-        return rows.find(custody.open().stream().filter(here.or(owed -> scanned.open().custody().find(owed.id()) != null)).toList())
-                .thenCompose(found -> evenIfAnnouncedAgain(custody, found.unproved().stream().filter(here).toList())
+        return rows.find(custody.open().stream()
+                        .filter(here.or(owed -> scanned.open().custody().find(owed.id()) != null))
+                        .toList())
+                .thenCompose(found -> evenIfAnnouncedAgain(
+                                custody, found.unproved().stream().filter(here).toList())
                         .thenCompose(this::refuse)
                         .thenCompose(judged -> rows.subtract(found.records(), stored)))
                 .thenRun(() -> total.reduce(

@@ -153,10 +153,7 @@ public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns
                                             .toList();
                                     return (first ? announcement.examine() : Futures.done())
                                             .thenCompose(examined -> Futures.inTurn(
-                                                    custodies,
-                                                    custody -> announcement.subtract(
-                                                            custody,
-                                                            archive)));
+                                                    custodies, custody -> announcement.subtract(custody, archive)));
                                 }))
                         .thenApply(done -> stored));
     }

@@ -1,6 +1,5 @@
 package shardproof.control.erase;
 
-import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -8,6 +7,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -112,8 +112,13 @@ record Tallies(ScannedArchive scanned) {
                     String name = custody.tallyOf(record);
                     return name == null
                             ? Futures.done()
-                            : closest(new ErasureTask.Addends(record.shard(), record.hashKey(), name, List.of(), List.of()), Set.of(name), List.of())
-                                    .thenAccept(found -> Stream.ofNullable(found.closest()).forEach(_ -> shards.add(record.shard())));
+                            : closest(
+                                            new ErasureTask.Addends(
+                                                    record.shard(), record.hashKey(), name, List.of(), List.of()),
+                                            Set.of(name),
+                                            List.of())
+                                    .thenAccept(found -> Stream.ofNullable(found.closest())
+                                            .forEach(_ -> shards.add(record.shard())));
                 })
                 .thenApply(done -> shards);
     }

@@ -1,6 +1,5 @@
 package shardproof.control.erase;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -10,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.control.proof.ScannedArchive;
 import shardproof.control.session.Futures;
@@ -32,9 +32,14 @@ public record TenantAudit(Map<String, Long> rowsLeft, Map<Integer, String> damag
 
     /** Gives each whole shard its tally, if the archive is the job's own, and holds each other one against those it has. */
     public static CompletableFuture<TenantAudit> of(ScannedArchive scanned, List<OwedRows> shards) {
-        return scanned.search().pending().thenCompose(pending -> new Tallies(scanned)
-  .counted(shards.stream().flatMap(rows -> Stream.ofNullable(wholeOnceErased(rows, scanned.open().custody(), pending))).toList())
-  .thenCompose(counted -> of(scanned, shards, pending, counted)));
+        return scanned.search()
+                .pending()
+                .thenCompose(pending -> new Tallies(scanned)
+                        .counted(shards.stream()
+                                .flatMap(rows -> Stream.ofNullable(
+                                        wholeOnceErased(rows, scanned.open().custody(), pending)))
+                                .toList())
+                        .thenCompose(counted -> of(scanned, shards, pending, counted)));
     }
 
     private static CompletableFuture<TenantAudit> of(

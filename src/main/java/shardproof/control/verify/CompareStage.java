@@ -1,6 +1,5 @@
 package shardproof.control.verify;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.Map;
@@ -8,7 +7,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
@@ -36,8 +34,6 @@ import shardproof.rules.custody.AuditRule;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.VanishedSourceRule;
 import shardproof.scan.RowScanner;
-import shardproof.task.ListingTask;
-import shardproof.task.Result;
 import shardproof.task.ScanResult;
 
 /** Gathers each shard's facts for the {@link Judge}, up to the drill-down. */
@@ -48,7 +44,6 @@ final class CompareStage {
     private final ScanStage sides;
     private final Layout layout;
     private final boolean audit;
-    
 
     private boolean judgesAgain;
     private @Nullable CompletableFuture<ScanStage.Archive> archive;
@@ -60,7 +55,6 @@ final class CompareStage {
         listing = sides.listing();
         failures = sides.failures();
         layout = new Layout(session.job);
-        
     }
 
     /** Gathers all the facts even for a shard whose verdict stands. */
@@ -160,7 +154,6 @@ final class CompareStage {
                 found.facts().asTopUp(topUp, Stream.ofNullable(fault).toList()),
                 basis.withSource(basis.manifest(), basis.source().with(topUp)));
     }
-
 
     private CompletableFuture<ShardComparison> compare(
             int shard, ScanStage.Source source, ReleasedShard.@Nullable StandIn standIn, boolean whole) {
