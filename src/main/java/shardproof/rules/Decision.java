@@ -14,6 +14,7 @@ import shardproof.manifest.Page;
 import shardproof.reconcile.Digest;
 import shardproof.reconcile.Offender;
 import shardproof.reconcile.OffenderList;
+import shardproof.reconcile.SourceKeys;
 import shardproof.reconcile.Verdict;
 
 /**
@@ -121,6 +122,7 @@ public record Decision(
      * @param manifest the SHA-256 of the manifest's root
      * @param archiveNode the SHA-256 of the archive's node, which has {@code archivePages} pages
      * @param archiveFiles under {@code archive.live}, the digest of the archive files that hold the shard's rows
+     * @param keys those of the source, or of a top-up's later rows, by which a proof can pick rows; null if they are not kept
      */
     public record Basis(
             String manifest,
@@ -128,11 +130,25 @@ public record Decision(
             int archivePages,
             long archiveRows,
             Source source,
-            @Nullable Digest archiveFiles) {
+            @Nullable Digest archiveFiles,
+            @Nullable SourceKeys keys) {
+        /** A pick by more keys would read the archive over a dozen times. */
+        private static final long MOST_KEYS = 1 << 28;
+
         public Basis {
             requireNonNull(manifest);
             requireNonNull(archiveNode);
             requireNonNull(source);
+        }
+
+        public Basis(
+                String manifest,
+                String archiveNode,
+                int archivePages,
+                long archiveRows,
+                Source source,
+                @Nullable Digest archiveFiles) {
+            this(manifest, archiveNode, archivePages, archiveRows, source, archiveFiles, null);
         }
 
         /** The digest that a VERIFIED gives the shard's archive rows, and that its obligations owe. */
@@ -141,7 +157,13 @@ public record Decision(
         }
 
         public Basis withSource(String root, Source other) {
-            return new Basis(root, archiveNode, archivePages, archiveRows, other, archiveFiles);
+            return new Basis(root, archiveNode, archivePages, archiveRows, other, archiveFiles, keys);
+        }
+
+        public Basis withKeys(SourceKeys found) {
+            boolean useful = found.rows() > 0 && found.rows() <= MOST_KEYS;
+            return new Basis(
+                    manifest, archiveNode, archivePages, archiveRows, source, archiveFiles, useful ? found : null);
         }
     }
 

@@ -11,6 +11,7 @@ import shardproof.reconcile.Join;
 import shardproof.reconcile.Offender;
 import shardproof.reconcile.OffenderList;
 import shardproof.reconcile.RunWriter;
+import shardproof.reconcile.SourceKeys;
 import shardproof.reconcile.Uniqueness;
 import shardproof.workstore.Ref;
 
@@ -61,6 +62,10 @@ public sealed interface CompareResult extends Result {
     @JsonTypeName("later")
     record Later(Digest rows, List<Ref> index) implements CompareResult {
         public static final Later NONE = new Later(Digest.EMPTY, List.of());
+
+        public SourceKeys keys() {
+            return new SourceKeys(index, rows.count());
+        }
 
         public Later plus(Later other) {
             return new Later(

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.format.Meanings;
 import shardproof.job.Job;
 import shardproof.manifest.Page;
+import shardproof.reconcile.SourceKeys;
 import shardproof.store.Place;
 
 /** Adds up the rows of some files under the terms of an obligation, which need not be those of the task's job. */
@@ -44,17 +45,29 @@ public sealed interface ProofTask<R extends Result> extends Task<R>
      * A way of picking and hashing rows.
      *
      * @param only null to pick from all files
+     * @param keys null to pick rows of any key. They lie in the job's scratch, so {@link SumListed} takes none.
      * @param erased the erasures that count as carried out
      */
-    record Pick(Reading reading, @Nullable EarlierPaths only, List<StoredSelector> erased) {
+    record Pick(
+            Reading reading,
+            @Nullable EarlierPaths only,
+            @Nullable Keys keys,
+            List<StoredSelector> erased) {
         public Pick(Reading reading, @Nullable EarlierPaths only) {
-            this(reading, only, List.of());
+            this(reading, only, null, List.of());
         }
 
         public Pick erasing(List<StoredSelector> others) {
-            return new Pick(reading, only, others);
+            return new Pick(reading, only, keys, others);
+        }
+
+        public boolean takesAll() {
+            return only == null && keys == null;
         }
     }
+
+    /** The rows that have these keys, or with {@code others} those that do not. */
+    record Keys(SourceKeys of, boolean others) {}
 
     /**
      * How rows are hashed, and which shard each has.

@@ -63,15 +63,18 @@ record ErasureRunner(TaskContext context, TaskStores stores, InputReader reader)
             List<Target> bound = reading.ownSettings()
                     ? Lister.refusing(() -> new ArchiveListing(context, context.job, reading.table()).bind(targets))
                     : targets;
-            new SecondRead(context, stores, reader).readInBlocks(bound, (target, open, role) -> {
-                try {
-                    rows.add(open, role, picked.test(target.file()) ? (_, _) -> true : null);
-                } catch (FileFault fault) {
-                    // A file without compared rows may follow another schema.
-                    if (target.scanned().entry().rows() > 0 || !ReadingScanner.isOtherTable(fault)) {
-                        throw fault;
+            KeyShares.forEach(task.pick().keys(), context, stores, keys -> {
+                new SecondRead(context, stores, reader).readInBlocks(bound, (target, open, role) -> {
+                    try {
+                        rows.add(open, role, picked.test(target.file()) ? keys : null);
+                    } catch (FileFault fault) {
+                        // A file without compared rows may follow another schema.
+                        if (target.scanned().entry().rows() > 0 || !ReadingScanner.isOtherTable(fault)) {
+                            throw fault;
+                        }
                     }
-                }
+                });
+                rows.stopCounting();
             });
             return rows.result(stores.scratch());
         }

@@ -22,6 +22,7 @@ import shardproof.manifest.Page;
 import shardproof.manifest.Span;
 import shardproof.reconcile.Digest;
 import shardproof.scan.RowBatch;
+import shardproof.scan.RowScanner;
 import shardproof.store.StoredFile;
 import shardproof.task.ProofSums;
 import shardproof.task.ProofTask;
@@ -52,6 +53,17 @@ final class PickedRows implements AutoCloseable {
     /** A file counts whole or not at all. Returns whether it has given any row. */
     boolean add(StoredFile file, String sha256, Function<FileRole.Data, RowSource> open, FileRole.Data role)
             throws FileFault {
+        return add(file, sha256, open, role, (_, _) -> true);
+    }
+
+    /** The same for only some keys. A file may come once for each of several filters that share none. */
+    boolean add(
+            StoredFile file,
+            String sha256,
+            Function<FileRole.Data, RowSource> open,
+            FileRole.Data role,
+            RowScanner.RowFilter keys)
+            throws FileFault {
 
         Map<Integer, Digest> found = new HashMap<>();
         Set<Integer> contradicting = new HashSet<>();
@@ -59,7 +71,7 @@ final class PickedRows implements AutoCloseable {
             scanner.scan(
                     open.apply(scanner.roleFor(reading.table().columns(), role)),
                     role,
-                    (cell, _) -> shards.contains(cell / BUCKETS),
+                    (cell, fingerprint) -> shards.contains(cell / BUCKETS) && keys.wants(cell, fingerprint),
                     batch -> add(batch, found, contradicting));
         } catch (FileFault fault) {
             if (ReadingScanner.isOtherTable(fault)) {
@@ -72,7 +84,14 @@ final class PickedRows implements AutoCloseable {
         if (!found.isEmpty()) {
             long count = found.values().stream().mapToLong(Digest::count).sum();
             int shard = found.size() == 1 ? found.keySet().iterator().next() : FileEntry.ANY_SHARD;
-            holding.put(file, new FileEntry(file, sha256, count, shard));
+            holding.merge(
+                    file,
+                    new FileEntry(file, sha256, count, shard),
+                    (before, _) -> new FileEntry(
+                            file,
+                            sha256,
+                            before.rows() + count,
+                            before.shard() == shard ? shard : FileEntry.ANY_SHARD));
         }
         return !found.isEmpty();
     }

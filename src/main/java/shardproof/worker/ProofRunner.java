@@ -57,14 +57,20 @@ record ProofRunner(TaskContext context, TaskStores stores, InputReader reader) {
         List<Target> targets =
                 candidates.stream().filter(target -> picked.test(target.file())).toList();
         try (var rows = new PickedRows(context, context.job, task.pick().reading(), task.shards())) {
-            new SecondRead(context, stores, reader)
-                    .read(
-                            targets,
-                            (target, open, role) -> rows.add(
-                                    target.scanned().entry().file(),
-                                    requireNonNull(target.scanned().entry().sha256()),
-                                    open,
-                                    role));
+            KeyShares.forEach(
+                    task.pick().keys(),
+                    context,
+                    stores,
+                    keys -> new SecondRead(context, stores, reader)
+                            .read(
+                                    targets,
+                                    (target, open, role) -> rows.add(
+                                            target.scanned().entry().file(),
+                                            requireNonNull(
+                                                    target.scanned().entry().sha256()),
+                                            open,
+                                            role,
+                                            keys)));
             return rows.result(
                     Lists.transform(targets, target -> target.scanned().entry().file()));
         }

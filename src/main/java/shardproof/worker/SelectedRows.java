@@ -47,6 +47,7 @@ final class SelectedRows implements AutoCloseable {
     private final Map<String, Long> selected = new TreeMap<>();
     private final Map<String, Long> left = new TreeMap<>();
     private final TenantDigests tenants;
+    private boolean counting = true;
 
     /** {@code layout} is the job that gives the files their roles. */
     SelectedRows(TaskContext context, Job layout, ProofTask.Pick pick, List<StoredSelector> added) throws IOException {
@@ -71,13 +72,18 @@ final class SelectedRows implements AutoCloseable {
         Multiset<Eraser.Fate> fates = narrow.count(
                 open.apply(scanner.roleFor(narrow.columns(), role)), scanner.options(FileRole.ARCHIVE), firstAdded);
         for (Eraser.Fate fate : fates.elementSet()) {
-            idsOf(fate.selecting(), this::isAdded)
-                    .forEach(id -> selected.merge(id, (long) fates.count(fate), Long::sum));
-            idsOf(fate.changing(), this::isAdded).forEach(id -> left.merge(id, (long) fates.count(fate), Long::sum));
+            long rows = counting ? fates.count(fate) : 0;
+            idsOf(fate.selecting(), this::isAdded).forEach(id -> selected.merge(id, rows, Long::sum));
+            idsOf(fate.changing(), this::isAdded).forEach(id -> left.merge(id, rows, Long::sum));
             if (picked != null && fate.changing().stream().anyMatch(this::isAdded)) {
                 add(open.apply(scanner.roleFor(wide.columns(), role)), role, picked, fate);
             }
         }
+    }
+
+    /** Before the same files are added again, for other picked rows. */
+    void stopCounting() {
+        counting = false;
     }
 
     SelectedSums result(Scratch scratch) throws IOException {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.reconcile.Verdict.VERIFIED;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import shardproof.api.JobStatus;
@@ -37,9 +38,16 @@ class MovedArchiveTest extends OnSite {
         JobStatus audited = new Auditor(site).audit(null);
         assertThat(Auditor.findings(audited)).containsExactly("0 VERIFIED", "1 VERIFIED", "2 VERIFIED");
 
+        Path bundle = new Auditor(site).bundle();
+        assertThat(new Auditor(site).findings(bundle)).isEqualTo(Auditor.findings(audited));
+
+        site.write("cold/part-2", Row.altered(2));
+        assertThat(new Auditor(site).findings(bundle))
+                .containsExactly("0 VERIFIED", "1 VERIFIED", "2 released-rows-differ");
         site.rot("cold/part-4", Row.file(Row.altered(4).reversed()).bytes());
 
-        assertThat(new Auditor(site).findings()).containsExactly("0 VERIFIED", "1 released-rows-differ", "2 VERIFIED");
+        assertThat(new Auditor(site).findings())
+                .containsExactly("0 VERIFIED", "1 released-rows-differ", "2 released-rows-differ");
     }
 
     @Test

@@ -561,8 +561,9 @@ class OnlyCopiesTest extends OnSite {
         assertThat(release(lossy("other/"))).isEqualTo(hadThem ? null : Code.RELEASED_ROWS_AT_RISK);
     }
 
-    @Test
-    void thoseThatWereCompactedWithLaterOnesNeedAWithdrawal() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void thoseThatWereCompactedWithLaterOnesNeedTheirKeysOrAWithdrawal(boolean keysLost) throws IOException {
         String job = job("notes", FAITHFUL, "path: export/", "path: kept/");
         site.write("export/all", List.of(Row.of(0, 1)));
         site.write("kept/first", List.of(Row.of(0, 1)));
@@ -571,10 +572,13 @@ class OnlyCopiesTest extends OnSite {
         site.write("export/all", Row.range(0, 1, 2));
         site.delete("kept");
         site.write("kept/compacted", Row.range(0, 1, 2).reversed());
+        if (keysLost) {
+            site.delete("state/work/scratch");
+        }
         checkState(release(job) == null);
         site.write("other/all", List.of(Row.of(1, 7)));
         site.write("cold/all", List.of(Row.of(1, 7)));
-        assertThat(release(lossy("other/"))).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+        assertThat(release(lossy("other/"))).isEqualTo(keysLost ? Code.RELEASED_ROWS_AT_RISK : null);
 
         SiteActs.withdraw(site, "notes", 0);
 

@@ -75,7 +75,10 @@ final class RandomOperator {
     private RandomOperator(Consumer<String> log) {
         this.log = log;
         files = new RandomOperatorFiles(line -> log.accept("    " + line));
-        model = new RandomOperatorModel(files, id -> custody().homeOf(id, files));
+        model = new RandomOperatorModel(
+                files,
+                id -> custody().homeOf(id, files),
+                id -> custody().service().isOpenErasure(id));
         data = new RandomOperatorData(files, job);
         service = newState();
         jobFiles.add(job);
@@ -133,6 +136,12 @@ final class RandomOperator {
             }
             case WITHDRAW, RETIRE -> custody().end(job, shard, step.action() == RandomOperatorStep.Action.RETIRE);
             case INSIST -> insist(shard, pick);
+            case TOP_UP -> count(flows().topUp(job, shard, pick));
+            case REPARTITION -> count(flows().repartition(job));
+            case MOVE_BY_CHAIN -> count(flows().moveByChain(job));
+            case ERASE -> count(erasures().erase(job, step.shard() % RandomOperatorData.WORKSPACES, pick));
+            case END_ERASURE -> count(erasures().end(pick));
+            case ACCEPT_GONE -> count(erasures().acceptGone(job, pick));
             case GIVE_UP -> giveUp();
             case CHAIN -> open(new RandomOperatorEdits(files, data, model).chained(job, pick));
             case DELETE_PRINTED -> deletePrinted(pick);
@@ -186,14 +195,14 @@ final class RandomOperator {
         return new Request.Verify(job.job(), job.file().map(), shards, false, false);
     }
 
-    private void open(RandomOperatorJob other) {
+    void open(RandomOperatorJob other) {
         job = other;
         jobFiles.add(other);
         log.accept("    " + other);
     }
 
     /** After an edit that is refused, the operator does one of the two things that the refusal suggests. */
-    private List<ShardStatus> verify(List<Integer> shards) {
+    List<ShardStatus> verify(List<Integer> shards) {
         long run;
         try {
             run = service.call(verifyRequest(shards)).run();
@@ -227,7 +236,21 @@ final class RandomOperator {
         if (verifyFirst) {
             verify(shards);
         }
-        printed.addAll(custody().gate(job, shards, Kind.RELEASE));
+        gate(shards, Kind.RELEASE);
+    }
+
+    List<Promise> gate(List<Integer> shards, Kind kind) {
+        List<Promise> promised = custody().gate(job, shards, kind);
+        printed.addAll(promised);
+        return promised;
+    }
+
+    private RandomOperatorFlows flows() {
+        return new RandomOperatorFlows(this, files, data, model);
+    }
+
+    private RandomOperatorErasures erasures() {
+        return new RandomOperatorErasures(this, files, data, custody());
     }
 
     private void insist(int shard, int pick) {
@@ -431,7 +454,7 @@ final class RandomOperator {
         return new Request.Audit(job.job(), job.file().map(), null, false);
     }
 
-    private List<ShardStatus> audit(RandomOperatorJob asked) {
+    List<ShardStatus> audit(RandomOperatorJob asked) {
         return audit(service, asked, model.open(asked.name()), false);
     }
 

@@ -6,6 +6,7 @@ import static shardproof.control.RandomOperatorFiles.rowsOf;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -68,6 +69,14 @@ final class RandomOperatorData {
         if (pick % 4 != 3) {
             archive(job, List.of(row));
         }
+    }
+
+    /** A row with a new id reaches the database and both sides. */
+    void addRowLike(RandomOperatorJob job, Row like) {
+        Row row = new Row(like.workspace(), ++lastId, like.day(), "later" + lastId, like.note());
+        database.add(row);
+        files.add(Objects.requireNonNull(job.sourceFolder(job.shardOf(row))), List.of(row), job.sourceText());
+        archive(job, List.of(row));
     }
 
     /** Changes a row in the database, where the next export finds it. */

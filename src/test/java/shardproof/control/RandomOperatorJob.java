@@ -276,7 +276,8 @@ record RandomOperatorJob(Job job, List<Integer> map) {
                                 .mapToObj(workspace -> workspace + "," + map.get(workspace))
                                 .collect(joining("\n", "value,shard\n", "\n")));
                 Path job = Files.writeString(
-                        folder.resolve("job.yaml"), Site.JOB.replace("rule: modulo", "rule: map, map: map.csv"));
+                        folder.resolve("job.yaml"),
+                        Site.JOB.replace("count: 3", "count: 9").replace("rule: modulo", "rule: map, map: map.csv"));
                 return Objects.requireNonNull(JobFile.load(job).map());
             } finally {
                 MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);

@@ -63,6 +63,8 @@ final class RandomOperatorModel {
     /** By job and shard, the rows of each VERIFIED. */
     private final SetMultimap<List<?>, Multiset<Content>> verdicts = HashMultimap.create();
 
+    final RandomOperatorErased erased;
+
     private final Set<Row> superseded = new HashSet<>();
 
     /** A row as far as a job compared it. */
@@ -139,7 +141,8 @@ final class RandomOperatorModel {
     /** Where the service has last found some rows, with those of the files that are still there and that it can still name. */
     record Home(String folder, List<File> files) {}
 
-    RandomOperatorModel(RandomOperatorFiles files, Function<String, Home> homes) {
+    RandomOperatorModel(RandomOperatorFiles files, Function<String, Home> homes, Predicate<String> isOpenErasure) {
+        erased = new RandomOperatorErased(ended::containsKey, isOpenErasure);
         this.homes = homes;
         this.files = files;
     }
@@ -193,12 +196,17 @@ final class RandomOperatorModel {
         gone.forEach(ended::remove);
     }
 
+    /** A withdrawal says that nothing was deleted, and gives up no row. A retirement gives up its own job's claim to its own rows. */
     void ended(List<String> ids, boolean retired) {
         open().stream()
-                .filter(promise -> ids.contains(promise.id()))
-                .forEach(promise -> owed.keySet()
-                        .removeIf(content -> promise.rows().stream()
-                                .anyMatch(row -> row.row().sameKey(content.row()))));
+                .filter(promise -> retired && ids.contains(promise.id()))
+                .forEach(promise -> owed.entries()
+                        .removeIf(entry ->
+                                entry.getValue().name().equals(promise.job().name())
+                                        && entry.getKey()
+                                                .isIn(promise.rows().stream()
+                                                        .map(Content::row)
+                                                        .toList())));
         ids.forEach(id -> ended.put(id, retired));
     }
 
@@ -229,6 +237,11 @@ final class RandomOperatorModel {
 
     List<Promise> releasesOf(String job, int shard) {
         return releases(open(job, shard));
+    }
+
+    boolean isHomeOfAll(RandomOperatorJob job) {
+        return open(job.name()).stream()
+                .allMatch(promise -> homes.apply(promise.id()).folder().equals(job.archiveTop()));
     }
 
     /** Whether the operator was promised this obligation, or has ended it. */
@@ -303,9 +316,7 @@ final class RandomOperatorModel {
         boolean equalsRelease = own.stream()
                 .anyMatch(release -> release.covered().containsAll(source)
                         && (equal(release, archived)
-                                || earlier.stream()
-                                        .anyMatch(rows -> rows.size() == archived.size()
-                                                && rows.stream().allMatch(row -> row.isIn(archived)))));
+                                || earlier.stream().anyMatch(rows -> erased.leave(job, rows, archived))));
         boolean equalsSource = !source.isEmpty()
                 && source.stream()
                         .allMatch(file ->
@@ -322,19 +333,22 @@ final class RandomOperatorModel {
                 archived);
         earlier.add(HashMultiset.create(contents));
         boolean dayInKey = job.job().key().contains("day");
+        List<Row> counted = archived.stream()
+                .filter(row -> !(equalsRelease && erased.selects(job, row)))
+                .toList();
         require(
-                archived.stream()
+                counted.stream()
                                 .map(row -> List.of(row.workspace(), row.id(), dayInKey ? row.day() : 0))
                                 .distinct()
                                 .count()
-                        == archived.size(),
+                        == counted.size(),
                 VERIFIED,
                 "shard %d has a key twice in %s",
                 shard,
                 archived);
         requireAll(own, archived, VERIFIED);
-        contents.forEach(content -> owed.put(content, job));
-        return contents;
+        contents(job, counted).forEach(content -> owed.put(content, job));
+        return contents(job, counted);
     }
 
     /** The service may have lost the manifest of a release, and then takes its files for later ones too. */
@@ -350,12 +364,10 @@ final class RandomOperatorModel {
                     List<Row> rest = archived.stream()
                             .filter(row -> !later.contains(Content.of(job, row)))
                             .toList();
-                    return !later.isEmpty()
+                    return (!later.isEmpty() || rowsOf(source).stream().anyMatch(row -> !job.inRange(row)))
                             && rest.size() + later.size() == archived.size()
-                            && !open(job.name(), shard).isEmpty()
                             && verdicts.get(List.of(job.name(), shard)).stream()
-                                    .anyMatch(base -> base.size() == rest.size()
-                                            && base.stream().allMatch(row -> row.isIn(rest)));
+                                    .anyMatch(base -> erased.leave(job, base, rest));
                 });
     }
 
@@ -367,11 +379,28 @@ final class RandomOperatorModel {
         require(printed.size() == paths.size(), PRINTED, "%s are not all in shard %d's source", paths, shard);
         List<Row> archived = lasting(archive(job));
         for (Row row : rowsOf(printed)) {
-            require(job.inRange(row) && Content.of(job, row).isIn(archived), PRINTED, "%s of %s", row, printed);
+            require(
+                    job.inRange(row) && (Content.of(job, row).isIn(archived) || isErasedRelease(job, row)),
+                    PRINTED,
+                    "%s of %s",
+                    row,
+                    printed);
         }
         Promise promise = new Promise(id, kind, job, shard, rows, source, printed);
+        erased.promised(promise);
         advised(job, () -> promises.add(promise));
         return promise;
+    }
+
+    private boolean isErasedRelease(RandomOperatorJob job, Row row) {
+        return erased.selects(job, row)
+                && releasesOf(job.name()).stream()
+                        .anyMatch(release -> rowsOf(release.covered()).contains(row));
+    }
+
+    /** The operator has given these rows up, so only an obligation that the erasure has not reached still protects them. */
+    void erasing(Predicate<Row> selected) {
+        owed.keySet().removeIf(content -> selected.test(content.row()));
     }
 
     /** Does what the service advised, which must leave a copy of every row that is owed or in the job's source. */
@@ -386,7 +415,7 @@ final class RandomOperatorModel {
                 .toList();
         action.run();
         Set<Content> promised = new HashSet<>();
-        open().forEach(promise -> promised.addAll(promise.rows()));
+        open().forEach(promise -> promised.addAll(erased.owed(promise)));
         promised.removeAll(waived);
         List<Row> after = lasting(files.below(DATA));
         for (Content content : existing) {
@@ -433,6 +462,9 @@ final class RandomOperatorModel {
                 int most =
                         own.stream().mapToInt(each -> each.rows().size()).max().orElse(0);
                 boolean intact = archived.size() == most
+                        && archived.stream()
+                                .noneMatch(
+                                        row -> erased.selects(job.with(job.job().withName(name)), row))
                         && own.stream()
                                 .allMatch(release -> release.rows().stream().allMatch(row -> row.isIn(archived)))
                         && archive(job).stream().allMatch(file -> isSound(job, file, shard.shard()))
@@ -448,7 +480,7 @@ final class RandomOperatorModel {
     /** Without an obligation, rows are protected only from their own job, and from one that plainly has their table. */
     private Set<Content> owedTo(RandomOperatorJob job) {
         Set<Content> all = new LinkedHashSet<>();
-        open().forEach(promise -> all.addAll(promise.rows()));
+        open().forEach(promise -> all.addAll(erased.owed(promise)));
         owed.forEach((content, by) -> {
             if (by.name().equals(job.name()) || by.archiveTop().equals(job.archiveTop()) || areAlike(by, job)) {
                 all.add(content);
@@ -479,7 +511,7 @@ final class RandomOperatorModel {
         for (Promise release : releases(open())) {
             require(
                     (saysKeep(shard) && keptElsewhere(release, job, key))
-                            || release.rows().stream()
+                            || erased.owed(release).stream()
                                     .map(Content::row)
                                     .filter(job::inRange)
                                     .noneMatch(key),
@@ -542,9 +574,9 @@ final class RandomOperatorModel {
                 && release.rows().stream().allMatch(row -> row.isIn(archived));
     }
 
-    private static void requireAll(List<Promise> some, List<Row> archived, String invariant) {
+    private void requireAll(List<Promise> some, List<Row> archived, String invariant) {
         for (Promise release : some) {
-            release.rows()
+            erased.owed(release)
                     .forEach(row -> require(
                             row.isIn(archived),
                             invariant,

@@ -111,6 +111,12 @@ final class RandomOperatorService implements Api, AutoCloseable {
                 .toList();
     }
 
+    boolean isOpenErasure(String id) {
+        return ledger.custodies().stream()
+                .flatMap(custody -> custody.erasures().stream())
+                .anyMatch(erasure -> erasure.id().equals(id));
+    }
+
     Custody custody(String job) {
         return ledger.state(job).custody();
     }

@@ -101,7 +101,13 @@ record RandomOperatorStep(Action action, int shard, int pick) {
         RETIRE(2),
         INSIST(4),
         GIVE_UP(2),
-        CHAIN(3);
+        CHAIN(3),
+        TOP_UP(6),
+        REPARTITION(2),
+        MOVE_BY_CHAIN(2),
+        ERASE(6),
+        END_ERASURE(3),
+        ACCEPT_GONE(2);
 
         /** From here on, only negative seeds draw an action. */
         static final Action FIRST_OF_CUSTODY = MIGRATE;

@@ -38,7 +38,8 @@ class RandomOperatorTest {
                 .toList();
 
         counts.forEach((what, count) -> System.out.printf("%9d %s%n", count, what));
-        assertThat(failing.stream().limit(FAILURES_SHOWN).map(RandomOperatorTest::explain))
+        assertThat(failing.stream().limit(FAILURES_SHOWN).toList().parallelStream()
+                        .map(RandomOperatorTest::explain))
                 .as("%d of %d seeds fail: %s", failing.size(), 2 * SEEDS, failing)
                 .isEmpty();
         if (SEEDS >= LEAST_SEEDS) {
@@ -52,6 +53,14 @@ class RandomOperatorTest {
                             "withdraw, obligation-released",
                             "retire",
                             "waived",
+                            "topped up",
+                            "erasure announced",
+                            "redaction announced",
+                            "erasure carried out",
+                            "erasure withdrawn",
+                            "loss accepted",
+                            "partitioned anew",
+                            "moved by a chain",
                             "gave up what an audit had not found",
                             "audit REFUSED, unaccounted",
                             "audit REFUSED, retired",

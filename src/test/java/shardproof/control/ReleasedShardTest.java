@@ -250,12 +250,13 @@ class ReleasedShardTest extends OnSite {
     @Test
     void aCompactionAndLateRowsPassOneAfterTheOther() throws IOException {
         site.delete("source/shard=1");
+        // This run drops the index of the released keys.
+        site.verify();
         compact(4);
         site.write("source/shard=1/again", rows(Row.all(1), Row.range(4, 1, 4)));
         site.write("archive/workspace=4/late", List.of(Row.of(4, 4)));
         assertUnproved();
 
-        // As the reason advises.
         site.move("source/shard=1/again", "aside/again");
         site.move("archive/workspace=4/late", "aside/late");
         assertThat(verdicts(site.verify())).containsOnly(VERIFIED);

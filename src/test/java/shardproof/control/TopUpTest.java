@@ -113,6 +113,16 @@ class TopUpTest extends OnSite {
         assertAudits("1 VERIFIED");
     }
 
+    @Test
+    void aFileOfTheNextRangeLeavesAReleasedShardVerified() throws Exception {
+        site.write("job.yaml", Site.JOB + "range: {column: id, before: 4}\n");
+        releaseAndDelete();
+        addLate("", 4, 5);
+
+        assertTopUp(0, 6);
+        assertThat(site.deletable(1)).isEmpty();
+    }
+
     /** What is wrong beside two later rows. */
     enum Fault {
         LATER_ROW_MISSING,

@@ -7,13 +7,17 @@ import static shardproof.reconcile.Verdict.VERIFIED;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.reconcile.Comparison;
 import shardproof.reconcile.Digest;
+import shardproof.reconcile.Verdict;
 import shardproof.rules.custody.OwedRows;
 
 /** Each test takes a shard that is VERIFIED, and spoils one fact. */
@@ -208,6 +212,27 @@ class JudgeTest {
         assertThat(decide().verdict()).isEqualTo(REFUSED);
         assertThat(decide().code()).isEqualTo(Code.RESULTS_INCONSISTENT);
         assertThat(decide().reason()).contains(reason);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "5, 0, intact, VERIFIED",
+        "6, 0, intact, REFUSED",
+        "5, 1, intact, REFUSED",
+        "5, 0, lost, REFUSED",
+        "5, 0, none, REFUSED"
+    })
+    void aTopUpMustMakeUpAnArchiveThatHoldsItsReleases(long baseSum, long misplaced, String releases, Verdict verdict) {
+        archive = ROWS.plus(OTHER_ROWS);
+        unequal = 1;
+        misplacedRows = misplaced;
+        owed = Map.of("intact", OwedSamples.intact(), "lost", OwedSamples.lost())
+                .get(releases);
+        Judge.Facts facts = facts().asTopUp(new TopUp(new Digest(10, 3, baseSum), ROWS), List.of());
+
+        assertThat(facts.needsJoin()).isFalse();
+        assertThat(Judge.decide(facts, drilled, Decision.Offences.UNKNOWN).verdict())
+                .isEqualTo(verdict);
     }
 
     private Judge.Facts facts() {

@@ -11,18 +11,21 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import shardproof.control.service.EvidenceRemoval;
 import shardproof.control.session.Futures;
 import shardproof.control.session.Session;
 import shardproof.job.FileRole;
 import shardproof.ledger.KeptResult;
 import shardproof.ledger.TaskCommand;
+import shardproof.rules.custody.ProofRule;
 import shardproof.task.Chunk;
 import shardproof.task.DatabaseResult;
 import shardproof.task.Result;
 import shardproof.task.ScanResult;
 import shardproof.task.ScratchTask;
 import shardproof.task.Task;
+import shardproof.workstore.Ref;
 
 /** Keeps the ledger's chunks in step with the listing, and drops the results, scratch and evidence that no repair could use. */
 public final class Housekeeping {
@@ -122,9 +125,13 @@ public final class Housekeeping {
     }
 
     private CompletableFuture<Void> sweep() {
-        List<String> live = session.ledger.results(job).values().stream()
-                .map(KeptResult::result)
-                .flatMap(Result::objects)
+        List<String> live = Stream.concat(
+                        session.ledger.results(job).values().stream()
+                                .map(KeptResult::result)
+                                .flatMap(Result::objects),
+                        ProofRule.keptKeys(session.state().custody())
+                                .flatMap(keys -> keys.runs().stream())
+                                .map(Ref::sha256))
                 .toList();
         int digits = live.size() <= OBJECTS_PER_SWEEP ? 0 : 1;
         ListMultimap<String, String> byPrefix = Multimaps.index(live, name -> name.substring(0, digits));

@@ -2,7 +2,9 @@ package shardproof.control.proof;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -114,6 +116,13 @@ public final class HeirSearch {
                                 ? SourceProofs.readings(readings, job, record)
                                 : List.of(),
                         known.sums()))
+                .thenRun(() -> {
+                    // A shard that was exported twice has two records of the same rows, and only one's files may be
+                    // left.
+                    var proved = Multimaps.index(Lists.transform(prover.proofs(), Prover.Proof::by), Provable::shard);
+                    prover.byDigest(
+                            record -> proved.get(record.shard()).stream().anyMatch(record::hasRowsOf));
+                })
                 .thenCompose(read -> Futures.each(
                         shards.entrySet(),
                         each -> withOutlyingReleases(found(each.getKey(), each.getValue(), prover), others)

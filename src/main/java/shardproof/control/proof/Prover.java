@@ -63,6 +63,7 @@ final class Prover {
         ALL_IN_SCOPE,
         /** The rows of the files that gave the last proof. */
         EARLIER_FILES,
+        /** Each in turn, and then the rows of any keys that are still known. */
         BOTH
     }
 
@@ -93,7 +94,7 @@ final class Prover {
 
         void learn(ProofTask.Pick pick, ProofSums found) {
             sums.put(pick, found);
-            if (pick.only() == null) {
+            if (pick.takesAll()) {
                 counts.putIfAbsent(
                         scopeOf(pick), found.rowsOf(lineage.getFirst().shard()).count());
             }
@@ -131,7 +132,7 @@ final class Prover {
 
         private boolean mayGive(ProofTask.Pick pick, Digest wanted) {
             Long all = counts.get(scopeOf(pick));
-            return all == null || (pick.only() == null ? all == wanted.count() : all > wanted.count());
+            return all == null || (pick.takesAll() ? all == wanted.count() : all > wanted.count());
         }
 
         private static List<?> scopeOf(ProofTask.Pick pick) {
@@ -206,13 +207,18 @@ final class Prover {
             known.forEach(search::learn);
             List<Provable> lineage = search.lineage;
             if (picks != Picks.EARLIER_FILES) {
-                Lists.reverse(lineage).forEach(record -> plan(search, record, readings, null, erasings));
+                Lists.reverse(lineage).forEach(record -> plan(search, record, readings, null, null, erasings));
             }
             for (Provable record : ProofRule.withFilesToTry(lineage)) {
                 ProofTask.EarlierPaths earlier = files.earlierPaths(record);
                 if (picks != Picks.ALL_IN_SCOPE && earlier != null) {
-                    plan(search, record, readings, earlier, erasings);
+                    plan(search, record, readings, earlier, null, erasings);
                 }
+            }
+            if (picks == Picks.BOTH) {
+                files.keysFor(lineage.getFirst())
+                        .forEach(keys -> Lists.reverse(lineage)
+                                .forEach(record -> plan(search, record, readings, null, keys, erasings)));
             }
         }
         return read(files);
@@ -223,11 +229,12 @@ final class Prover {
             Provable record,
             Function<Provable, List<ProofTask.Reading>> readings,
             ProofTask.@Nullable EarlierPaths only,
+            ProofTask.@Nullable Keys keys,
             List<List<StoredSelector>> erasings) {
         if (record.digest() != null) {
             readings.apply(record)
                     .forEach(reading -> erasings.forEach(erased ->
-                            search.attempts.add(new Attempt(record, new ProofTask.Pick(reading, only, erased)))));
+                            search.attempts.add(new Attempt(record, new ProofTask.Pick(reading, only, keys, erased)))));
         }
     }
 

@@ -17,6 +17,11 @@ interface SearchedFiles {
     /** Where the files that last held the record's rows would lie here; null if they are not known. */
     ProofTask.@Nullable EarlierPaths earlierPaths(Provable record);
 
+    /** The keys by which the rows of the record or of an heir may be picked here, the likeliest first. */
+    default List<ProofTask.Keys> keysFor(Provable record) {
+        return List.of();
+    }
+
     /** Adds up the picked rows of the records' shards. */
     CompletableFuture<ProofSums> sum(ProofTask.Pick pick, List<Provable> records);
 

@@ -24,6 +24,7 @@ import shardproof.job.Layout;
 import shardproof.manifest.Node;
 import shardproof.manifest.Page;
 import shardproof.reconcile.Digest;
+import shardproof.reconcile.SourceKeys;
 import shardproof.rules.Bindings;
 import shardproof.rules.Decision;
 import shardproof.rules.Judge;
@@ -144,7 +145,7 @@ final class CompareStage {
     }
 
     /** The same comparison, as that of a top-up. The job's count of rows is then about the later ones. */
-    ShardComparison asTopUp(ShardComparison found, TopUp topUp) {
+    ShardComparison asTopUp(ShardComparison found, TopUp topUp, SourceKeys later) {
         Decision.Basis basis = found.basis();
         Refusal fault =
                 sourceFault(found.shard(), found.source().scans(), topUp.later().count());
@@ -152,7 +153,7 @@ final class CompareStage {
                 found.shard(),
                 found.source(),
                 found.facts().asTopUp(topUp, Stream.ofNullable(fault).toList()),
-                basis.withSource(basis.manifest(), basis.source().with(topUp)));
+                basis.withSource(basis.manifest(), basis.source().with(topUp)).withKeys(later));
     }
 
     private CompletableFuture<ShardComparison> compare(
@@ -193,12 +194,13 @@ final class CompareStage {
                     source,
                     found,
                     new Decision.Basis(
-                            root,
-                            own.sha256(),
-                            own.pages(),
-                            archiveRows,
-                            kept,
-                            session.job.live() ? archived.filesOf(shard) : null));
+                                    root,
+                                    own.sha256(),
+                                    own.pages(),
+                                    archiveRows,
+                                    kept,
+                                    session.job.live() ? archived.filesOf(shard) : null)
+                            .withKeys(new SourceKeys(source.scans().index(), source.fingerprints())));
         });
     }
 

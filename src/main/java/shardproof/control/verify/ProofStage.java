@@ -119,7 +119,10 @@ final class ProofStage {
         Home moved = found.rows().unproved().isEmpty()
                 ? null
                 : MoveRule.destination(
-                        job.job(), found.rows().open(), sides.session().ledger.custodies());
+                        job.job(),
+                        job.restored(),
+                        found.rows().open(),
+                        sides.session().ledger.custodies());
         if (moved != null && !job.temporary()) {
             throw TaskFailedException.finding(
                     Code.ARCHIVE_ABSENT,

@@ -22,7 +22,6 @@ import shardproof.reconcile.Attempt;
 import shardproof.reconcile.Comparison;
 import shardproof.reconcile.Digest;
 import shardproof.reconcile.Offender;
-import shardproof.reconcile.SourceKeys;
 import shardproof.rules.Release;
 import shardproof.rules.RemainingSource;
 import shardproof.rules.Rereading;
@@ -111,11 +110,16 @@ final class TopUpStage {
                         (later, erased) -> new Candidate(
                                 found,
                                 later,
-                                last != null
-                                                && TopUpRule.contradicts(
-                                                        last,
-                                                        found.facts().remaining() == null,
-                                                        compared.source().minus(later.rows()))
+                                !TopUpRule.hasNews(
+                                                        job.shard(found.shard()),
+                                                        found.basis().source(),
+                                                        later.rows())
+                                                || (last != null
+                                                        && TopUpRule.contradicts(
+                                                                last,
+                                                                found.facts().remaining() == null,
+                                                                compared.source()
+                                                                        .minus(later.rows())))
                                         ? List.of()
                                         : rule.bases(
                                                 found.shard(), compared.archive(), later.rows(), erasures, erased)));
@@ -201,8 +205,7 @@ final class TopUpStage {
     private CompletableFuture<DrillDown.Subject> subject(Candidate candidate) {
         int shard = candidate.found().shard();
         return session.run(new CompareTask.NameKeys(
-                        shard,
-                        candidate.namesKeys() ? new SourceKeys(candidate.later().index()) : null))
+                        shard, candidate.namesKeys() ? candidate.later().keys() : null))
                 .thenApply(named -> new DrillDown.Subject(
                         shard,
                         candidate.fits()
@@ -223,7 +226,10 @@ final class TopUpStage {
             Digest base = requireNonNull(candidate.bases().getFirst().digest());
             Digest later = candidate.later().rows();
             Digest erased = found.facts().comparison().archive().minus(base).minus(later);
-            return stage.asTopUp(found, new TopUp(base, later, erased.equals(Digest.EMPTY) ? null : erased));
+            return stage.asTopUp(
+                    found,
+                    new TopUp(base, later, erased.equals(Digest.EMPTY) ? null : erased),
+                    candidate.later().keys());
         }
         RemainingSource remaining = found.facts().remaining();
         return remaining == null ? found : found.with(found.facts().with(remaining.noting(whyNot(outcome))));

@@ -155,8 +155,8 @@ public final class AuditRule {
                 "shard " + release.shard()
                         + " was released, and nothing shows that the archive still holds the released"
                         + " rows: it equals the source, but both have changed. It may hold their only copy, so keep every row in it."
-                        + " Put back the archive files that were removed or rewritten. Or move the new source files and the later archive rows aside, verify,"
-                        + " and bring them back, the rows in files of their own. If the rows are given up for good, run retire --id "
+                        + " Put back the archive files that were removed or rewritten. If they were compacted with later rows, export only the later ones, as a top-up."
+                        + " If the rows are given up for good, run retire --id "
                         + release.id());
     }
 

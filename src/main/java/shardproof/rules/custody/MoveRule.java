@@ -14,15 +14,20 @@ public final class MoveRule {
     /**
      * The one home of these obligations; null unless they have all left the job's archive in that way.
      *
+     * @param restored whether the job comes from a bundle
      * @param custodies those of all jobs
      */
-    public static @Nullable Home destination(Job job, Collection<Obligation> owed, List<Custody> custodies) {
+    public static @Nullable Home destination(
+            Job job, boolean restored, Collection<Obligation> owed, List<Custody> custodies) {
         String archive = Locations.topFolder(job.archivePath());
         List<Home> homes = owed.stream().map(Obligation::home).toList();
         boolean elsewhere = !homes.isEmpty()
                 && !homes.getFirst().folder().equals(archive)
                 && homes.stream().allMatch(homes.getFirst()::isArchiveOf);
-        return elsewhere && isReleasedSource(archive, custodies.stream()) ? homes.getFirst() : null;
+        // A bundle lacks the other job's release. But only such a release moves a home while its job keeps its path.
+        boolean unedited = restored
+                && owed.stream().allMatch(each -> each.terms().archivePath().equals(job.archivePath()));
+        return elsewhere && (unedited || isReleasedSource(archive, custodies.stream())) ? homes.getFirst() : null;
     }
 
     /** Whether a release of any job has let files of this folder go. */

@@ -3,12 +3,15 @@ package shardproof.rules.custody;
 import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.job.Job;
 import shardproof.job.Locations;
 import shardproof.job.RangeBounds;
 import shardproof.reconcile.Digest;
+import shardproof.reconcile.SourceKeys;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
 import shardproof.row.InvalidValueException;
@@ -42,6 +45,32 @@ public final class ProofRule {
         return Stream.concat(Lists.reverse(lineage).stream().limit(LATEST_HEIRS), Stream.of(lineage.getFirst()))
                 .distinct()
                 .toList();
+    }
+
+    /** The verdicts of a lineage whose keys are worth a look, the likeliest first. */
+    public static List<Decision.Basis> withKeysToTry(List<Provable> lineage) {
+        List<Provable> keyed = lineage.stream()
+                .filter(record -> record.basis() != null && record.basis().keys() != null)
+                .toList();
+        return keyed.isEmpty()
+                ? List.of()
+                : withFilesToTry(keyed).stream()
+                        .map(record -> Objects.requireNonNull(record.basis()))
+                        .distinct()
+                        .toList();
+    }
+
+    /** The key indexes that scratch keeps though their source files are gone: those of owed rows that no release holds yet. */
+    public static Stream<SourceKeys> keptKeys(Custody custody) {
+        Set<Digest> released = custody.open().stream()
+                .filter(owed -> owed.kind() == Obligation.Kind.RELEASE)
+                .flatMap(owed -> Stream.ofNullable(owed.digest()))
+                .collect(Collectors.toSet());
+        return custody.open().stream()
+                .flatMap(owed -> withKeysToTry(custody.lineage(owed)).stream()
+                        .takeWhile(basis -> !released.contains(basis.rows())))
+                .map(basis -> Objects.requireNonNull(basis.keys()))
+                .distinct();
     }
 
     /** Whether the job compares each of the record's columns, over all of its range. */

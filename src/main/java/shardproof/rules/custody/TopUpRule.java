@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Set;
 import shardproof.reconcile.Digest;
 import shardproof.reconcile.Offender;
+import shardproof.rules.Decision;
 import shardproof.rules.Release;
 import shardproof.rules.ShardState;
 import shardproof.rules.Terms;
@@ -36,15 +37,18 @@ public record TopUpRule(Custody custody, Terms terms, String hashKey) {
         return whole && passedOver.count() == released.count() && !passedOver.equals(released);
     }
 
+    /** Whether there is anything to top up. New files of another range count too, since a released source may share its folder. */
+    public static boolean hasNews(ShardState state, Decision.Source source, Digest later) {
+        return later.count() > 0 || (state.release() != null && !state.sourceIsReleased() && source.outsideRows() > 0);
+    }
+
     /** The shard's open obligations and heirs whose rows, with the later ones, are the archive's. */
     public List<Provable> bases(int shard, Digest archive, Digest later) {
-        return later.count() == 0
-                ? List.of()
-                : custody.open(shard).stream()
-                        .flatMap(owed -> custody.lineage(owed).stream())
-                        .filter(record -> ProofRule.gives(record, terms, hashKey, archive.minus(later))
-                                && record.terms().key().equals(terms.key()))
-                        .toList();
+        return custody.open(shard).stream()
+                .flatMap(owed -> custody.lineage(owed).stream())
+                .filter(record -> ProofRule.gives(record, terms, hashKey, archive.minus(later))
+                        && record.terms().key().equals(terms.key()))
+                .toList();
     }
 
     /** The same, where the rows of open erasures count as erased already, unless the digests fit only with them. */
@@ -63,7 +67,7 @@ public record TopUpRule(Custody custody, Terms terms, String hashKey) {
 
     /** Whether a join of the archive alone has found at least the {@code sought} number of keys, and each of them once. */
     public static boolean foundEachOnce(Map<Offender.Kind, Long> totals, long sought) {
-        return totals.keySet().equals(Set.of(Offender.Kind.EXTRA))
+        return Set.of(Offender.Kind.EXTRA).containsAll(totals.keySet())
                 && totals.getOrDefault(Offender.Kind.EXTRA, 0L) >= sought;
     }
 }

@@ -1,0 +1,29 @@
+# Advice for an archive that may be a copy
+
+## The problem
+
+The random operator broke an invariant in 21 of 20,000 sequences, always on a list of `extra` keys. In the worst kind, a job with other columns read a rewritten copy of a released archive, and
+listed released keys without saying to keep them. An operator who repairs the copy and then drops the original loses them.
+
+The rule took equal columns and key as the only sign of a copy. So a guess granted trust: "other columns, therefore another table".
+
+## Options
+
+| Option | Why it lost or won |
+|---|---|
+| A wider likeness, such as a shared key or most columns | It is still a guess, since a rewrite can rename all of them. |
+| Look the listed keys up in every home | It is evidence, but it reads other tables' cold archives for each list, and small integer keys match by chance. |
+| **Say to keep beside any obligation that is safe only at its home** | Chosen. Only RDS's names for both tables lift it. |
+
+The price is a departure from the design: a table without status files gets no plain list once another job has passed the gate. So that advice has its own wording, "if this archive is a rewritten copy of that job's",
+which its operator can answer at once. A list that already stands gains it from the gate's entry, and is not voided, since its input is the same.
+
+## What else the same sequences and a tester showed
+
+- A list with *any* advice counted as safe, by a comparison of its text, and was never reviewed. A decision now records whether it keeps all its rows.
+- A withdrawn certificate hid that its rows had been VERIFIED, and so took the precaution away.
+- Two ranges counted as disjoint by an outdated name, or although the jobs took the column from different folder levels. They now go by the home's reading alone.
+- A repair of a `duplicate` or `misplaced` key also removes source rows, and a source can be a home. No scope counts there, since a misplaced row is of another shard.
+
+Some of the 21 were faults of the model. It demanded a refusal for a byte copy of any archive that a release had ever had, though the rule speaks of the present home, and of files that the work store can still name.
+Those lists said to keep their keys. The model now asks the ledger for the home.

@@ -1,0 +1,93 @@
+package shardproof.control;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import shardproof.control.RandomOperatorFiles.Row;
+import shardproof.control.RandomOperatorModel.Content;
+import shardproof.control.RandomOperatorModel.Promise;
+
+/** The part of the {@link RandomOperatorModel} that knows which rows erasures have given up, and of which promises. */
+final class RandomOperatorErased {
+    private final List<Announced> all = new ArrayList<>();
+    private final Predicate<String> isWithdrawn;
+    private final Predicate<String> isOpen;
+
+    /**
+     * One recorded erasure.
+     *
+     * @param redacts whether it gives up only the rows' text
+     * @param promises grows while the erasure is open
+     */
+    record Announced(
+            String id, RandomOperatorJob job, Predicate<Row> selects, boolean redacts, Set<Promise> promises) {}
+
+    RandomOperatorErased(Predicate<String> isWithdrawn, Predicate<String> isOpen) {
+        this.isWithdrawn = isWithdrawn;
+        this.isOpen = isOpen;
+    }
+
+    void add(Announced erasure) {
+        all.add(erasure);
+    }
+
+    List<Announced> open() {
+        return standing().filter(erasure -> isOpen.test(erasure.id())).toList();
+    }
+
+    void promised(Promise promise) {
+        open().stream()
+                .filter(erasure -> concerns(erasure, promise.job()))
+                .forEach(erasure -> erasure.promises().add(promise));
+    }
+
+    /** What a promise still owes. */
+    List<Content> owed(Promise promise) {
+        return promise.rows().stream()
+                .flatMap(content -> left(
+                        content,
+                        standing()
+                                .filter(erasure -> erasure.promises().stream()
+                                        .anyMatch(each -> each.id().equals(promise.id())))))
+                .toList();
+    }
+
+    boolean selects(RandomOperatorJob job, Row row) {
+        return of(job).anyMatch(erasure -> erasure.selects().test(row));
+    }
+
+    /** Whether the job's erasures can have left these rows of an earlier verdict's. */
+    boolean leave(RandomOperatorJob job, Collection<Content> earlier, List<Row> rows) {
+        return earlier.stream().flatMap(content -> left(content, of(job))).allMatch(content -> content.isIn(rows))
+                && earlier.stream()
+                                .filter(content -> !selects(job, content.row()))
+                                .count()
+                        == rows.stream().filter(row -> !selects(job, row)).count();
+    }
+
+    private static Stream<Content> left(Content content, Stream<Announced> erasures) {
+        List<Announced> selecting = erasures.filter(erasure -> erasure.selects().test(content.row()))
+                .toList();
+        return Stream.of(selecting.isEmpty() ? content : new Content(content.row(), false, content.note()))
+                .filter(_ -> selecting.stream().allMatch(Announced::redacts));
+    }
+
+    private Stream<Announced> of(RandomOperatorJob job) {
+        return standing().filter(erasure -> concerns(erasure, job));
+    }
+
+    private boolean concerns(Announced erasure, RandomOperatorJob job) {
+        return erasure.promises().stream()
+                        .anyMatch(promise -> promise.job().name().equals(job.name()))
+                || (isOpen.test(erasure.id())
+                        && (erasure.job().archiveTop().equals(job.archiveTop())
+                                || erasure.job().name().equals(job.name())));
+    }
+
+    private Stream<Announced> standing() {
+        return all.stream().filter(erasure -> !isWithdrawn.test(erasure.id()));
+    }
+}
