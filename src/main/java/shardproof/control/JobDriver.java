@@ -105,7 +105,7 @@ final class JobDriver {
     /** Returns the progress of the run under way, if there is one. */
     JobStatus.@Nullable Progress tick() {
         session.tick();
-        ticksSinceListing = detector.pass() != null ? 0 : ticksSinceListing + 1;
+        ticksSinceListing = detector.isListingAll() ? 0 : ticksSinceListing + 1;
         if (ticksSinceListing == session.environment.relistTicks() && ticksSinceListing > 0) {
             ticksSinceListing = 0;
             if (!session.state().standing().isEmpty()) {

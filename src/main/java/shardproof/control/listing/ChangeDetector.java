@@ -141,6 +141,11 @@ public final class ChangeDetector {
         });
     }
 
+    /** Whether a listing is under way that leaves the timer's nothing to do. */
+    public boolean isListingAll() {
+        return pass != null && pass.coversAllSources();
+    }
+
     /** The listing under way, if there is one. */
     public @Nullable ListingPass pass() {
         return pass;

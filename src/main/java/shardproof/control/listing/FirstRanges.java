@@ -29,6 +29,9 @@ public final class FirstRanges {
     /** So many ranges a slot run at once on a remote store. A few more would double a listing's time. */
     private static final int RANGES_PER_SLOT = 3;
 
+    /** Each side's first and last. */
+    private static final int SHORT_RANGES = 4;
+
     /** These keep two prefixes of S3 busy, and each further range costs some requests of its own. */
     private static final int MOST_AT_ONCE = 2048;
 
@@ -79,7 +82,9 @@ public final class FirstRanges {
                     .toList();
             long files = all.stream().mapToLong(each -> each.span().files()).sum();
             int rangeFiles = Math.clamp(
-                    Math.max(files / (atOnce(slots) - 1), ROOT_FACTOR * (long) Math.sqrt((double) files)),
+                    Math.max(
+                            files / Math.max(RANGES_PER_SLOT, atOnce(slots) - SHORT_RANGES),
+                            ROOT_FACTOR * (long) Math.sqrt((double) files)),
                     LEAST_FILES,
                     MOST_FILES);
             return folders.stream().map(folder -> cut(folder, all, rangeFiles)).toList();
@@ -101,7 +106,8 @@ public final class FirstRanges {
             }
             String bound = each.span().last();
             pathChars += (long) each.span().files() * bound.length();
-            if ((count >= rangeFiles || pathChars >= MOST_PATH_CHARS)
+            // The first range also looks above the folder, which takes as long as ten pages.
+            if ((count >= (after == null ? LEAST_FILES : rangeFiles) || pathChars >= MOST_PATH_CHARS)
                     && bound.startsWith(folder)
                     && (after == null || PathRange.precedes(after, bound))) {
                 parts.add(place(new PathRange(after, bound), since, unplaced));

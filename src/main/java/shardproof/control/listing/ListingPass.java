@@ -186,6 +186,10 @@ public final class ListingPass {
                 : List.of();
     }
 
+    boolean coversAllSources() {
+        return scope.shards() == null;
+    }
+
     private boolean isWhole(int owner) {
         return !anyPassedOver
                 || owner == FileRole.ARCHIVE

@@ -4,8 +4,10 @@ import java.util.Comparator;
 import shardproof.control.session.Meter;
 import shardproof.job.FileRole;
 import shardproof.reconcile.Side;
+import shardproof.task.Chunk;
 import shardproof.task.CompareTask;
 import shardproof.task.ListingTask;
+import shardproof.task.ManifestTask;
 import shardproof.task.OffenderTask;
 import shardproof.task.ScanTask;
 import shardproof.task.Task;
@@ -16,10 +18,12 @@ import shardproof.task.Task;
  * @param rank a job's tasks of a lower rank are assigned first
  * @param effort how large the task is among its kind
  */
-record TaskTraits(int rank, int owner, long bytes, Kind kind, long effort) {
+record TaskTraits(int rank, int owner, long weight, Kind kind, long effort) {
+    private static final long LEAST_GROUPED_BYTES = 1L << 30;
+
     static final Comparator<TaskTraits> ORDER = Comparator.comparingInt(TaskTraits::rank)
             .thenComparingInt(TaskTraits::owner)
-            .thenComparingLong(traits -> -traits.bytes);
+            .thenComparingLong(traits -> -traits.weight);
 
     /** Tasks whose times can be compared. The two sides differ in their files, and in how much a second read skips. */
     record Kind(Class<?> type, Side side) {}
@@ -36,14 +40,26 @@ record TaskTraits(int rank, int owner, long bytes, Kind kind, long effort) {
         // Shards end one after another, so that their large uniqueness tasks do not all go out at once.
         int owner = task instanceof ScanTask.Scan scan ? scan.chunk().owner() : 0;
         long bytes = task instanceof ScanTask.Scan scan ? scan.chunk().bytes() : 0;
-        Side side = task instanceof CompareTask.Extract extract ? extract.side() : Side.of(owner);
+        long weight = task instanceof ScanTask.Scan scan ? weight(scan.chunk()) : 0;
+        Side side = switch (task) {
+            case CompareTask.Extract extract -> extract.side();
+            case ManifestTask.Inspect inspect when inspect.findsExport() -> Side.ARCHIVE;
+            default -> Side.of(owner);
+        };
         long effort = switch (task) {
             case ScanTask.Scan scan -> Meter.effort(scan.chunk().span().files(), bytes);
             case OffenderTask.ReadBuckets read -> Meter.effort(1, read.bytes());
             case CompareTask.Extract extract -> Meter.effort(1, extract.bytes());
             default -> 1;
         };
-        return new TaskTraits(rank, owner, bytes, new Kind(task.getClass(), side), effort);
+        return new TaskTraits(rank, owner, weight, new Kind(task.getClass(), side), effort);
+    }
+
+    /** Large chunks go first. An archive's that are about equally large go group by group, so that groups can be merged early. */
+    private static long weight(Chunk chunk) {
+        return chunk.owner() != FileRole.ARCHIVE || chunk.bytes() < LEAST_GROUPED_BYTES
+                ? chunk.bytes()
+                : Long.highestOneBit(chunk.bytes()) + (Integer.reverse(chunk.groupHash()) >>> 2);
     }
 
     boolean lists() {

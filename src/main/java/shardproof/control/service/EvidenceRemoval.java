@@ -47,7 +47,10 @@ import shardproof.workstore.EvidenceStore;
  * unchanged <i>after</i> the deletion, so that any later run writes the page anew. Otherwise they stay for good.
  */
 public final class EvidenceRemoval {
-    private static final int BATCH = 32;
+    /** The ledger is confirmed once for so many objects. */
+    private static final int BATCH = 512;
+
+    private static final int THREADS = 32;
 
     /** More than a run adds, so that the lists that wait become fewer, and few enough for the heap. */
     private static final int MOST_LISTS = 8;
@@ -212,7 +215,7 @@ public final class EvidenceRemoval {
                     .filter(archiveNodes::add)
                     .ifPresent(visitor);
         };
-        for (List<String> roots : Iterables.partition(names.roots(), BATCH)) {
+        for (List<String> roots : Iterables.partition(names.roots(), THREADS)) {
             if (!done.getAsBoolean()) {
                 inParallel(roots, reader).forEach(content -> content.ifPresent(visitNode));
             }
@@ -246,8 +249,10 @@ public final class EvidenceRemoval {
                         environment.readers());
     }
 
+    /** On a local disk, many writes at once share their syncs. */
     private <T, R> List<R> inParallel(List<T> items, Parallel.Step<T, R> step) throws IOException {
-        return Parallel.map(items, Stores.isRemote(environment.workFolder()) ? BATCH : 1, step);
+        return Parallel.map(
+                items, Stores.isRemote(environment.workFolder()) || items.size() > THREADS ? THREADS : 1, step);
     }
 
     private <T> CompletableFuture<T> offLoop(Session.Access<T> access) {

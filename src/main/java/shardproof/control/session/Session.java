@@ -60,6 +60,9 @@ public final class Session {
     private final LedgerWriter writer;
     private final KeptResults results;
 
+    /** The runs that an earlier leader has left unfinished. */
+    private Set<Long> inheritedRuns;
+
     public interface Access<T> {
         T run() throws IOException;
     }
@@ -73,6 +76,7 @@ public final class Session {
         this.scheduler = scheduler;
         grants = new Turns(1, environment.loop());
         jobId = state.context().id();
+        inheritedRuns = Set.copyOf(state.runs().keySet());
         writer = new LedgerWriter(environment, log);
         results = new KeptResults(
                 job.name(),
@@ -86,6 +90,11 @@ public final class Session {
 
     public long finishedTasks() {
         return tasks.finishedTasks();
+    }
+
+    /** Whether an earlier leader may have begun this run. */
+    public boolean resumes(long run) {
+        return inheritedRuns.contains(run);
     }
 
     public JobState state() {
@@ -195,6 +204,7 @@ public final class Session {
 
     /** Ends the job's session before this one. */
     public void succeed(Session old) {
+        inheritedRuns = Set.of();
         old.end();
         writer.succeed(old.writer);
     }

@@ -56,6 +56,7 @@ final class Round {
     private final long obligations;
 
     private final Set<Integer> decided = new TreeSet<>();
+    private Set<Integer> scope = Set.of();
 
     Round(
             Session session,
@@ -91,6 +92,7 @@ final class Round {
 
     /** Brings the shards to their verdicts, and then shows the archive to the audits, if there are any. */
     CompletableFuture<Void> run(List<Integer> shards, long listingTicks, AuditStage audits) {
+        scope = Set.copyOf(shards);
         return verify(shards, listingTicks, audits.isWanted())
                 .thenCompose(done -> audits.isWanted() ? audits.examine(sides, proofs.inArchive()) : Futures.done());
     }
@@ -238,7 +240,7 @@ final class Round {
                 .thenCompose(byShard -> decisions.guardMisplaced(
                         byShard.stream().flatMap(List::stream).toList(), session.environment.stamp(caller)))
                 .thenCompose(all -> detector.listAndRecord(
-                                List.of(), new ChangeDetector.Scope(listing.sourcesListed(), true), caller)
+                                List.of(), new ChangeDetector.Scope(listing.sourcesListed(), true, scope), caller)
                         .thenApply(again -> all.stream()
                                 .filter(decision -> citesCurrentFiles(decision) && !isNewlyRefused(decision, again))
                                 .filter(decision -> listing.isInLedger(decision.shard()))

@@ -45,6 +45,7 @@ import shardproof.ledger.Run;
 import shardproof.ledger.VerdictCommand;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.Decision;
+import shardproof.task.Chunk;
 import shardproof.task.Result;
 import shardproof.task.Task;
 
@@ -57,6 +58,9 @@ public final class Verification {
 
     /** A read that fails under a standing verdict is tried in one more round, and after that by the next run. */
     private static final int MAX_DOUBT_ROUNDS = 1;
+
+    /** A smaller job is listed too soon for its workers to miss their scans. */
+    private static final int LEAST_RESUMED_CHUNKS = 512;
 
     private final Session session;
     private final ChangeDetector detector;
@@ -160,6 +164,7 @@ public final class Verification {
         long began = session.alarms.ticks();
         CompletableFuture<ListingSnapshot> listed = list(owners);
         scanSourcesMeanwhile();
+        resumeScansMeanwhile();
         return listed.thenCombine(besideListing.get(), (listing, done) -> listing)
                 .thenCompose(listing -> {
                     long listingTicks = session.alarms.ticks() - began;
@@ -220,6 +225,33 @@ public final class Verification {
             pass.tell(files -> {
                 if (files.list() != null && shards.contains(files.chunk().owner())) {
                     session.scanAhead(files);
+                }
+            });
+        }
+    }
+
+    /** A new leader must list again, but each chunk that the last one had planned can be scanned as soon as it is seen unchanged. */
+    private void resumeScansMeanwhile() {
+        ListingPass pass = detector.pass();
+        if (pass == null || lastListing != null || afresh) {
+            return;
+        }
+        JobState state = session.state();
+        Set<Integer> owners = scope().stream()
+                .filter(shard -> state.shard(shard).standing() == null
+                        && state.shard(shard).release() == null)
+                .collect(Collectors.toSet());
+        Set<Chunk> planned = session.resumes(lastRun) && !owners.isEmpty()
+                ? Set.copyOf(session.ledger.chunks(session.job.name()))
+                : Set.of();
+        if (planned.size() >= LEAST_RESUMED_CHUNKS) {
+            pass.tell(files -> {
+                int owner = files.chunk().owner();
+                if (session.resumes(lastRun)
+                        && files.list() != null
+                        && planned.contains(files.chunk())
+                        && (owner == FileRole.ARCHIVE || owners.contains(owner))) {
+                    var _ = session.scans.scan(files);
                 }
             });
         }
