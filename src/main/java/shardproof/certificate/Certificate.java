@@ -100,7 +100,7 @@ public record Certificate(
                 + " appears exactly once in its archive files, with equal content, and they hold no other key of this shard"
                 + (topUp == null ? "." : " but those of " + topUp.baseRows() + " rows that the archive already owed.")
                 + (condition == null ? "" : " This claims nothing about other rows, a copy of a compared key included.")
-                + describeGivenUp()
+                + (terms.has("erased") ? " Rows that an operator has erased are excepted." : "") + describeGivenUp()
                 + describeSource()
                 + " Only `shardproof check` tells whether it still holds.";
     }

@@ -16,7 +16,17 @@ final class Statement<T> {
     private static final int LATEST_VERSION = 3;
     private static final String TERMS = "terms";
     private static final List<String> TERM_KEYS = List.of(
-            "columns", "key", "shards", "optional", "defaults", "range", "source", "archive", "sourceAt", "archiveAt");
+            "columns",
+            "key",
+            "shards",
+            "optional",
+            "defaults",
+            "range",
+            "source",
+            "archive",
+            "sourceAt",
+            "archiveAt",
+            "erased");
 
     private final String noun;
     private final Class<T> predicateClass;
@@ -38,7 +48,9 @@ final class Statement<T> {
                 .putObject("digest")
                 .put("sha256", manifestSha256);
         statement.put(
-                "predicateType", predicateType(fields.has("topUp") ? LATEST_VERSION : fields.has("range") ? 2 : 1));
+                "predicateType",
+                predicateType(
+                        fields.has("topUp") || fields.has("erased") ? LATEST_VERSION : fields.has("range") ? 2 : 1));
         statement.set("predicate", fields.put("meaning", meaning));
         return Json.MAPPER.writeValueAsString(statement);
     }
@@ -87,7 +99,7 @@ final class Statement<T> {
                 .anyMatch(type::equals);
     }
 
-    /** A range and a top-up each change the claim, so a verifier that does not know them must not accept the statement. */
+    /** A range, a top-up and an erasure each change the claim, so a verifier that does not know them must not accept the statement. */
     private String predicateType(int version) {
         return "urn:shardproof:" + noun + ":v" + version;
     }

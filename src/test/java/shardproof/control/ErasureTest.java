@@ -17,6 +17,8 @@ import shardproof.api.JobStatus;
 import shardproof.api.Request;
 import shardproof.api.ShardStatus;
 import shardproof.certificate.ActRecord;
+import shardproof.certificate.Certificate;
+import shardproof.certificate.Envelope;
 import shardproof.common.Code;
 import shardproof.job.Selection;
 import shardproof.reconcile.Verdict;
@@ -199,6 +201,14 @@ class ErasureTest extends OnErasures {
         site.delete(source(0));
         site.verify();
 
+        assertThat(Certificate.parse(Envelope.claimed(site.certificate(0)))
+                        .terms()
+                        .has("erased"))
+                .isTrue();
+        assertThat(Certificate.parse(Envelope.claimed(site.certificate(1)))
+                        .terms()
+                        .has("erased"))
+                .isFalse();
         assertThat(site.check(0, null).refusal()).isNull();
         assertThat(site.deletable(0)).containsExactly(source(3));
         passes();

@@ -27,7 +27,9 @@ import shardproof.task.JobContext;
 public final class Statements {
     private Statements() {}
 
-    public static String certificate(Session session, int shard, long generation, Decision.Basis basis) {
+    /** {@code erased} says that the verdict holds only apart from erased rows. */
+    public static String certificate(
+            Session session, int shard, long generation, Decision.Basis basis, boolean erased) {
         JobState state = session.state();
         Terms terms = state.shard(shard)
                 .terms(basis.source(), session.job, state.context().slots());
@@ -40,6 +42,7 @@ public final class Statements {
                 generation,
                 basis,
                 terms,
+                erased,
                 session.places::of,
                 session.environment.stamp("").at());
     }

@@ -34,6 +34,7 @@ public final class Certificates {
             long generation,
             Decision.Basis basis,
             Terms terms,
+            boolean erased,
             IntFunction<List<Place>> places,
             String at) {
         Decision.Source source = basis.source();
@@ -47,6 +48,9 @@ public final class Certificates {
             stated.set("sourceAt", Json.MAPPER.valueToTree(places.apply(shard)));
         }
         stated.set("archiveAt", Json.MAPPER.valueToTree(places.apply(FileRole.ARCHIVE)));
+        if (erased) {
+            stated.put("erased", true);
+        }
         return new Certificate(
                         deployment,
                         context.job().name(),

@@ -25,6 +25,9 @@ import shardproof.reconcile.Verdict;
 import shardproof.rules.Decision;
 import shardproof.rules.Judge;
 import shardproof.rules.MisplacedRule;
+import shardproof.rules.TopUp;
+import shardproof.rules.custody.OwedRows;
+import shardproof.rules.custody.Provable;
 
 /**
  * Turns the {@link Judge}'s rulings into what the ledger records.
@@ -50,9 +53,20 @@ record Decisions(Session session, JobState job) {
                 ruling.reason(),
                 verdict == Verdict.REFUSED ? null : found.basis(),
                 verdict == Verdict.MISMATCH ? offences : null,
-                verdict == Verdict.VERIFIED ? Statements.certificate(session, shard, generation, found.basis()) : null,
+                verdict == Verdict.VERIFIED
+                        ? Statements.certificate(session, shard, generation, found.basis(), restsOnErasure(found))
+                        : null,
                 Decision.READER,
                 ruling.keepsRows());
+    }
+
+    private static boolean restsOnErasure(ShardComparison found) {
+        TopUp topUp = found.facts().topUp();
+        OwedRows owed = found.facts().owed();
+        Provable whole = owed == null ? null : owed.whole();
+        return (topUp != null && topUp.erased() != null)
+                || (owed != null && owed.erasing())
+                || (whole != null && whole.remainder() != null);
     }
 
     /** Records the misplaced source rows that these decisions report, and has any report of their copies say to keep them. */
