@@ -9,6 +9,8 @@ product changes, so this index marks those that a later one has replaced. [The m
 
 - [One record of what an archive owes](obligations.md)
 - [The gate](the-gate.md)
+- [Top-ups, and picking rows by their keys](top-ups.md)
+- [Advice for an archive that may be a copy](advice-in-copies.md)
 - [How far an act or a cover reaches](reach-of-acts.md)
 - [How long owed rows are kept](owed-lifetimes.md)
 - [Proving obligations](proving-obligations.md)

@@ -78,8 +78,6 @@ An equal digest needs the same order of slots. Under another order, it would be 
   has given a digest, the ledger raises that record's reader, so the former reading is never tried on it again. Allowing it only for the files of the release's manifest
   would have failed every sound compaction by Trino.
 
-## Not built
+## Later picks
 
-Pick 4, by the source's key index, is missing. It matters only if later rows are compacted with certified ones and the source's files are replaced too, all between two
-runs of `verify`. The certificate or check is then unproved, and needs one `withdraw`. A top-up's pick, tallies and erasures belong in `ProofTask.Pick` and `ProofSums`, and
-need no other step in `Prover`.
+[top-ups.md](top-ups.md) adds two picks by keys, which come after all of these steps.
