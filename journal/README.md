@@ -14,6 +14,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [How far an act or a cover reaches](reach-of-acts.md)
 - [How long owed rows are kept](owed-lifetimes.md)
 - [Proving obligations](proving-obligations.md)
+- [Erasures](erasures.md)
 - [Counts license no DELETE](counts-license-no-delete.md)
 - [A released source that changes](released-shards.md) is **replaced in part** by [proving-obligations.md](proving-obligations.md).
 - [Telling released files from late ones after a wipe](released-rosters.md)
@@ -50,6 +51,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Tasks are remembered by the hash of their inputs](tasks-by-hash.md)
 - [A repair costs its own files: inherited scans, not inventories](inherited-scans.md)
 - [Reports that said what was not so](false-reports.md)
+- [Ledger format 7](ledger-format-7.md)
 - [Ledger format 6](ledger-format-6.md)
 - [Ledger format 5](ledger-format-5.md) is **replaced** by [ledger-format-6.md](ledger-format-6.md).
 - [Ledger format 4](ledger-format-4.md) is **replaced** by [ledger-format-5.md](ledger-format-5.md).

@@ -1,0 +1,65 @@
+# Erasures
+
+## The problem
+
+A released archive could never change. Tried as a user would, one privacy request or one expired month failed a job's audits for good. The manual's way round that, a job of another name, then passed
+500 rows that were really lost. `retire` was no answer either, since it gives up a whole shard to excuse ten rows.
+
+A digest is a sum, so the hashes of the rows that will go can be subtracted from it. The result, a *remainder*, is stored as an heir. Every reader of obligations already follows heirs, so the gate, the
+advice, audits and bundles needed no rule for a finished erasure. All the work lies in the time while one is open.
+
+## Finding the rows
+
+| Option | Why it lost or won |
+|---|---|
+| Hash the archive again without the selected rows | One full read for each request, and another for each audit while it is open. |
+| Keep a digest for each file and tenant | It serves only erasures by tenant. |
+| **Sum up only the selected rows, and subtract them from a sum that is known** | Chosen. The same task gives the remainder, the proof of a half-finished erasure, `rowsLeft`, and the remainder's tally. |
+
+A file is skipped by its path, and a row group by its statistics. The rest is read for the selector's columns alone, and only a file with a row that changes is read for hashes. Statistics count only
+where the conversion keeps their order: the bounds of numbers stored as text say nothing, and calendars reorder some early instants. Wrong statistics can only leave a row owed.
+
+A redacted row is hashed by the ordinary scanner, from a batch in which some columns are constant. Rows are grouped by the set of erasures that select them, and each group is read apart. That costs a pass
+for each group, but no second code hashes rows, and no vector mixes stored values with constants.
+
+**Unchanged files prove a record, but are no pick.** A home's node may list files with other rows too, so subtracting within it could take rows that the record never had. A top-up on that base would then
+pass a row that the archive lacks. `ErasedRows` therefore finds every record by its digest, which costs no read for one that has all the rows of its shard.
+
+**Each job that shares the archive is examined in its own session.** Only its own scans know which files have changed under its terms. Reading for the others from the erasing job's session would cost a
+full read for each of 36 monthly jobs. That way is kept for obligations whose job is gone or names another archive. One fenced entry records the remainders of all.
+
+## Where the design was mended
+
+| Case | By the design | Now |
+|---|---|---|
+| A mistaken erasure stays open while daily ones are carried out, and is then withdrawn | Every later remainder falls with it, so the audit fails for rows that were rightly erased. | A remainder remembers what each open erasure took, and the withdrawal adds that back. This is skipped where a later erasure changed a redaction's rows again, since the sum would hold a negative row. |
+| A top-up during an erasure | Its verdict has the digest without the selected rows, so after a withdrawal no digest fits the archive. | It has the digest of the rows that are there, and gets a remainder like any other. Its base is still the remainder. |
+| A released source passes the gate again after an erasure | The new obligation would owe the erased rows. | It shares the heirs of the release that has the same files and digest. |
+| The certificate of such a verdict | It claimed every source key. | It excepts erased rows, under the type `v3`. |
+| A year of acts | Each names its obligations, and stays in the ledger. | At most 31 closed ones stay. Older ones move to a chain of volumes in the evidence, which bundles carry. |
+| `damaged[]` | It is part of the audit's report, which lies in the ledger. | It names tenants, so it lies in the evidence, and the report has its name. |
+| Scratch loses a selector | Not covered | It selects nothing, and the erasure closes when the digests fit. The same `erase` may stand in for it. |
+| `--gone --match` without a tally | Not covered | It is refused as `tally-needed`. |
+
+Proofs apply all open erasures in one read, and not each record's own set, which would cost a read for each shard. For deletions that is only another pick. A redaction could make a damaged value look like
+an owed NULL, so `OpenErasures.allow` then requires that the record rests on it.
+
+While an erasure is open, a record before it keeps the files of its last proof. Otherwise files that hold only the remainder would prove it after a withdrawal, merely by being unchanged.
+
+## Tallies
+
+An audit that lacks a tally has its scans sum up by tenant too, so the archive is still read once. Ordinary scans do not, since they are the main job. An audit that finds damage reads the damaged shards'
+files again. Sums are secret and the evidence is not, so a tally is encrypted under the hash key.
+
+The price is that a loss before the first audit names no tenant. Tallies from the scans of `verify` would close that gap, if their cost in archives that mix tenants proves small.
+
+## Wrong guesses
+
+- The first version deleted each selector right after its erasure had opened, because the ledger still listed it for sweeping. Most tests passed all the same: an erasure that has not begun, or is finished, needs no selector.
+- An audit during an open erasure built no tally. It counted the rows that would be left, and held them against the obligation that was still whole. Only a run by hand showed that.
+- A selector's column that another job does not compare crashed the worker. The random operator found it.
+- After an erasure, a new export's list called the erased keys `missing` without a word, and repairing by it brought the tenant back. Such lists now warn of that.
+
+## Not built
+
+Footers are fetched one after the other within a task, which is slow on S3 for a selector that no path narrows. A table's own file statistics are not used.
