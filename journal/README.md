@@ -80,6 +80,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 
 - [The seam for inputs](input-seam.md)
 - [Planning Iceberg and Delta tables](table-planners.md)
+- [A table in the place of a listing](table-wiring.md)
 - [Reading PostgreSQL and MySQL](reading-databases.md)
 - [A release compares the database](database-release.md)
 - [Change capture and the guarded script](change-capture.md)

@@ -46,16 +46,10 @@ table repeats. Sharing it would have needed a second object that `open` may read
 under its identity, deletes, updates and appends rows, and requires the kept rows to equal the truth after every step. The tables' fixtures
 never rewrite a data file, so an identity of files alone would fail at the first delete.
 
-## What is behind the seam, and what is not
+## What is behind the seam
 
 `Lister` lists through `FolderInput`, and first reads, second reads and former readings open their rows through the job's `Input`.
-These still assume folders:
-
-- `Lister` takes ranges of paths, and applies `ListingCheck` and `Layout` itself. It relies on the splits coming in path order.
-- `FileLists`, scan pages and `Target` carry a `StoredFile`, from which the worker makes `Split.of(file)`.
-- `Manifests`, `FileShapes`, `ExpirySearch`, `ArchiveProbes`, `cli.RowCopy`, `survey` and the leader call `Layout` or the store directly.
-
-[table-planners.md](table-planners.md#the-wiring-that-remains) lists what tables need of each.
+[table-wiring.md](table-wiring.md) says how tables take the place of a listing.
 
 One thing changed for folders. When a file that does not fit the job is probed for rows within the range, the probe now asks for the
 file's content anew, so a large file briefly holds a second buffer of blocks.

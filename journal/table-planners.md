@@ -1,6 +1,6 @@
 # Planning Iceberg and Delta tables
 
-No job reaches these planners yet. A table is still refused with `table-format`.
+[table-wiring.md](table-wiring.md) says how jobs reach these planners, and has later figures.
 
 ## The problem
 
@@ -78,30 +78,7 @@ whether an engine loses rows by it, and the test's lists now have two NULLs.
 - Claims about columns that the job does not compare, and about values within lists and maps.
 - A cut Delta commit that has no `.crc` of the latest version, and a `.crc` of an earlier one.
 - The copies of a checkpoint's actions in `_last_checkpoint`, the list of files in a `.crc`, and tombstones within a checkpoint.
-- Digits below a microsecond in an INT96 value, which engines cut.
 - Metadata is read once, without the second read that data files get. Only resolving the table again covers that.
 
 Equality deletes are refused by their partitions and sequence numbers alone, even where statistics show that they match no row.
-Glue and S3 Tables are untested. Signed requests were tried only on SeaweedFS, and Delta only on local files.
-
-## The wiring that remains
-
-1. **The job file.** Add `format`, `catalog` and `signAs`, forbid `skip` and placeholders, and have `TaskContext.input` choose by side.
-   Read `SHARDPROOF_CATALOG_TOKENS`, and hand the side's AWS keys to `RestCatalog.signed`. Pin the catalog as a place.
-   The two new codes are listed as reserved in the manual.
-2. **Tasks for `snapshot` and `plan`.** A part's JSON needs a type name. The `Listing` that a part gets must begin after its snapshot.
-   `Lister.refusing` must pass on an `InputException`'s own refusal, and `ListingCheck` must leave a table's side alone.
-3. **Order.** Parts give splits in no order, and chunks are spans of paths. Workers must shuffle the splits by path through scratch.
-   That step must refuse a path that comes twice, never merge the two, and must call `Snapshot.Totals.require`.
-   `Splits.of` does both in one process. **Without the totals, a cut Delta commit passes.**
-4. **Two versions.** Spans, digests, pages and `ChunkScan`'s inheritance must use `Split.identity()`. Everything that asks the store
-   (`InputReader`, `FileBlocks`, `status`, `retention`, `reread`) and every comparison of files across jobs must use `Split.file()`.
-   `FileLists` and the scan's scratch must keep the details for second reads. They quote values, so they may not enter evidence, and
-   their hash in a manifest is not keyed.
-5. **Races.** A file that an expiry or a vacuum removes during planning looks like damage. After `table-damaged` or a
-   `FileChangedException`, take a new snapshot, and refuse only if it is the same. Do likewise for a file that vanishes during a scan.
-6. **Before a deletion.** Resolve the table again on another worker. Hold `Snapshot.metadata` and the files that `plan` returns to the
-   rules on expiry and durability. Record `Snapshot.name` in the certificate.
-7. **Commands.** `init`, `plan` and `explain` open files without the seam, and `explain` must number rows with the deleted ones.
-   A sound table without a file has no splits, which must become `archive-absent`.
-8. **Memory.** A worker holds all live delete files' entries of an Iceberg table, or all commits since a Delta checkpoint, and no budget counts them.
+Glue and S3 Tables are untested. Signed requests were tried only on SeaweedFS.
