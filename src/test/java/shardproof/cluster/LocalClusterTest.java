@@ -129,7 +129,7 @@ class LocalClusterTest {
         assertThat(refusal("cluster", "up", "--dir", folder, "--controls", 2)).contains("3 or 5");
         assertThat(refusal("cluster", "up", "--dir", folder, "--workers", -1)).contains("--workers");
         assertThat(refusal("cluster", "up", "--dir", folder, "--work", "gs://b"))
-                .contains("gs://b");
+                .contains("--work", "gs://");
         assertThat(refusal("cluster", "up", "--dir", folder, "--relist-every", "soon"))
                 .contains("15m");
         assertThat(refusal("cluster", "up", "--dir", folder, "--recover", " ", "--from", "control-0"))

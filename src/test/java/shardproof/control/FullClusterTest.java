@@ -77,6 +77,9 @@ class FullClusterTest {
 
         assertThat(HEAP_BYTES / 2 - budget.freeBytes()).isBetween(HEAP_BYTES / 8 * 5, HEAP_BYTES / 4 * 3);
         restore(HeavyJobs.of(model, "job-0"), leader);
+        List<Integer> blank = ledger.state("job-1").job().shards();
+        leader.handle("ann", new Request.Withdraw("job-1", blank, List.of(), "a trial", false))
+                .join();
         leader.handle("ann", new Request.Forget("job-1")).join();
         restore(HeavyJobs.of(model, "other"), leader);
     }

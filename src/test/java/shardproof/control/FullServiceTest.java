@@ -34,6 +34,8 @@ class FullServiceTest {
     private static final int LARGE_SHARDS = 2000;
 
     /** Far more than fit. */
+    private static final int FILLER_SHARDS = 200;
+
     private static final int MOST_FILLERS = 200;
 
     @TempDir
@@ -87,7 +89,12 @@ class FullServiceTest {
             assertThat(verify(site, large)).isEqualTo(Code.CONTROL_FULL);
             serveWhatIsHeld(site);
 
-            fillers.forEach(name -> site.call(new Request.Forget(name)));
+            for (String name : fillers) {
+                // The restore has given each shard a blank.
+                SiteActs.withdraw(
+                        site, name, IntStream.range(0, FILLER_SHARDS).boxed().toArray(Integer[]::new));
+                site.call(new Request.Forget(name));
+            }
             assertThat(verify(site, large)).isNotEqualTo(Code.CONTROL_FULL);
         }
     }
@@ -108,7 +115,7 @@ class FullServiceTest {
         List<String> names = new ArrayList<>();
         assertThatThrownBy(() -> {
                     while (names.size() < MOST_FILLERS) {
-                        Job filler = job(site, "filler-" + names.size(), 200);
+                        Job filler = job(site, "filler-" + names.size(), FILLER_SHARDS);
                         site.call(new Request.Verify(filler, null, List.of(0), false, false));
                         site.call(new Request.Cancel(filler.name()));
                         names.add(filler.name());
