@@ -11,7 +11,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.job.Job;
-import shardproof.job.Locations;
 import shardproof.reconcile.Offender;
 import shardproof.row.Column;
 import shardproof.rules.Decision;
@@ -19,6 +18,7 @@ import shardproof.rules.custody.Act;
 import shardproof.rules.custody.AdviceRule;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Erasure;
+import shardproof.rules.custody.MoveRule;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.Proofs;
 import shardproof.rules.custody.Remainder;
@@ -83,13 +83,7 @@ final class CustodyLedger {
 
     /** Whether a release of any job has let files of this archive's folder go. Then it is no home to move to. */
     private boolean isReleasedSource(String folder) {
-        return custodies()
-                .flatMap(custody -> custody.obligations().stream())
-                .filter(obligation -> obligation.kind() == Obligation.Kind.RELEASE)
-                .flatMap(obligation -> Stream.ofNullable(obligation.cover()))
-                .flatMap(cover -> Stream.ofNullable(cover.export().path()))
-                .distinct()
-                .anyMatch(source -> Locations.overlap(Locations.topFolder(source), folder));
+        return MoveRule.isReleasedSource(folder, custodies());
     }
 
     /** Keeps what has to outlast a job that is about to be forgotten, or refuses if an audit still needs the job. */

@@ -22,6 +22,7 @@ import shardproof.certificate.Envelope;
 import shardproof.common.Code;
 import shardproof.job.Selection;
 import shardproof.reconcile.Verdict;
+import shardproof.rules.custody.AdviceRule;
 
 /** An erasure takes exactly its rows from what the archive owes, at whatever pace they go. */
 class ErasureTest extends OnErasures {
@@ -356,6 +357,19 @@ class ErasureTest extends OnErasures {
         assertThat(new Auditor(site).findings()).isEqualTo(PASSED);
         site.write(archive(3), Lists.transform(Row.all(3), row -> row.withBody("taken out")));
         passes();
+    }
+
+    @Test
+    void aListSaysThatMissingKeysMayHaveBeenErased() throws Exception {
+        site.verifyAndRelease();
+        erase(tenants(3));
+        site.delete(archive(3));
+        site.write("source/shard=0/late", Row.range(0, 9, 9));
+
+        JobStatus listed = site.verify();
+
+        assertThat(Site.offenders(listed, 0)).contains("missing 3/1", "missing 0/9");
+        assertThat(Site.reason(listed, 0)).isEqualTo(AdviceRule.ERASED);
     }
 
     @Test

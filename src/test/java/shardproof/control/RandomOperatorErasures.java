@@ -79,7 +79,12 @@ record RandomOperatorErasures(
     /** Loses a tenant's row, and accepts that for the tenant or its shard. Sometimes the archive has other damage too. */
     String acceptGone(RandomOperatorJob job, int pick) {
         int misreads = files.misreads();
-        boolean sound = isAudited(job) && pick % 3 != 0;
+        boolean sound = isAudited(job)
+                && pick % 3 != 0
+                // A tenant is accepted in the shard that it has now.
+                && custody.model().open(job.name()).stream()
+                        .allMatch(promise -> promise.rows().stream()
+                                .allMatch(content -> job.shardOf(content.row()) == promise.shard()));
         List<Row> rows = custody.model().open(job.name()).stream()
                 .flatMap(promise -> promise.rows().stream())
                 .map(Content::row)

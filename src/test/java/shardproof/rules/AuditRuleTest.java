@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.reconcile.Digest;
+import shardproof.reconcile.Verdict;
 import shardproof.rules.custody.AuditReport;
 import shardproof.rules.custody.AuditReport.Finding;
 import shardproof.rules.custody.AuditRule;
@@ -46,6 +47,29 @@ class AuditRuleTest {
         assertThat(found).extracting(Finding::owedRows, Finding::archiveRows).containsExactly(6L, 5L);
         assertThat(found.unproved()).containsExactly("r");
         assertThat(found.reason()).contains("a was removed", "keep");
+    }
+
+    @Test
+    void withoutASourceEachUnprovedKindNamesTheActThatEndsIt() {
+        var absent = new Refusal(Code.SOURCE_ABSENT, "a");
+        var check = new OwedRows(0, List.of(CHECK), Set.of(), null, 7L, "");
+
+        assertThat(AuditRule.withoutSource(lost(), absent).reason())
+                .contains("retire --id r")
+                .doesNotContain("withdraw");
+        assertThat(AuditRule.withoutSource(check, absent).reason()).contains("withdraw --id c");
+        assertThat(AuditRule.withoutSource(OwedSamples.intact(), absent).code()).isEqualTo(Code.SOURCE_ABSENT);
+    }
+
+    @Test
+    void anArchiveThatMayBeTheSourceProvesNothingAndAMisreadOneGetsAnObjection() {
+        var alias = AuditRule.Facts.ofObjection(new Refusal(Code.SIDES_OVERLAP, "a"));
+        var misread = new OwedRows(0, List.of(RELEASE), Set.of("r"), RELEASE, 6L, "", true, false);
+
+        assertThat(AuditRule.decide(OwedSamples.intact(), alias).verdict()).isEqualTo(Verdict.REFUSED);
+        assertThat(AuditRule.decide(misread, NOTHING))
+                .extracting(Finding::verdict, Finding::code)
+                .containsExactly(Verdict.VERIFIED, Code.READ_BACK);
     }
 
     @Test

@@ -36,6 +36,7 @@ import shardproof.rules.Decision;
 import shardproof.rules.Judge;
 import shardproof.rules.RemainingSource;
 import shardproof.rules.ShardState;
+import shardproof.rules.custody.Act;
 import shardproof.rules.custody.AdviceRule;
 import shardproof.rules.custody.AdviceRule.Near;
 import shardproof.rules.custody.AdviceRule.Safety;
@@ -75,6 +76,20 @@ final class RepairAdvice {
         if (ruling.verdict() != Verdict.MISMATCH || ruling.code() != null) {
             return completedFuture(ruling);
         }
+        return byObligations(found, archive, offences)
+                .thenApply(advised -> hasErasures() ? AdviceRule.afterErasure(advised, offences) : advised);
+    }
+
+    /** An erasure by any job that shares the archive counts. */
+    private boolean hasErasures() {
+        return session.ledger.states().stream()
+                .filter(each -> Locations.overlap(each.home(null).folder(), folder()))
+                .flatMap(each -> each.custody().acts().stream())
+                .anyMatch(act -> act.type() == Act.Type.ERASE);
+    }
+
+    private CompletableFuture<Judge.Ruling> byObligations(
+            ShardComparison found, ScanStage.Scans archive, Decision.Offences offences) {
         if (!AdviceRule.endangersRows(offences)) {
             return completedFuture(new AdviceRule(session.job, List.of(), AdviceRule.Doubts.NONE).review(offences));
         }

@@ -245,6 +245,7 @@ final class TopUpStage {
         return "it is no top-up, since "
                 + (keys.isEmpty()
                         ? "the archive's other rows are not exactly the owed ones"
-                        : "among its later keys " + String.join(", ", keys));
+                        : "among its later keys " + String.join(", ", keys)
+                                + ", so archive the later rows and verify again");
     }
 }

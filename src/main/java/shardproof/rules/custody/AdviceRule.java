@@ -33,6 +33,9 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> ta
     public static final Set<Offender.Kind> IN_THE_ARCHIVE =
             Set.copyOf(EnumSet.complementOf(EnumSet.of(Offender.Kind.MISSING)));
 
+    public static final String ERASED =
+            "rows of this archive have been erased on purpose, so check that a missing or altered key is none of them before you copy its row";
+
     public static final String KEEP_IN_A_COPY =
             "if this archive is a rewritten copy of that job's, an extra row may be one of them, so keep it";
 
@@ -137,6 +140,19 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> ta
         advice.addAll(underRange(offences));
         return new Judge.Ruling(
                 Verdict.MISMATCH, null, advice.isEmpty() ? null : String.join(". Also, ", advice), kept);
+    }
+
+    /** A source may still have rows that were erased in the archive, and copying them there would undo the erasure. */
+    public static Judge.Ruling afterErasure(Judge.Ruling ruling, Decision.Offences offences) {
+        boolean concerned =
+                !offences.exact() || offences.has(Offender.Kind.MISSING) || offences.has(Offender.Kind.ALTERED);
+        return ruling.verdict() == Verdict.MISMATCH && concerned
+                ? new Judge.Ruling(
+                        Verdict.MISMATCH,
+                        ruling.code(),
+                        ruling.reason() == null ? ERASED : ruling.reason() + ". Also, " + ERASED,
+                        ruling.kept())
+                : ruling;
     }
 
     /** The reason for {@link #KEEP_IN_A_COPY}. */

@@ -30,7 +30,7 @@ public final class MoveRule {
         return elsewhere && (unedited || isReleasedSource(archive, custodies.stream())) ? homes.getFirst() : null;
     }
 
-    /** Whether a release of any job has let files of this folder go. */
+    /** Whether a release of any job has let files of this folder go. The ledger replays this, so it may change only with its format. */
     public static boolean isReleasedSource(String folder, Stream<Custody> custodies) {
         return custodies
                 .flatMap(custody -> custody.obligations().stream())

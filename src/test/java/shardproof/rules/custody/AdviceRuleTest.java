@@ -108,6 +108,71 @@ class AdviceRuleTest {
                 .isEqualTo(keeps);
     }
 
+    @ParameterizedTest
+    @CsvSource({"EXTRA, APART, EXTRA", "EXTRA, IN_SOURCE, ", "ALTERED, APART, "})
+    void aCautionKeepsOnlyExtraRows(Offender.Kind listed, Safety safety, Offender.@Nullable Kind kept) {
+        var near = new Near(Owings.owed(UNLIKE, Obligation.Kind.CHECK, 0), safety);
+
+        assertThat(new AdviceRule(JOB, List.of(near), Doubts.NONE)
+                        .review(offences(listed, true))
+                        .kept())
+                .isEqualTo(kept == null ? Set.of() : Set.of(kept));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "MISSING, false, true",
+        "ALTERED, false, true",
+        "EXTRA, false, false",
+        "DUPLICATE, true, false",
+        "MISPLACED, true, false"
+    })
+    void whichRepairsRemoveSourceRowsOrCopyThem(Offender.Kind listed, boolean removes, boolean copies) {
+        Decision.Offences offences = offences(listed, true);
+
+        assertThat(AdviceRule.listsSourceRows(offences)).isEqualTo(removes);
+        assertThat(AdviceRule.afterErasure(new Judge.Ruling(Verdict.MISMATCH, null, null), offences)
+                        .reason())
+                .isEqualTo(copies ? AdviceRule.ERASED : null);
+    }
+
+    @Test
+    void aJobIsRelatedToOneWithMoreOrFewerColumnsUnderEitherName() {
+        Job fewer =
+                Owings.job("a", "id: int, text: string", "path: '/e/{shard}/'", "path: /k/, names: {text: body}", "");
+
+        assertThat(AdviceRule.isRelated(JOB, fewer)).isTrue();
+        assertThat(AdviceRule.isRelated(fewer, JOB)).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            units: {at: millis}                              | 0 | true
+            units: {at: micros}                              | 0 | false
+            names: {}                                        | 0 | true
+            names: {at: [at, seen], seen: other}             | 0 | false
+            units: {at: micros}                              | 1 | true
+            units: {at: micros}, names: {id: number}         | 1 | false
+            """)
+    void norAreScopesUnderAnotherUnitOrAnotherColumnsName(String settings, int shard, boolean disjoint) {
+        String columns = "id: int, at: timestamp, seen: timestamp";
+        Job first = Owings.job(
+                "notes",
+                columns,
+                "path: '/e/{shard}/'",
+                "path: /k/, units: {at: millis}",
+                "range: {column: at, before: 2020-01-01T00:00:00Z}");
+        Job next = Owings.job(
+                "next",
+                columns,
+                "path: '/e/{shard}/'",
+                "path: /k/, " + settings,
+                "range: {column: at, from: 2020-01-01T00:00:00Z}");
+
+        assertThat(Scopes.areDisjoint(next, shard, Owings.owed(first, Obligation.Kind.RELEASE, 0)))
+                .isEqualTo(disjoint);
+    }
+
     @Test
     void totalsThatAreNotExactMayHideExtraKeys() {
         var near = new Near(Owings.owed(ALIKE, Obligation.Kind.RELEASE, 0), Safety.SHARED);
