@@ -3,7 +3,7 @@
 **Problem.** [The readers](reading-databases.md) compared a table in one pass on one connection. A shard has billions of rows, so its read takes hours, outlives
 nodes, and shares its server with other shards. And once the script has deleted its first slice, the table no longer has the certified digest, yet a release must be repeatable.
 
-`control.release.DatabaseStep` runs first in the gate, so that all other facts are fresh when it answers. `TableComparison` has workers count the table, find its bounds, and read each slice
+`control.release.DatabaseStep` runs first in the gate, so that all other facts are fresh when it answers. `control.database.TableRead` has workers count the table, find its bounds, and read each slice
 in a task of its own. `rules.DatabaseRule` decides.
 
 ## What a repeat does

@@ -59,13 +59,3 @@ The script deleted the 3 million rows in 10.9 s, or 15.0 s for the interleaved k
 
 A million such rows took 2.05 s of the client's CPU and 1.50 s of MySQL's, at a load of 39, and 2.05 s and 1.36 s with MariaDB, at about 60. The client had a heap of 128 MB,
 so the result is streamed. Both servers used a range of the primary key.
-
-## What the database as the source still needs
-
-`DatabaseInput` passes `InputContract` on PostgreSQL and MySQL, but:
-- The ledger must keep the slices and pass them back, and cut one anew that outgrows 4,194,304 rows, which is `file-over-limit` now.
-- Planning reads a slice for its checksum, and a scan reads it again. `SliceRows.sum` has it after the first scan, which would save that read.
-- A split's size is its rows, and no worker knows yet that it has no file to fetch. Its name holds the URL's host.
-- A wrong total is `table-damaged`, with advice about a table's log. It should be `row-count`, as in `DatabaseCheck`.
-- A server's outage reaches a scan as an `UncheckedIOException`, which workers must take as they take a store's.
-- Released slices that are empty, a dropped table, keeping every `extra` key, `init` and `plan` are not started.

@@ -1,5 +1,7 @@
 package shardproof.job;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.CharMatcher;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -71,17 +73,18 @@ final class SourceSection {
 
     private Job.Source source(int shard, DatabaseSection databases) {
         Optional<Setting> path = find(shard, "path");
-        if (path.isEmpty()) {
+        SourceDatabase database = databases.read(shard, key -> find(shard, key));
+        if (path.isEmpty() && database == null) {
             return new Job.Source(null, null, null);
         }
         return new Job.Source(
-                pattern(path.get()),
+                path.map(this::pattern).orElseGet(() -> requireNonNull(database).path()),
                 find(shard, "snapshot").map(SourceSection::snapshot).orElse(null),
                 find(shard, "rows").map(rows -> rows(rows, shard)).orElse(null),
                 settingsByWave.computeIfAbsent(
                         waves.getOrDefault(shard, defaults).name(),
                         _ -> SideSection.read(key -> find(shard, key), columns, keyColumns, false)),
-                databases.read(shard, key -> find(shard, key)));
+                database);
     }
 
     private Optional<Setting> find(int shard, String key) {

@@ -32,6 +32,9 @@ public record ServerLoad(SourceDatabase database, long rows) {
         return switch (any) {
             case ScanTask.Scan task -> new ServerLoad(database, task.chunk().bytes() / BYTES_PER_ROW);
             case CompareTask.Extract task -> new ServerLoad(database, task.bytes() / BYTES_PER_ROW);
+            case OffenderTask.ReadBuckets task -> new ServerLoad(database, task.bytes() / BYTES_PER_ROW);
+            case ErasureTask.SumSelected task ->
+                new ServerLoad(database, task.scans().size() * sliceRows);
             case ProofTask.SumScanned task ->
                 new ServerLoad(database, task.scans().size() * sliceRows);
             case CompareTask.CountCollisions task ->

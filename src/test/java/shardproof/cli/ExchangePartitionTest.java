@@ -18,7 +18,7 @@ import shardproof.input.database.DatabaseServer.Product;
 import shardproof.job.Engine;
 import shardproof.oracle.DuckDb;
 
-/** Follows the manual's way for MySQL on a running cluster, with a password and verified TLS. */
+/** Follows the manual's way for MySQL on a running cluster, with a password and verified TLS, and at last with no export. */
 @Tag("slow")
 @Tag("tools")
 class ExchangePartitionTest {
@@ -63,6 +63,8 @@ class ExchangePartitionTest {
 
             sql.execute("DELETE FROM revisions_2024 WHERE id = 0");
             Manual.bash(release, work, environment).expect(0);
+            Manual.bash("sed -i '/path: source/d; s/^name: .*/name: direct/' job.yaml\n" + release, work, environment)
+                    .expect(0);
             sql.execute(statements.getLast().strip());
 
             assertThat(sql.executeUpdate("DELETE FROM revisions"))

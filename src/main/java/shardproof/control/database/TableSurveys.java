@@ -139,7 +139,7 @@ public final class TableSurveys {
                 .toList();
     }
 
-    /** A finding is left to the listing, which refuses only its shard. */
+    /** A finding is left to the listing, which refuses only its shard. A release would stand in for an unreadable table, and hide its late rows. */
     private CompletableFuture<?> forRun(List<Integer> tables, String step) {
         return Futures.each(tables, shard -> {
             JobState state = session.state();
@@ -152,7 +152,10 @@ public final class TableSurveys {
                     .thenRun(() -> {})
                     .exceptionally(failure -> {
                         Refusal refusal = TableRead.refusalOf(failure);
-                        TableRead.require(FINDINGS.contains(refusal.code()) ? null : refusal);
+                        boolean listed = state.shard(shard).release() == null
+                                ? FINDINGS.contains(refusal.code())
+                                : refusal.code() == Code.SOURCE_ABSENT;
+                        TableRead.require(listed ? null : refusal);
                         return null;
                     });
         });

@@ -12,11 +12,13 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
+import shardproof.control.database.TableSurveys;
 import shardproof.control.release.DeletableCounts;
 import shardproof.control.release.ReleasedShard;
 import shardproof.control.session.Futures;
@@ -24,6 +26,7 @@ import shardproof.control.session.Session;
 import shardproof.control.session.TaskFailedException;
 import shardproof.control.session.TaskFailures;
 import shardproof.job.FileRole;
+import shardproof.job.Job;
 import shardproof.ledger.Command;
 import shardproof.ledger.JobState;
 import shardproof.ledger.ListingCommand;
@@ -42,6 +45,8 @@ import shardproof.task.Task;
 /** Compares a job's stores with the ledger. One listing, begun after they asked, serves all who wait. */
 public final class ChangeDetector {
     private static final int MAX_LISTINGS = 8;
+
+    public final TableSurveys surveys;
 
     private final Session session;
     private final RangeDealer dealer;
@@ -83,12 +88,20 @@ public final class ChangeDetector {
     public ChangeDetector(Session session, Supplier<Map<String, Long>> listingHeaps) {
         this.listingHeaps = listingHeaps;
         this.session = session;
+        surveys = new TableSurveys(session);
         dealer = new RangeDealer(session.job.name(), session.scheduler, session.tasks);
     }
 
     /** For a caller that asks workers about the stores before it has them listed. */
     public CompletableFuture<?> admitWorkers() {
         return session.places.admitWorkers(true);
+    }
+
+    /** Runs a step of {@link #surveys}, which needs admitted workers, if any source is a database table. */
+    public CompletableFuture<?> survey(Function<TableSurveys, CompletableFuture<?>> step) {
+        return session.job.sources().stream().anyMatch(Job.Source::readsDatabase)
+                ? admitWorkers().thenCompose(admitted -> step.apply(surveys))
+                : Futures.done();
     }
 
     /** The listing on which a check rests: the last of several, each of which can void, or the first that stops every shard. */
@@ -192,6 +205,8 @@ public final class ChangeDetector {
         pass = started;
         CompletableFuture<Void> listed = session.places
                 .admitWorkers(scope.sources())
+                .thenCompose(admitted ->
+                        scope.sources() ? surveys.list(owners).thenAccept(started::include) : Futures.done())
                 .thenCompose(admitted -> session.job.archiveSettings().table() == null
                         ? started.run()
                         : started.runOnTable(dealer::plan))

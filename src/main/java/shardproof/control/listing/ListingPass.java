@@ -63,6 +63,7 @@ public final class ListingPass {
     private final List<String> strays = new ArrayList<>();
     private Set<Chunk> knownChunks = Set.of();
     private @Nullable TablePlan table;
+    private List<ListingResult.Listed> databases = List.of();
     private long strayCount;
     private long knownBytes;
     private long files;
@@ -95,6 +96,11 @@ public final class ListingPass {
         this.id = session.environment.randomId();
     }
 
+    /** Takes the slices of the sources that are database tables, before it runs. */
+    void include(List<ListingResult.Listed> slices) {
+        databases = slices;
+    }
+
     public CompletableFuture<Void> run() {
         // Files whose chunk is not yet known would be cut anew, and scanned again.
         return session.inherited().thenCompose(known -> listAll());
@@ -120,6 +126,7 @@ public final class ListingPass {
         knownBytes = known.stream().mapToLong(Chunk::bytes).sum();
         knownChunks = Set.copyOf(known);
         memory.begin(known);
+        databases.forEach(this::add);
         List<String> folders = scope.sources() ? layout.roots() : List.of(layout.archiveRoot());
         return session.offLoop(
                         ranges.cutter(folders, known, session.scans.scannedSoFar(), session.scheduler.slots())::get)

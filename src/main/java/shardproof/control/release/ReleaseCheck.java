@@ -17,7 +17,6 @@ import shardproof.common.BadInputException;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.common.Sha256;
-import shardproof.control.database.TableSurveys;
 import shardproof.control.listing.ChangeDetector;
 import shardproof.control.listing.ListingSnapshot;
 import shardproof.control.listing.LocalSources;
@@ -75,7 +74,7 @@ public final class ReleaseCheck {
         manifests = new ManifestStep(candidates);
         storage = new StorageStep(candidates);
         deletable = new DeletableStep(candidates);
-        databases = new DatabaseStep(candidates, patience, new TableSurveys(session));
+        databases = new DatabaseStep(candidates, patience, detector.surveys);
         custody = new CustodyStep(candidates, databases);
     }
 

@@ -98,6 +98,13 @@ public final class TaskCache {
                 counted(task, schedule(session.environment.randomId(), FileRole.NO_SHARD, task, choice));
     }
 
+    /** Like {@link Session#run(Task)}, for a task that reads this owner's input again, which may lie in a database. */
+    @SuppressWarnings("unchecked") // Each type of task has one type of result.
+    public <R extends Result> CompletableFuture<R> run(int owner, Task<R> task) {
+        return (CompletableFuture<R>)
+                counted(task, schedule(session.environment.randomId(), owner, task, WorkerChoice.any()));
+    }
+
     CompletableFuture<Result> submit(String id, Task<?> task) {
         return counted(task, schedule(id, FileRole.NO_SHARD, task, WorkerChoice.any()));
     }

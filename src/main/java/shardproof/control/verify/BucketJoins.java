@@ -101,8 +101,10 @@ final class BucketJoins {
                 scans.batches(sides.listing().bytes()),
                 batch -> session.scans.watchSecondRead(
                         owner,
-                        session.run(new OffenderTask.ReadBuckets(
-                                list, Side.of(owner), batch.stored(), batch.bytes(), cells))));
+                        session.tasks.run(
+                                owner,
+                                new OffenderTask.ReadBuckets(
+                                        list, Side.of(owner), batch.stored(), batch.bytes(), cells))));
     }
 
     private CompletableFuture<List<Void>> join(int shard, List<OffenderResult.Records> ofArchive) {

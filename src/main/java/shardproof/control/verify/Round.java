@@ -50,6 +50,7 @@ final class Round {
     private final Review review;
     private final Decisions decisions;
     private final String caller;
+    private final boolean afresh;
     private final RepairAdvice advice;
 
     /** The ledger drops a list of keys if an obligation has arrived since the advice was gathered. */
@@ -70,6 +71,7 @@ final class Round {
         this.listing = listing;
         this.meter = meter;
         this.caller = caller;
+        this.afresh = afresh;
         obligations = session.ledger.fence().obligations();
         sides = new ScanStage(session, listing, failures, new ManifestInspector(session), meter);
         advice = new RepairAdvice(sides);
@@ -239,6 +241,7 @@ final class Round {
         return Futures.each(pending, each -> each)
                 .thenCompose(byShard -> decisions.guardMisplaced(
                         byShard.stream().flatMap(List::stream).toList(), session.environment.stamp(caller)))
+                .thenCompose(all -> surveyTables(all).thenApply(surveyed -> all))
                 .thenCompose(all -> detector.listAndRecord(
                                 List.of(), new ChangeDetector.Scope(listing.sourcesListed(), true, scope), caller)
                         .thenApply(again -> all.stream()
@@ -247,6 +250,14 @@ final class Round {
                                 .toList()))
                 .thenCompose(
                         all -> pin(all).thenCompose(pinned -> Futures.inTurn(Decisions.entries(all), this::record)));
+    }
+
+    /** An audit, which gives verdicts only to released shards, reads no source. */
+    private CompletableFuture<?> surveyTables(List<Decision> decisions) {
+        return detector.survey(tables -> tables.beforeVerdicts(decisions.stream()
+                .map(Decision::shard)
+                .filter(shard -> !(afresh && listing.state().shard(shard).sourceIsReleased()))
+                .toList()));
     }
 
     private CompletableFuture<Void> pin(List<Decision> decisions) {

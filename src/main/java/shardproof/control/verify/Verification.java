@@ -109,7 +109,8 @@ public final class Verification {
         var lists = new ListReview(session, session.state(), caller);
         return Futures.done()
                 .thenRun(() -> session.places.begin(runs))
-                .thenCompose(begun -> round(this::findReviews))
+                .thenCompose(begun -> detector.survey(tables -> tables.beforeRun(shardsOf(run -> run.audit() == null))))
+                .thenCompose(surveyed -> round(this::findReviews))
                 .thenCompose(done -> reviewLists(lists))
                 .thenCompose(done -> release())
                 .thenCompose(done -> upkeep.after(session, Objects.requireNonNull(lastListing), housekeeping, caller))

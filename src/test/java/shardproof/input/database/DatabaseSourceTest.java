@@ -1,0 +1,253 @@
+package shardproof.input.database;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.api.Request;
+import shardproof.certificate.License;
+import shardproof.cli.Result;
+import shardproof.job.JobFile;
+import shardproof.oracle.DuckDb;
+import shardproof.task.CompareTask;
+import shardproof.task.DatabaseTask;
+import shardproof.task.ScanTask;
+import tools.jackson.databind.JsonNode;
+
+/** The four promises, for a table that is read with no export. */
+class DatabaseSourceTest extends OnNotes {
+
+    @Test
+    void aDraftedJobGoesFromTheTableToAnAudit() throws Exception {
+        Result.run("init", address(), root.resolve("archive"), "--table=notes", "--name=notes", "--out", jobFile)
+                .expect(0);
+        assertThat(Result.run("plan", jobFile).expect(0).out()).contains("about 250 rows");
+        certify();
+        run("check", script.getParent(), "--shards", 0).expect(0);
+
+        assertThat(release(0, "--sql", "drop").path("files")).isEmpty();
+        runScript(0);
+
+        assertThat(receipt().licenses()).isEqualTo(License.DATABASE_ROWS);
+        long counted = finished(DatabaseTask.CountTable.class);
+        run("erase", jobFile, "--reason", "too old", "--before", "id=10", "--dry-run")
+                .expect(0);
+        run("audit", jobFile).expect(0);
+        assertThat(finished(DatabaseTask.CountTable.class))
+                .as("neither asks a server")
+                .isEqualTo(counted);
+        certify();
+        release(0);
+        Path passphrase = Files.writeString(root.resolve("passphrase"), "seven tall ledgers");
+        run("bundle", jobFile, "--out", root.resolve("bundle.zip"), "--passphrase-file", passphrase)
+                .expect(0);
+        Object[] audit = {"audit", "--bundle", root.resolve("bundle.zip"), "--passphrase-file", passphrase};
+        Result.run(audit).expect(0);
+        Files.copy(root.resolve("archive/first.parquet"), root.resolve("archive/again.parquet"));
+        Result.run(audit).expect(1);
+    }
+
+    @Test
+    void theKeysThatDifferAreListedAndTheArchivesRowsAreToBeKept() throws Exception {
+        describe("");
+        admin.execute("""
+                CREATE TABLE saved AS TABLE notes;
+                INSERT INTO notes VALUES (1, 'late'); UPDATE notes SET body = 'edited' WHERE id = 2; DELETE FROM notes WHERE id = 4
+                """);
+
+        JsonNode shard = verify(1);
+
+        assertThat(shard.path("offenders")
+                        .valueStream()
+                        .map(key -> key.path("kind").asString() + " "
+                                + key.at("/key/id").asString()))
+                .containsExactlyInAnyOrder("missing 1", "altered 2", "extra 4");
+        assertThat(shard.path("reason").asString()).contains("keep");
+        assertThat(run("explain", jobFile, "id=2").expect(0).out()).contains("body");
+        run("offenders", jobFile, "--all", "--out", root.resolve("keys")).expect(0);
+        try (var duck = new DuckDb(1)) {
+            assertThat(duck.number("SELECT count(*) FROM " + DuckDb.quote(root.resolve("keys/**/*.parquet"))))
+                    .isEqualTo(3);
+        }
+        admin.execute("TRUNCATE notes; INSERT INTO notes TABLE saved");
+        verify(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE notes SET body = 'edited' WHERE id = 300",
+                "UPDATE notes SET remark = 1 WHERE id = 300",
+                "INSERT INTO notes VALUES (1, 'late')",
+                "TRUNCATE notes",
+                "DROP TABLE notes",
+                "ALTER TABLE notes ADD secret int DEFAULT 7"
+            })
+    void anyChangeVoidsTheVerdict(String change) throws Exception {
+        admin.execute("ALTER TABLE notes ADD remark int");
+        describe("uncompared: [remark]");
+        certify();
+
+        admin.execute(change);
+
+        run("check", script.getParent(), "--shards", 0).expect(1);
+        assertThat(run("status", jobFile, "--json")
+                        .json()
+                        .at("/shards/0/verdict")
+                        .asString())
+                .isEqualTo("VOID");
+        assertThat(refusal("--sql", "delete")).isEqualTo("certificate-void");
+    }
+
+    @Test
+    void aCrashRepeatsNoScanAndAChangeBehindOneIsNoticed() throws Exception {
+        describe("rowsPerSecond: 100");
+        var request = new Request.Verify(JobFile.load(jobFile).job(), null, List.of(0), false, false);
+        interruptAfter(CompareTask.Compare.class, request);
+        long scans = finished(ScanTask.Scan.class);
+        admin.execute("UPDATE notes SET body = 'edited' WHERE id = 0");
+        describe("");
+
+        assertThat(verify(1).at("/offenders/0/kind").asString()).isEqualTo("altered");
+        assertThat(finished(ScanTask.Scan.class)).as("only the changed slice").isEqualTo(scans + 1);
+    }
+
+    @Test
+    void aSliceThatChangesBeforeItsScanIsReadAsItIsNow() throws Exception {
+        describe("rowsPerSecond: 100");
+        interruptAfter(
+                DatabaseTask.ListSlices.class,
+                new Request.Verify(JobFile.load(jobFile).job(), null, List.of(0), false, false));
+        admin.execute("UPDATE notes SET body = 'edited' WHERE id = 498");
+        describe("");
+
+        assertThat(verify(1).at("/offenders/0/kind").asString()).isEqualTo("altered");
+    }
+
+    @Test
+    void anOutageOrALostWorkStoreVoidsNothing() throws Exception {
+        describe("");
+        certify();
+        String sound = Files.readString(jobFile);
+        Files.writeString(jobFile, sound.replace("postgres@", "nobody@"));
+        run("check", script.getParent(), "--job", jobFile, "--shards", 0).expect(3);
+
+        Files.writeString(jobFile, sound);
+        MoreFiles.deleteDirectoryContents(root.resolve("state/work"), RecursiveDeleteOption.ALLOW_INSECURE);
+        run("audit", jobFile).expect(0);
+        verify(0);
+        release(0);
+    }
+
+    @Test
+    void lateRowsInEmptiedSlicesAreATopUpWhoseScriptTakesOnlyThem() throws Exception {
+        describe("rowsPerSecond: 100");
+        interruptAfter(
+                DatabaseTask.ListSlices.class,
+                new Request.Verify(JobFile.load(jobFile).job(), null, List.of(0), false, false));
+        describe("");
+        certify();
+        release(0, "--sql", "delete");
+        String first = Files.readString(script);
+        deleteOnlyTheFirstSlice();
+        verify(0);
+        release(0, "--sql", "delete");
+        assertThat(script).hasContent(first);
+        runScript(0);
+
+        addRows("late", "generate_series(301, 303, 2)");
+        assertThat(refusal("--sql", "delete")).isEqualTo("certificate-void");
+        assertThat(verify(0).at("/topUp/baseRows").asInt()).isEqualTo(250);
+        certify();
+        assertThat(release(0, "--sql", "delete").at("/database/rows").asInt()).isEqualTo(2);
+        runScript(0);
+
+        assertThat(rowsLeft()).isZero();
+        run("audit", jobFile).expect(0);
+        admin.execute("INSERT INTO notes VALUES (7, 'not archived')");
+        admin.execute("ALTER TABLE notes ADD later int");
+        run("verify", jobFile).expect(3);
+        admin.execute("ALTER TABLE notes DROP later");
+        assertThat(run("verify", jobFile).exitCode()).isNotZero();
+    }
+
+    @Test
+    void aTableThatCannotBeReadRefusesOnlyItsShardAndAnotherShardsRowIsMisplaced() throws Exception {
+        admin.execute("ALTER TABLE notes RENAME TO notes0; CREATE VIEW notes1 AS SELECT 1 AS id, '' AS body");
+        describe("");
+        Files.writeString(
+                jobFile,
+                Files.readString(jobFile)
+                        .replace("count: 1", "count: 2")
+                        .replace("table: notes", "table: 'notes{shard}'"));
+
+        JsonNode shards = run("verify", jobFile, "--json").json().path("shards");
+        assertThat(shards.at("/0/verdict").asString()).isEqualTo("VERIFIED");
+        assertThat(shards.at("/1/code").asString()).isEqualTo("database-unsupported");
+        assertThat(Result.run("plan", jobFile, "--json")
+                        .json()
+                        .at("/problems/0/code")
+                        .asString())
+                .isEqualTo("database-unsupported");
+
+        admin.execute("INSERT INTO notes0 VALUES (1, 'odd')");
+        assertThat(run("verify", jobFile, "--json")
+                        .json()
+                        .at("/shards/0/offenders/0/kind")
+                        .asString())
+                .isEqualTo("misplaced");
+    }
+
+    @Test
+    void writesOutsideTheRangeVoidNothingAndARestoredLedgerFinishesTheDeletion() throws Exception {
+        describe("");
+        Files.writeString(
+                jobFile,
+                Files.readString(jobFile)
+                        .replace("archive/}", "archive/, live: true}\nrange: {column: id, before: 500}"));
+        certify();
+        addRows("recent", "generate_series(500, 504)");
+        release(0, "--sql", "delete");
+        String first = Files.readString(script);
+        Path passphrase = Files.writeString(root.resolve("passphrase"), "seven tall ledgers");
+        run("bundle", jobFile, "--out", root.resolve("bundle.zip"), "--passphrase-file", passphrase)
+                .expect(0);
+        MoreFiles.deleteRecursively(root.resolve("state"), RecursiveDeleteOption.ALLOW_INSECURE);
+        run("restore", "--bundle", root.resolve("bundle.zip"), "--passphrase-file", passphrase)
+                .expect(0);
+
+        certify();
+        release(0, "--sql", "delete");
+
+        assertThat(script).hasContent(first);
+        runScript(0);
+        assertThat(rowsLeft()).isEqualTo(5);
+        run("audit", jobFile).expect(0);
+    }
+
+    private JsonNode verify(int exitCode) {
+        return run("verify", jobFile, "--json").expect(exitCode).json().at("/shards/0");
+    }
+
+    private String address() {
+        return url("postgres", "127.0.0.1", "?sslrootcert=" + server.certificate());
+    }
+
+    private void describe(String settings) throws IOException {
+        Files.writeString(jobFile, """
+                name: notes
+                columns: {id: int, body: string}
+                key: [id]
+                shards: {count: 1, column: id, rule: modulo}
+                source: {database: '%s', table: notes, %s}
+                archive: {path: archive/}
+                """.formatted(address(), settings));
+    }
+}
