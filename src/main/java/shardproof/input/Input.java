@@ -16,10 +16,6 @@ public interface Input<P> extends SplitOpener {
     /** Finds the present state, and cuts its planning into parts, which together give each split once. */
     Snapshot<P> snapshot() throws IOException;
 
-    /**
-     * Visits one part's splits, until the visitor returns false.
-     *
-     * @return the other files that were read to plan them, without which the rows would be lost or come back
-     */
-    List<StoredFile> plan(P part, Predicate<Split> visitor) throws IOException;
+    /** Visits one part's splits, until the visitor returns false. */
+void plan(P part, Predicate<Split> visitor) throws IOException;
 }

@@ -1,5 +1,6 @@
 package shardproof.input;
 
+import java.util.function.Predicate;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.hash.Hashing;
@@ -22,13 +23,16 @@ import shardproof.store.PathRange;
 public final class Splits {
     private Splits() {}
 
+/** Such as {@link Input#plan}. */
+public interface PartVisit<P> { void plan(P part, Predicate<Split> visitor) throws IOException; }
+
     /** Every split, in the order of their paths. */
     public static <P> List<Split> of(Input<P> input, Snapshot<P> snapshot) throws IOException {
-        return select(input, snapshot, Optional::of);
+        return select(input::plan, snapshot, Optional::of);
     }
 
     /** What {@code selector} takes of each split, in the order of their paths. Of the others, only a word stays in memory. */
-    public static <P, T> List<T> select(Input<P> input, Snapshot<P> snapshot, Function<Split, Optional<T>> selector)
+    public static <P, T> List<T> select(PartVisit<P> input, Snapshot<P> snapshot, Function<Split, Optional<T>> selector)
             throws IOException {
         Map<String, T> selected = new TreeMap<>(PathRange.FOLDER_ORDER);
         LongStream.Builder hashes = LongStream.builder();
@@ -53,7 +57,7 @@ public final class Splits {
     }
 
     /** Plans once more if a hash repeats, to see whether its path does. */
-    private static <P> void requireDistinct(Input<P> input, Snapshot<P> snapshot, long[] sortedHashes)
+    private static <P> void requireDistinct(PartVisit<P> input, Snapshot<P> snapshot, long[] sortedHashes)
             throws IOException {
         Set<Long> repeated = IntStream.range(1, sortedHashes.length)
                 .filter(index -> sortedHashes[index] == sortedHashes[index - 1])
@@ -73,7 +77,7 @@ public final class Splits {
         }
     }
 
-    private static <P> void forEach(Input<P> input, Snapshot<P> snapshot, Consumer<Split> action) throws IOException {
+    private static <P> void forEach(PartVisit<P> input, Snapshot<P> snapshot, Consumer<Split> action) throws IOException {
         for (P part : snapshot.parts()) {
             input.plan(part, split -> {
                 action.accept(split);

@@ -1,5 +1,7 @@
 package shardproof.input.delta;
 
+import org.roaringbitmap.RoaringBitmap;
+import shardproof.workstore.ReadAhead;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -27,6 +29,9 @@ import shardproof.store.StoredFile;
 public final class DeltaInput implements TableInput<DeltaInput.LogPiece> {
     /** About 50,000 files with statistics for ten columns. */
     public static final long PART_BYTES = 16 << 20;
+
+/** So many files wait for their deletion vectors, which are then fetched side by side. */
+private static final int VECTORS_AT_ONCE = 4096;
 
     private final TableProjection projection;
     private final Store store;
@@ -85,17 +90,20 @@ public final class DeltaInput implements TableInput<DeltaInput.LogPiece> {
         var facts = new AddedFileFacts(table, table.bind(projection));
         var vectors = new DeletionVectors(folder);
         var wanted = new AtomicBoolean(true);
-        forEachLive(folder, state, part, LogFiles.adds(facts.parsedStatistics()), add -> {
+        ReadAhead.Sink<FileAction, RoaringBitmap> visit = (add, deleted) -> {
+StoredFile file = TableFolder.named(add.path(folder, folder.root()), add.count(add.action(), "size"));
+wanted.set(wanted.get() && visitor.test(facts.describe(file.path(), add.action(), deleted).toSplit(file)));
+};
+List<FileAction> masked = new ArrayList<>();
+ReadAhead ahead = ReadAhead.forPath(folder.root());
+forEachLive(folder, state, part, LogFiles.adds(facts.parsedStatistics()), add -> {
             if (add.deletionVector().isObject() && !table.hasDeletionVectors()) {
                 throw TableFaults.damaged(
                         add.statedIn(), "it has a deletion vector, which the table's protocol does not allow");
             }
-            if (wanted.get()) {
-                StoredFile file = TableFolder.named(add.path(folder, folder.root()), add.count(add.action(), "size"));
-                wanted.set(visitor.test(facts.describe(file.path(), add.action(), vectors.of(add))
-                        .toSplit(file)));
-            }
-        });
+            if (add.deletionVector().isObject()) { masked.add(add); } else { visit.accept(add, new RoaringBitmap()); }
+if (masked.size() == VECTORS_AT_ONCE) { ahead.forEach(masked, _ -> 0, vectors::of, visit); masked.clear(); } });
+ahead.forEach(masked, _ -> 0, vectors::of, visit);
     }
 
     @Override

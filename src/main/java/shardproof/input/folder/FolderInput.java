@@ -31,9 +31,9 @@ public record FolderInput(Layout layout, Supplier<Listing> listing) implements I
     }
 
     @Override
-    public List<StoredFile> plan(Range part, Predicate<Split> visitor) throws IOException {
+    public void plan(Range part, Predicate<Split> visitor) throws IOException {
         listing.get().visit(part.folder(), part.paths(), file -> visitor.test(Split.of(file)));
-        return List.of();
+        
     }
 
     @Override

@@ -81,7 +81,7 @@ final class DeleteFiles {
         return paths;
     }
 
-    /** Reads the deleted positions for one part. A delete file that serves a whole partition is read once. */
+    /** Reads the deleted positions for one part, on any threads. A delete file that serves a whole partition is read once. */
     final class Reader {
         private final TableFolder folder;
 
@@ -156,7 +156,7 @@ final class DeleteFiles {
             return own == null ? new RoaringBitmap() : own;
         }
 
-        private Map<String, RoaringBitmap> sharedPositions(DeleteFile file) throws IOException {
+        private synchronized Map<String, RoaringBitmap> sharedPositions(DeleteFile file) throws IOException {
             Map<String, RoaringBitmap> positions = shared.get(file.location());
             if (positions == null) {
                 positions = positions(file);

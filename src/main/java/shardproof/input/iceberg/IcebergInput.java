@@ -1,5 +1,7 @@
 package shardproof.input.iceberg;
 
+import shardproof.workstore.ReadAhead;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -90,21 +92,19 @@ public final class IcebergInput implements TableInput<IcebergInput.ManifestRun> 
         IcebergState state = state(folder, part);
 
         DeleteFiles.Reader deletes = state.deletes(folder).new Reader(folder);
-        for (ManifestFile manifest : state.dataManifests().subList(part.from(), part.to())) {
-            for (DataFile file : new ManifestReading(folder, state.specs()).dataFiles(manifest)) {
-                String path = folder.pathOf(file.location());
-                if (file.format() != FileFormat.PARQUET) {
-                    throw TableFaults.unsupported(
-                            path, "it is " + file.format() + "; have an engine rewrite it as Parquet");
-                }
-                StoredFile stored = TableFolder.named(path, file.fileSizeInBytes());
-                if (!visitor.test(
-                        state.files().describe(path, file, deletes.of(file)).toSplit(stored))) {
-                    return;
-                }
-            }
+        ReadAhead ahead = state.deletes(folder).paths().isEmpty() ? new ReadAhead(1, 0) : ReadAhead.forPath(folder.root());
+var wanted = new AtomicBoolean(true);
+for (ManifestFile manifest : state.dataManifests().subList(part.from(), part.to())) {
+    List<DataFile> files = new ManifestReading(folder, state.specs()).dataFiles(manifest);
+    ahead.forEach(files, _ -> 0, deletes::of, (file, deleted) -> {
+        String path = folder.pathOf(file.location());
+        if (file.format() != FileFormat.PARQUET) {
+            throw TableFaults.unsupported(path, "it is " + file.format() + "; have an engine rewrite it as Parquet");
         }
-    }
+        StoredFile named = TableFolder.named(path, file.fileSizeInBytes());
+        wanted.set(wanted.get() && visitor.test(state.files().describe(path, file, deleted).toSplit(named)));
+    });
+} }
 
     @Override
     public Set<StoredFile> supportingFiles(Snapshot<ManifestRun> snapshot) throws IOException {

@@ -34,13 +34,13 @@ public interface TableInput<P> extends Input<P> {
     Set<StoredFile> supportingFiles(Snapshot<P> snapshot) throws IOException;
 
     @Override
-    default List<StoredFile> plan(P part, Predicate<Split> visitor) throws IOException {
+    default void plan(P part, Predicate<Split> visitor) throws IOException {
         List<Split> named = new ArrayList<>();
         planNames(part, named::add);
         List<StoredFile> files = folder().locate(Lists.transform(named, Split::file));
         var _ = Streams.zip(files.stream(), named.stream().map(Split::details), Split::new)
                 .allMatch(visitor);
-        return List.of();
+        
     }
 
     @Override

@@ -108,14 +108,13 @@ class DatabaseInputTest extends OnDatabase {
         }
 
         @Override
-        public List<StoredFile> plan(Bounds part, Predicate<Split> visitor) throws IOException {
+        public void plan(Bounds part, Predicate<Split> visitor) throws IOException {
             List<SliceSum> sums = new ArrayList<>();
             for (KeySlice slice : part.slices()) {
                 sums.add(database.checksum(selection(), slice));
             }
             var _ = DatabaseInput.splits("notes/", new TableContent(selection(), sums)).stream()
                     .allMatch(visitor);
-            return List.of();
         }
 
         @Override
