@@ -72,6 +72,14 @@ The arrays were taken out before they were committed, because Jackson cannot rea
 **The goal of 7 to 8 seconds is missed.** The prototypes only parsed the metadata, which is a seventh of Iceberg's samples here. No other step dominates: lookups take 17%, comparing paths 15%,
 claims 13%, JSON 12% and compression 8%. A binary form of the details, written straight from the manifest's bounds, is the next thing to try.
 
+The launcher then verified that table with `--state` on four cores, beside the same files as plain folders, once, at a load of 50 to 140. Files of one row show only the cost of a file, so 1.1 is missed here too.
+
+| Command | Folders | Iceberg |
+|---|---|---|
+| `verify` | 117 s, 143 CPU s | 228 s, 322 CPU s |
+| `certificate` | 17 s, 15 CPU s | 38 s, 66 CPU s |
+| `check` | 26 s, 17 CPU s | 32 s, 69 CPU s |
+
 ## What does not scale yet
 
 - Each range opens every run that overlaps it. That is quadratic, and beyond some tens of millions of files needs a real shuffle.

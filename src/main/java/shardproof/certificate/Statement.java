@@ -26,6 +26,7 @@ final class Statement<T> {
             "archive",
             "sourceAt",
             "archiveAt",
+            "archiveSnapshot",
             "erased");
 
     private final String noun;

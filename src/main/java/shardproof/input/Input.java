@@ -1,9 +1,7 @@
 package shardproof.input;
 
 import java.io.IOException;
-import java.util.List;
 import java.util.function.Predicate;
-import shardproof.store.StoredFile;
 
 /**
  * The rows of a job's side, as splits. Scans are reused and verdicts stand for as long as the splits keep their
@@ -17,5 +15,5 @@ public interface Input<P> extends SplitOpener {
     Snapshot<P> snapshot() throws IOException;
 
     /** Visits one part's splits, until the visitor returns false. */
-void plan(P part, Predicate<Split> visitor) throws IOException;
+    void plan(P part, Predicate<Split> visitor) throws IOException;
 }

@@ -1,6 +1,5 @@
 package shardproof.input;
 
-import java.util.function.Predicate;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.hash.Hashing;
@@ -13,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -23,8 +23,10 @@ import shardproof.store.PathRange;
 public final class Splits {
     private Splits() {}
 
-/** Such as {@link Input#plan}. */
-public interface PartVisit<P> { void plan(P part, Predicate<Split> visitor) throws IOException; }
+    /** Such as {@link Input#plan}. */
+    public interface PartVisit<P> {
+        void plan(P part, Predicate<Split> visitor) throws IOException;
+    }
 
     /** Every split, in the order of their paths. */
     public static <P> List<Split> of(Input<P> input, Snapshot<P> snapshot) throws IOException {
@@ -77,7 +79,8 @@ public interface PartVisit<P> { void plan(P part, Predicate<Split> visitor) thro
         }
     }
 
-    private static <P> void forEach(PartVisit<P> input, Snapshot<P> snapshot, Consumer<Split> action) throws IOException {
+    private static <P> void forEach(PartVisit<P> input, Snapshot<P> snapshot, Consumer<Split> action)
+            throws IOException {
         for (P part : snapshot.parts()) {
             input.plan(part, split -> {
                 action.accept(split);

@@ -77,6 +77,7 @@ class TableStoriesTest {
         JsonNode terms = Certificate.parse(Envelope.claimed(Files.readString(certificate)))
                 .terms();
         assertThat(terms.at("/archive/format").asString()).isEqualTo(format);
+        assertThat(terms.path("archiveSnapshot").asString()).matches("[0-9]+");
         assertThat(site.run("release", "--shard", 0, certificate).expect(0).out())
                 .contains("source/shard=0/part.parquet");
         release();

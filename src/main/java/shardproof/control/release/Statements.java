@@ -29,7 +29,12 @@ public final class Statements {
 
     /** {@code erased} says that the verdict holds only apart from erased rows. */
     public static String certificate(
-            Session session, int shard, long generation, Decision.Basis basis, boolean erased) {
+            Session session,
+            int shard,
+            long generation,
+            Decision.Basis basis,
+            boolean erased,
+            @Nullable String tableSnapshot) {
         JobState state = session.state();
         Terms terms = state.shard(shard)
                 .terms(basis.source(), session.job, state.context().slots());
@@ -43,6 +48,7 @@ public final class Statements {
                 basis,
                 terms,
                 erased,
+                tableSnapshot,
                 session.places::of,
                 session.environment.stamp("").at());
     }

@@ -35,6 +35,7 @@ public final class Certificates {
             Decision.Basis basis,
             Terms terms,
             boolean erased,
+            @Nullable String tableSnapshot,
             IntFunction<List<Place>> places,
             String at) {
         Decision.Source source = basis.source();
@@ -48,6 +49,9 @@ public final class Certificates {
             stated.set("sourceAt", Json.MAPPER.valueToTree(places.apply(shard)));
         }
         stated.set("archiveAt", Json.MAPPER.valueToTree(places.apply(FileRole.ARCHIVE)));
+        if (tableSnapshot != null) {
+            stated.put("archiveSnapshot", tableSnapshot);
+        }
         if (erased) {
             stated.put("erased", true);
         }

@@ -141,7 +141,11 @@ final class CompareStage {
         Decision.Basis basis = found.basis();
         return sides.seal(root(found.shard(), basis.archiveNode(), source.pages()), false)
                 .thenApply(root -> new ShardComparison(
-                        found.shard(), found.source(), found.facts(), basis.withSource(root, source)));
+                        found.shard(),
+                        found.source(),
+                        found.facts(),
+                        basis.withSource(root, source),
+                        listing.tableSnapshot()));
     }
 
     /** The same comparison, as that of a top-up. The job's count of rows is then about the later ones. */
@@ -153,7 +157,8 @@ final class CompareStage {
                 found.shard(),
                 found.source(),
                 found.facts().asTopUp(topUp, Stream.ofNullable(fault).toList()),
-                basis.withSource(basis.manifest(), basis.source().with(topUp)).withKeys(later));
+                basis.withSource(basis.manifest(), basis.source().with(topUp)).withKeys(later),
+                listing.tableSnapshot());
     }
 
     private CompletableFuture<ShardComparison> compare(
@@ -200,7 +205,8 @@ final class CompareStage {
                                     archiveRows,
                                     kept,
                                     session.job.live() ? archived.filesOf(shard) : null)
-                            .withKeys(new SourceKeys(source.scans().index(), source.fingerprints())));
+                            .withKeys(new SourceKeys(source.scans().index(), source.fingerprints())),
+                    listing.tableSnapshot());
         });
     }
 

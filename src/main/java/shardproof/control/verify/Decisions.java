@@ -54,7 +54,8 @@ record Decisions(Session session, JobState job) {
                 verdict == Verdict.REFUSED ? null : found.basis(),
                 verdict == Verdict.MISMATCH ? offences : null,
                 verdict == Verdict.VERIFIED
-                        ? Statements.certificate(session, shard, generation, found.basis(), restsOnErasure(found))
+                        ? Statements.certificate(
+                                session, shard, generation, found.basis(), restsOnErasure(found), found.tableSnapshot())
                         : null,
                 Decision.READER,
                 ruling.keepsRows());

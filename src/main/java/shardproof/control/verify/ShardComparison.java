@@ -1,16 +1,22 @@
 package shardproof.control.verify;
 
+import org.jspecify.annotations.Nullable;
 import shardproof.rules.Decision;
 import shardproof.rules.Judge;
 import shardproof.rules.custody.OwedRows;
 
 /** A shard whose sides have been compared, and whose manifest is stored. */
-record ShardComparison(int shard, ScanStage.Source source, Judge.Facts facts, Decision.Basis basis) {
+record ShardComparison(
+        int shard,
+        ScanStage.Source source,
+        Judge.Facts facts,
+        Decision.Basis basis,
+        @Nullable String tableSnapshot) {
     ShardComparison with(OwedRows owed) {
         return with(facts.with(owed));
     }
 
     ShardComparison with(Judge.Facts other) {
-        return new ShardComparison(shard, source, other, basis);
+        return new ShardComparison(shard, source, other, basis, tableSnapshot);
     }
 }

@@ -1,13 +1,14 @@
 package shardproof.input.archive;
 
-import com.google.common.collect.Maps;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -134,10 +135,14 @@ public final class ArchiveTable implements TableInput<JsonNode> {
     /** See {@link Splits#select}. It plans twice, so that it can look up all files together and hold no file's details. */
     public <T> List<T> select(Function<Split, Optional<T>> selector) throws IOException {
         return read(snapshot -> {
-List<StoredFile> named = Splits.select(this::planNames, snapshot, split -> Optional.of(split.file()));
-Map<String, StoredFile> files = Maps.uniqueIndex(folder().locate(named), StoredFile::path);
-return Splits.select(this::planNames, snapshot, split -> selector.apply(new Split(requireNonNull(files.get(split.file().path())), split.details())));
-});
+            List<StoredFile> named = Splits.select(this::planNames, snapshot, split -> Optional.of(split.file()));
+            Map<String, StoredFile> files = Maps.uniqueIndex(folder().locate(named), StoredFile::path);
+            return Splits.select(
+                    this::planNames,
+                    snapshot,
+                    split -> selector.apply(
+                            new Split(requireNonNull(files.get(split.file().path())), split.details())));
+        });
     }
 
     @Override

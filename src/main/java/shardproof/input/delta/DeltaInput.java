@@ -1,7 +1,5 @@
 package shardproof.input.delta;
 
-import org.roaringbitmap.RoaringBitmap;
-import shardproof.workstore.ReadAhead;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -13,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 import shardproof.format.RowReader;
 import shardproof.format.TableField;
 import shardproof.input.Snapshot;
@@ -24,14 +23,15 @@ import shardproof.input.table.TableProjection;
 import shardproof.store.FileChangedException;
 import shardproof.store.Store;
 import shardproof.store.StoredFile;
+import shardproof.workstore.ReadAhead;
 
 /** A Delta table as a job's archive: its latest version. */
 public final class DeltaInput implements TableInput<DeltaInput.LogPiece> {
     /** About 50,000 files with statistics for ten columns. */
     public static final long PART_BYTES = 16 << 20;
 
-/** So many files wait for their deletion vectors, which are then fetched side by side. */
-private static final int VECTORS_AT_ONCE = 4096;
+    /** So many files wait for their deletion vectors, which are then fetched side by side. */
+    private static final int VECTORS_AT_ONCE = 4096;
 
     private final TableProjection projection;
     private final Store store;
@@ -91,19 +91,29 @@ private static final int VECTORS_AT_ONCE = 4096;
         var vectors = new DeletionVectors(folder);
         var wanted = new AtomicBoolean(true);
         ReadAhead.Sink<FileAction, RoaringBitmap> visit = (add, deleted) -> {
-StoredFile file = TableFolder.named(add.path(folder, folder.root()), add.count(add.action(), "size"));
-wanted.set(wanted.get() && visitor.test(facts.describe(file.path(), add.action(), deleted).toSplit(file)));
-};
-List<FileAction> masked = new ArrayList<>();
-ReadAhead ahead = ReadAhead.forPath(folder.root());
-forEachLive(folder, state, part, LogFiles.adds(facts.parsedStatistics()), add -> {
+            StoredFile file = TableFolder.named(add.path(folder, folder.root()), add.count(add.action(), "size"));
+            wanted.set(wanted.get()
+                    && visitor.test(
+                            facts.describe(file.path(), add.action(), deleted).toSplit(file)));
+        };
+        List<FileAction> masked = new ArrayList<>();
+        ReadAhead ahead = ReadAhead.forPath(folder.root());
+        forEachLive(folder, state, part, LogFiles.adds(facts.parsedStatistics()), add -> {
             if (add.deletionVector().isObject() && !table.hasDeletionVectors()) {
                 throw TableFaults.damaged(
                         add.statedIn(), "it has a deletion vector, which the table's protocol does not allow");
             }
-            if (add.deletionVector().isObject()) { masked.add(add); } else { visit.accept(add, new RoaringBitmap()); }
-if (masked.size() == VECTORS_AT_ONCE) { ahead.forEach(masked, _ -> 0, vectors::of, visit); masked.clear(); } });
-ahead.forEach(masked, _ -> 0, vectors::of, visit);
+            if (add.deletionVector().isObject()) {
+                masked.add(add);
+            } else {
+                visit.accept(add, new RoaringBitmap());
+            }
+            if (masked.size() == VECTORS_AT_ONCE) {
+                ahead.forEach(masked, _ -> 0, vectors::of, visit);
+                masked.clear();
+            }
+        });
+        ahead.forEach(masked, _ -> 0, vectors::of, visit);
     }
 
     @Override

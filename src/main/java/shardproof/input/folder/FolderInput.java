@@ -1,7 +1,6 @@
 package shardproof.input.folder;
 
 import java.io.IOException;
-import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import shardproof.format.FileContent;
@@ -13,7 +12,6 @@ import shardproof.job.FileRole;
 import shardproof.job.Layout;
 import shardproof.store.Listing;
 import shardproof.store.PathRange;
-import shardproof.store.StoredFile;
 
 /**
  * The folders of a job. Each listed file is a split, in the store's order. Nothing pins a folder, so only listing it again
@@ -33,7 +31,6 @@ public record FolderInput(Layout layout, Supplier<Listing> listing) implements I
     @Override
     public void plan(Range part, Predicate<Split> visitor) throws IOException {
         listing.get().visit(part.folder(), part.paths(), file -> visitor.test(Split.of(file)));
-        
     }
 
     @Override

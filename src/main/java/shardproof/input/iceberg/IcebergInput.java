@@ -1,12 +1,11 @@
 package shardproof.input.iceberg;
 
-import shardproof.workstore.ReadAhead;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.apache.iceberg.DataFile;
@@ -23,6 +22,7 @@ import shardproof.input.table.TableProjection;
 import shardproof.store.FileChangedException;
 import shardproof.store.Store;
 import shardproof.store.StoredFile;
+import shardproof.workstore.ReadAhead;
 
 /** An Iceberg table as a job's archive: the head of its main branch, under its current schema. */
 public final class IcebergInput implements TableInput<IcebergInput.ManifestRun> {
@@ -92,19 +92,24 @@ public final class IcebergInput implements TableInput<IcebergInput.ManifestRun> 
         IcebergState state = state(folder, part);
 
         DeleteFiles.Reader deletes = state.deletes(folder).new Reader(folder);
-        ReadAhead ahead = state.deletes(folder).paths().isEmpty() ? new ReadAhead(1, 0) : ReadAhead.forPath(folder.root());
-var wanted = new AtomicBoolean(true);
-for (ManifestFile manifest : state.dataManifests().subList(part.from(), part.to())) {
-    List<DataFile> files = new ManifestReading(folder, state.specs()).dataFiles(manifest);
-    ahead.forEach(files, _ -> 0, deletes::of, (file, deleted) -> {
-        String path = folder.pathOf(file.location());
-        if (file.format() != FileFormat.PARQUET) {
-            throw TableFaults.unsupported(path, "it is " + file.format() + "; have an engine rewrite it as Parquet");
+        ReadAhead ahead =
+                state.deletes(folder).paths().isEmpty() ? new ReadAhead(1, 0) : ReadAhead.forPath(folder.root());
+        var wanted = new AtomicBoolean(true);
+        for (ManifestFile manifest : state.dataManifests().subList(part.from(), part.to())) {
+            List<DataFile> files = new ManifestReading(folder, state.specs()).dataFiles(manifest);
+            ahead.forEach(files, _ -> 0, deletes::of, (file, deleted) -> {
+                String path = folder.pathOf(file.location());
+                if (file.format() != FileFormat.PARQUET) {
+                    throw TableFaults.unsupported(
+                            path, "it is " + file.format() + "; have an engine rewrite it as Parquet");
+                }
+                StoredFile named = TableFolder.named(path, file.fileSizeInBytes());
+                wanted.set(wanted.get()
+                        && visitor.test(
+                                state.files().describe(path, file, deleted).toSplit(named)));
+            });
         }
-        StoredFile named = TableFolder.named(path, file.fileSizeInBytes());
-        wanted.set(wanted.get() && visitor.test(state.files().describe(path, file, deleted).toSplit(named)));
-    });
-} }
+    }
 
     @Override
     public Set<StoredFile> supportingFiles(Snapshot<ManifestRun> snapshot) throws IOException {

@@ -40,7 +40,6 @@ public interface TableInput<P> extends Input<P> {
         List<StoredFile> files = folder().locate(Lists.transform(named, Split::file));
         var _ = Streams.zip(files.stream(), named.stream().map(Split::details), Split::new)
                 .allMatch(visitor);
-        
     }
 
     @Override

@@ -24,7 +24,6 @@ import shardproof.input.Splits;
 import shardproof.input.database.DatabaseServer.Product;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
-import shardproof.store.StoredFile;
 
 @ParameterizedClass
 @EnumSource(names = {"POSTGRES", "MYSQL"})

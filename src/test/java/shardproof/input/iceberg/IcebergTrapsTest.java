@@ -361,23 +361,30 @@ class IcebergTrapsTest {
     }
 
     /** The partition is day 1 of the epoch. The bounds alone settle it only if both lie in it. */
-@ParameterizedTest
-@CsvSource({"1, 1, true", "1, 2, true", "2, 1, false", "2, 2, false"})
-void trueOrFalseBoundsHideNoRowOutsideItsPartition(int lastDay, int claimedDay, boolean sound) throws Exception {
-    Schema schema = new Schema(optional(1, "id", Types.LongType.get()), optional(2, "body", Types.DateType.get()));
-    PartitionSpec spec = PartitionSpec.builderFor(schema).day("body").build();
-    iceberg = new IcebergFolder(folder, 2, schema, spec);
-    PartitionData partition = new PartitionData(spec.partitionType());
-    partition.set(0, 1);
-    Map<Integer, ByteBuffer> lower = Map.of(2, Conversions.toByteBuffer(Types.DateType.get(), 1));
-    Map<Integer, ByteBuffer> upper = Map.of(2, Conversions.toByteBuffer(Types.DateType.get(), claimedDay));
-    String query = "SELECT i AS id, DATE '1970-01-01' + if(i = 4500, %d, 1) AS body FROM range(5000) t(i)".formatted(lastDay);
-    iceberg.append(iceberg.write(query, IDS, 5000).withPartition(partition).withMetrics(new Metrics(5000L, null, null, null, null, lower, upper)));
-    job = Inputs.job(folder, "id int", "body date");
-    if (sound) { assertThat(rows()).hasSize(5000); } else { assertThat(refusal()).isEqualTo(READ_BACK); }
-}
+    @ParameterizedTest
+    @CsvSource({"1, 1, true", "1, 2, true", "2, 1, false", "2, 2, false"})
+    void trueOrFalseBoundsHideNoRowOutsideItsPartition(int lastDay, int claimedDay, boolean sound) throws Exception {
+        Schema schema = new Schema(optional(1, "id", Types.LongType.get()), optional(2, "body", Types.DateType.get()));
+        PartitionSpec spec = PartitionSpec.builderFor(schema).day("body").build();
+        iceberg = new IcebergFolder(folder, 2, schema, spec);
+        PartitionData partition = new PartitionData(spec.partitionType());
+        partition.set(0, 1);
+        Map<Integer, ByteBuffer> lower = Map.of(2, Conversions.toByteBuffer(Types.DateType.get(), 1));
+        Map<Integer, ByteBuffer> upper = Map.of(2, Conversions.toByteBuffer(Types.DateType.get(), claimedDay));
+        String query = "SELECT i AS id, DATE '1970-01-01' + if(i = 4500, %d, 1) AS body FROM range(5000) t(i)"
+                .formatted(lastDay);
+        iceberg.append(iceberg.write(query, IDS, 5000)
+                .withPartition(partition)
+                .withMetrics(new Metrics(5000L, null, null, null, null, lower, upper)));
+        job = Inputs.job(folder, "id int", "body date");
+        if (sound) {
+            assertThat(rows()).hasSize(5000);
+        } else {
+            assertThat(refusal()).isEqualTo(READ_BACK);
+        }
+    }
 
-@Test
+    @Test
     void aColumnThatIsAddedAgainChangesEveryIdentity() throws Exception {
         create(2);
         List<StoredFile> before = identities();
