@@ -17,6 +17,7 @@ import shardproof.control.verify.ScanStage;
 import shardproof.ledger.JobState;
 import shardproof.reconcile.Comparison;
 import shardproof.reconcile.Digest;
+import shardproof.reconcile.SourceKeys;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Heir;
 import shardproof.rules.custody.Obligation;
@@ -73,6 +74,11 @@ public final class ErasedRows {
     /** Under the job's own terms, what the open erasures have yet to change. */
     public CompletableFuture<SelectedSums> pending() {
         return selectedBy(open.selectors());
+    }
+
+    /** The same among the rows that have none of these keys. */
+    public CompletableFuture<SelectedSums> pendingBeside(SourceKeys keys) {
+        return sum(new ProofTask.Pick(scanned(), null, new ProofTask.Keys(keys, true), List.of()), open.selectors());
     }
 
     /** The same for any erasures. */

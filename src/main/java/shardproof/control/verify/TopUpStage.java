@@ -31,7 +31,6 @@ import shardproof.rules.custody.Provable;
 import shardproof.rules.custody.TopUpRule;
 import shardproof.task.CompareResult;
 import shardproof.task.CompareTask;
-import shardproof.task.SelectedSums;
 
 /** Gathers the facts for the {@link TopUpRule}, for the shards that owe rows and whose sides differ. */
 final class TopUpStage {
@@ -49,7 +48,7 @@ final class TopUpStage {
     private final JobState job;
     private final TopUpRule rule;
     private final OpenErasures erasures;
-    private final Supplier<CompletableFuture<SelectedSums>> pending;
+    private final Supplier<ErasedRows> erasedRows;
 
     /** A shard with later rows, and the records that make up the rest of the archive, if any do. */
     private record Candidate(ShardComparison found, CompareResult.Later later, List<Provable> bases) {
@@ -57,8 +56,18 @@ final class TopUpStage {
             return !bases.isEmpty();
         }
 
+        TopUp topUp() {
+            Digest base = requireNonNull(bases.getFirst().digest());
+            Digest erased = found.facts().comparison().archive().minus(base).minus(later.rows());
+            return new TopUp(base, later.rows(), erased.equals(Digest.EMPTY) ? null : erased);
+        }
+
+        /** Rows that an open erasure has yet to take are in no base, so any of their keys may repeat. */
         boolean namesKeys() {
-            return !fits() || (TopUpRule.hasUniqueKeys(bases) && later.rows().count() <= MOST_NAMED_KEYS);
+            return !fits()
+                    || (TopUpRule.hasUniqueKeys(bases)
+                            && topUp().erased() == null
+                            && later.rows().count() <= MOST_NAMED_KEYS);
         }
 
         /** How many keys are looked up in the archive. */
@@ -78,7 +87,8 @@ final class TopUpStage {
         job = sides.listing().state();
         rule = new TopUpRule(job.custody(), job.terms(), job.context().hashKey());
         erasures = session.ledger.openErasures(job);
-        pending = Suppliers.memoize(() -> new ErasedRows(sides, stage.archive().join(), erasures).pending());
+        erasedRows =
+                Suppliers.memoize(() -> new ErasedRows(sides, stage.archive().join(), erasures));
     }
 
     /** Replaces those of the comparisons, all of which have ended, that are top-ups or were meant as such. */
@@ -104,25 +114,26 @@ final class TopUpStage {
     private CompletableFuture<Candidate> candidate(ShardComparison found) {
         Comparison compared = found.facts().comparison();
         Release last = job.shard(found.shard()).release();
-        return later(found)
-                .thenCombine(
-                        pending.get(),
-                        (later, erased) -> new Candidate(
-                                found,
-                                later,
-                                !TopUpRule.hasNews(
-                                                        job.shard(found.shard()),
-                                                        found.basis().source(),
-                                                        later.rows())
-                                                || (last != null
-                                                        && TopUpRule.contradicts(
-                                                                last,
-                                                                found.facts().remaining() == null,
-                                                                compared.source()
-                                                                        .minus(later.rows())))
-                                        ? List.of()
-                                        : rule.bases(
-                                                found.shard(), compared.archive(), later.rows(), erasures, erased)));
+        return later(found).thenCompose(later -> {
+            boolean contradicted = last != null
+                    && TopUpRule.contradicts(
+                            last,
+                            found.facts().remaining() == null,
+                            compared.source().minus(later.rows()));
+            if (contradicted
+                    || !TopUpRule.hasNews(
+                            job.shard(found.shard()), found.basis().source(), later.rows())) {
+                return completedFuture(new Candidate(found, later, List.of()));
+            }
+            // The later rows are compared as they are stored, or a redaction could hide an altered one.
+            return erasedRows
+                    .get()
+                    .pendingBeside(later.keys())
+                    .thenApply(erased -> new Candidate(
+                            found,
+                            later,
+                            rule.bases(found.shard(), compared.archive(), later.rows(), erasures, erased)));
+        });
     }
 
     private CompletableFuture<CompareResult.Later> later(ShardComparison found) {
@@ -223,13 +234,7 @@ final class TopUpStage {
     private ShardComparison after(Candidate candidate, DrillDown.Outcome outcome) {
         ShardComparison found = candidate.found();
         if (candidate.fits() && TopUpRule.foundEachOnce(outcome.totals(), candidate.sought())) {
-            Digest base = requireNonNull(candidate.bases().getFirst().digest());
-            Digest later = candidate.later().rows();
-            Digest erased = found.facts().comparison().archive().minus(base).minus(later);
-            return stage.asTopUp(
-                    found,
-                    new TopUp(base, later, erased.equals(Digest.EMPTY) ? null : erased),
-                    candidate.later().keys());
+            return stage.asTopUp(found, candidate.topUp(), candidate.later().keys());
         }
         RemainingSource remaining = found.facts().remaining();
         return remaining == null ? found : found.with(found.facts().with(remaining.noting(whyNot(outcome))));
@@ -245,7 +250,6 @@ final class TopUpStage {
         return "it is no top-up, since "
                 + (keys.isEmpty()
                         ? "the archive's other rows are not exactly the owed ones"
-                        : "among its later keys " + String.join(", ", keys)
-                                + ", so archive the later rows and verify again");
+                        : String.join(", ", keys) + ", so repair those in the archive and verify again");
     }
 }
