@@ -83,6 +83,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [A table in the place of a listing](table-wiring.md)
 - [Reading PostgreSQL and MySQL](reading-databases.md)
 - [A release compares the database](database-release.md)
+- [A table as the source](database-source.md)
 - [Change capture and the guarded script](change-capture.md)
 - [Shards as they are really made](shard-rules.md)
 - [The shard map as bytes](shard-map.md)

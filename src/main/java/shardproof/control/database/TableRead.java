@@ -20,10 +20,12 @@ import shardproof.common.Refusal;
 import shardproof.control.session.Futures;
 import shardproof.control.session.Session;
 import shardproof.control.session.TaskFailedException;
+import shardproof.input.database.DatabaseTable;
 import shardproof.input.database.KeySlice;
 import shardproof.input.database.ReadLimits;
 import shardproof.input.database.SliceSum;
 import shardproof.input.database.TableContent;
+import shardproof.job.SourceDatabase;
 import shardproof.ledger.TaskCommand;
 import shardproof.reconcile.Digest;
 import shardproof.task.DatabaseResult;
@@ -61,13 +63,34 @@ public final class TableRead {
         this.requireWanted = requireWanted;
     }
 
-    public CompletableFuture<DatabaseResult.TableCount> count() {
-        return session.run(count);
+    /**
+     * Fails as {@code source-absent} only if the table of an {@code earlier} read is gone too. A name without its schema also
+     * finds nothing once the user has lost that schema, or has another search path.
+     */
+    public CompletableFuture<DatabaseResult.TableCount> count(@Nullable TableContent earlier) {
+        return session.run(count).exceptionallyCompose(failure -> {
+            if (earlier == null || refusalOf(failure).code() != Code.SOURCE_ABSENT) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            DatabaseTable table = earlier.selection().table();
+            SourceDatabase named = count.database();
+            var qualified =
+                    new SourceDatabase(named.url(), table.qualifiedName(), named.connections(), named.rowsPerSecond());
+            return session.run(new DatabaseTask.CountTable(qualified, count.shard(), null))
+                    .thenApply(found -> {
+                        throw new TaskFailedException(
+                                Result.Refused.of(
+                                        new Refusal(
+                                                Code.DATABASE_UNSUPPORTED,
+                                                table.label()
+                                                        + " is still there, but the job's name for it finds no table. Restore that name, or the user's search path.")));
+                    });
+        });
     }
 
     /** Keeps the bounds of an {@code earlier} read, so that a late or deleted row changes only its own slice. */
     public CompletableFuture<Found> read(DatabaseResult.TableCount table, @Nullable TableContent earlier) {
-        if (earlier == null || !earlier.selection().equals(table.selection())) {
+        if (earlier == null || earlier.rows() == 0 || !earlier.selection().equals(table.selection())) {
             return session.run(new DatabaseTask.CutTable(count.database(), table.selection(), sliceRows(table)))
                     .thenCompose(cut -> readWithin(table, cut.slices()));
         }
@@ -157,6 +180,6 @@ public final class TableRead {
     /** Without a script, nothing else would notice a row that arrived in a slice after that was read. */
     private CompletableFuture<DatabaseResult.TableCount> recount(
             DatabaseResult.TableCount table, List<KeySlice> slices) {
-        return (count.script() != null || slices.size() == 1) ? completedFuture(table) : count();
+        return (count.script() != null || slices.size() == 1) ? completedFuture(table) : session.run(count);
     }
 }

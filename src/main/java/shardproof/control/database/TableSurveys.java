@@ -163,7 +163,7 @@ public final class TableSurveys {
 
     private CompletableFuture<TableRead.Found> survey(TableRead read, @Nullable TableContent earlier) {
         int shard = read.count.shard();
-        return read.count()
+        return read.count(earlier)
                 .thenCompose(table -> read.read(table, earlier))
                 .thenCompose(found -> {
                     TableRead.require(DatabaseRule.indexRefusal(found.count().rows(), found.content()));
@@ -203,9 +203,7 @@ public final class TableSurveys {
         ShardState state = session.state().shard(shard);
         return session.offLoop(() -> {
             Optional<TableContent> surveyed = content(survey);
-            return surveyed.isPresent()
-                    ? surveyed.filter(content -> content.rows() > 0)
-                    : Streams.findLast(released(state).stream());
+            return surveyed.isPresent() ? surveyed : Streams.findLast(released(state).stream());
         });
     }
 

@@ -28,6 +28,7 @@ import shardproof.input.database.DatabaseColumn;
 import shardproof.input.database.ReleasedSlices;
 import shardproof.input.database.ScriptOptions;
 import shardproof.input.database.ServerPosition;
+import shardproof.input.database.TableContent;
 import shardproof.job.Job;
 import shardproof.job.SourceDatabase;
 import shardproof.reconcile.Digest;
@@ -122,14 +123,13 @@ final class DatabaseStep {
     /** One read serves a table that is the source as its survey too. Beside an export, a wrong count spares the read. */
     private CompletableFuture<TableRead.Found> read(int shard, SourceDatabase database, DatabaseRule rule) {
         TableRead table = readOf(shard, database);
+        TableContent earlier = rule.repeated() == null ? null : rule.repeated().content();
         return isSource(shard)
                 ? surveys.survey(table)
-                : table.count().thenCompose(count -> {
+                : table.count(earlier).thenCompose(count -> {
                     requireCurrent(count);
                     TableRead.require(rule.countRefusal(count.selection().table(), count.rows()));
-                    return table.read(
-                            count,
-                            rule.repeated() == null ? null : rule.repeated().content());
+                    return table.read(count, earlier);
                 });
     }
 
@@ -172,19 +172,8 @@ final class DatabaseStep {
         return read(shard, database, rule)
                 .thenCompose(found -> save(shard, database, judge(found, rule), found.count(), last))
                 .exceptionallyCompose(failure -> last != null && isDropped(failure, database, last.table())
-                        ? isHidden(shard, database, last)
-                                .thenCompose(hidden -> hidden
-                                        ? CompletableFuture.failedFuture(failure)
-                                        : save(shard, database, last.slices(), null, last))
+                        ? save(shard, database, last.slices(), null, last)
                         : CompletableFuture.failedFuture(failure));
-    }
-
-    /** A name without its schema also finds nothing once the user has lost that schema, or has another search path. */
-    private CompletableFuture<Boolean> isHidden(int shard, SourceDatabase database, LicensedRows released) {
-        String name = released.slices().content().selection().table().qualifiedName();
-        var qualified = new SourceDatabase(database.url(), name, database.connections(), database.rowsPerSecond());
-        return session.run(new DatabaseTask.CountTable(qualified, shard, null))
-                .handle((_, failure) -> failure == null || !isDropped(failure, database, released.table()));
     }
 
     /** A repeat that asks for no script keeps the one that still fits. A dropped table has no {@code count}. */

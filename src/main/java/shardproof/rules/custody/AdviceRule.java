@@ -41,7 +41,8 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> ta
 
     public static final String RESTORE_THE_SOURCE =
             "Move any new or changed file out of the source, or export the whole shard again into a new folder."
-                    + " Delete no more of its files, not even from an earlier list, unless an audit has just passed";
+                    + " Delete no more of its files, not even from an earlier list, unless an audit has just passed."
+                    + " If the source is a database's table, remove no row from it, and archive its late rows";
 
     /** For a source that no status file names. */
     public AdviceRule(Job job, List<Near> near, Doubts doubts) {

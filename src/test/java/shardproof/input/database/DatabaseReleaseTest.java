@@ -88,7 +88,7 @@ class DatabaseReleaseTest extends OnNotes {
         describe("");
         release(0);
         admin.execute("ALTER DATABASE " + name + " SET search_path = elsewhere");
-        assertThat(refusal()).isEqualTo("source-absent");
+        assertThat(refusal()).isEqualTo("database-unsupported");
 
         admin.execute("DROP TABLE public.notes");
         assertThat(release(0).at("/database/rows").asInt()).isZero();

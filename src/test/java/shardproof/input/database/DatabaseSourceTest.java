@@ -174,7 +174,10 @@ class DatabaseSourceTest extends OnNotes {
         admin.execute("INSERT INTO notes VALUES (7, 'not archived')");
         admin.execute("ALTER TABLE notes ADD later int");
         run("verify", jobFile).expect(3);
-        admin.execute("ALTER TABLE notes DROP later");
+        admin.execute("ALTER TABLE notes DROP later; ALTER DATABASE " + name + " SET search_path = elsewhere");
+        run("verify", jobFile).expect(3);
+        run("check", script.getParent(), "--shards", 0).expect(1);
+        admin.execute("ALTER DATABASE " + name + " RESET search_path");
         assertThat(run("verify", jobFile).exitCode()).isNotZero();
     }
 
