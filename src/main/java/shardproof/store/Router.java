@@ -151,6 +151,11 @@ final class Router implements Store {
     }
 
     @Override
+    public boolean readsAs(StoredFile file, EarlierRead earlier) throws IOException {
+        return storeOf(file.path()).readsAs(file, earlier);
+    }
+
+    @Override
     public Optional<Checked> copyChecked(StoredFile file, Copy copy) throws IOException {
         return storeOf(file.path()).copyChecked(file, copy);
     }

@@ -99,6 +99,25 @@ public interface Store extends AutoCloseable {
         return Optional.empty();
     }
 
+    /** What a caller has kept of an earlier read. */
+    interface EarlierRead {
+        /** Whether it gave these bytes at this offset. They are valid only during the call. */
+        boolean match(long offset, MemorySegment bytes);
+    }
+
+    /**
+     * Reads the listed version once more, past this machine's cache where it can, and says whether all of it matches. A
+     * local file comes in order, in multiples of 64 KiB. A remote one comes in any pieces, on several threads.
+     *
+     * @throws FileChangedException as for any read
+     */
+    default boolean readsAs(StoredFile file, EarlierRead earlier) throws IOException {
+        MemorySegment again = MemorySegment.ofArray(new byte[Math.toIntExact(file.size())]);
+        uncache(file);
+        read(file, again);
+        return earlier.match(0, again);
+    }
+
     /** A caller's copy of a file that is too large for its memory. */
     interface Copy {
         /** Makes the copy anew, from parts of the listed version. */

@@ -54,11 +54,6 @@ final class FileBlocks implements FileContent, AutoCloseable {
         }
     }
 
-    interface Checksums {
-        /** Whether some whole blocks, of which the file's last may be short, are as they were. */
-        boolean match(long offset, MemorySegment blocks);
-    }
-
     private interface Source {
         /** Returns whether the bytes are as they were. */
         boolean read(long offset, MemorySegment into) throws StoreAccessException;
@@ -71,7 +66,7 @@ final class FileBlocks implements FileContent, AutoCloseable {
     }
 
     /** For {@code whole}, see {@link FileContent#isWhole}. */
-    FileBlocks(TaskContext context, StoredFile file, Checksums checksums, boolean whole) {
+    FileBlocks(TaskContext context, StoredFile file, Store.EarlierRead checksums, boolean whole) {
         this(context, file, inStore(context.store, file, checksums), Stores.isRemote(file.path()), whole);
     }
 
@@ -190,7 +185,7 @@ final class FileBlocks implements FileContent, AutoCloseable {
         return same;
     }
 
-    private static Source inStore(Store store, StoredFile file, Checksums checksums) {
+    private static Source inStore(Store store, StoredFile file, Store.EarlierRead checksums) {
         return (offset, into) -> {
             try {
                 store.read(file, offset, into);

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -230,6 +231,30 @@ public abstract class StoreContract {
                     assertThat(into.mismatch(MemorySegment.ofArray(content))).isEqualTo(-1);
                 }
             }
+        }
+    }
+
+    @Test
+    void aSecondReadShowsEveryByteOfTheListedVersionOnce() throws IOException {
+        for (int size : new int[] {0, 1, 70_000, 1 << 20, (16 << 20) + 5}) {
+            byte[] content = new byte[size];
+            new Random(size).nextBytes(content);
+            store.write(folder + "file", MemorySegment.ofArray(content), Durability.CACHED);
+            StoredFile file = list(PathRange.ALL).getFirst();
+            byte[] seen = new byte[size];
+            LongAdder count = new LongAdder();
+
+            assertThat(store.readsAs(file, (offset, bytes) -> {
+                        MemorySegment.ofArray(seen).asSlice(offset).copyFrom(bytes);
+                        count.add(bytes.byteSize());
+                        return true;
+                    }))
+                    .isTrue();
+
+            assertThat(seen).isEqualTo(content).hasSize(count.intValue());
+            assertThat(store.readsAs(file, (offset, bytes) -> size == 0 || offset + bytes.byteSize() < size)).isEqualTo(size == 0);
+            write("file", "other");
+            assertThatThrownBy(() -> store.readsAs(file, (_, _) -> true)).isInstanceOf(FileChangedException.class);
         }
     }
 

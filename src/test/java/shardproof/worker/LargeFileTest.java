@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
@@ -209,6 +210,7 @@ class LargeFileTest {
                 Object result = switch (method.getName()) {
                     case "withProfiles" -> self;
                     case "fuseMount" -> fuseMount;
+                    case "readsAs" -> local.readsAs((StoredFile) arguments[0], watched((Store.EarlierRead) arguments[1]));
                     default -> method.invoke(local, arguments);
                 };
                 if (arguments[0] instanceof StoredFile
@@ -220,6 +222,17 @@ class LargeFileTest {
                 throw e.getCause();
             }
         });
+    }
+
+    private Store.EarlierRead watched(Store.EarlierRead earlier) {
+        return (offset, bytes) -> {
+            try {
+                afterRead(offset, bytes);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            return earlier.match(offset, bytes);
+        };
     }
 
     private void afterRead(long offset, MemorySegment bytes) throws IOException {

@@ -9,6 +9,8 @@ import shardproof.store.StoredFile;
  * callers add the path to any failure, with {@link LocalPaths#explain}.
  */
 interface FileCalls {
+    int DIRECT_ALIGNMENT = 4096;
+
     /** The system calls save about a third of the CPU time on tiny files, but are tested on one platform only. */
     static FileCalls forThisMachine() {
         boolean tested = System.getProperty("os.name").equals("Linux")
@@ -28,6 +30,16 @@ interface FileCalls {
      * @throws java.io.EOFException if the listed version ends first
      */
     boolean readIfListed(StoredFile file, long offset, MemorySegment into) throws IOException;
+
+    /**
+     * The same straight from the device, which costs a sixth of the CPU time of filling the cache anew. The offset, and
+     * the address and size of {@code room}, are multiples of {@link #DIRECT_ALIGNMENT}. It fills {@code length} bytes.
+     *
+     * @return false also if this platform or the file system has no such reads
+     */
+    default boolean readDirectly(StoredFile file, long offset, MemorySegment room, long length) {
+        return false;
+    }
 
     /** Drops the file's clean pages from the system's cache, if this platform can. */
     default void uncache(String path) throws IOException {}

@@ -31,6 +31,7 @@ final class Linux {
 
     private static final int O_NOCTTY = 0x100;
     private static final int O_NONBLOCK = 0x800;
+    private static final int O_DIRECT = 0x4000;
     private static final int O_DIRECTORY = 0x10000;
     private static final int O_NOFOLLOW = 0x20000;
     private static final int O_CLOEXEC = 0x80000;
@@ -111,6 +112,12 @@ final class Linux {
         return (int) call(SYS_OPENAT, NO_FOLDER, terminated(path), flags, 0);
     }
 
+    /** The same for reads that pass by the cache. It never waits. */
+    int openDirect(byte[] path) throws IOException {
+        int flags = O_CLOEXEC | O_NOCTTY | O_NOFOLLOW | O_NONBLOCK | O_DIRECT;
+        return (int) call(SYS_OPENAT, NO_FOLDER, terminated(path), flags, 0);
+    }
+
     /** The descriptor is gone whatever the call answers, so it is never repeated. */
     void close(int descriptor) {
         callOnce(SYS_CLOSE, descriptor, 0, 0, 0);
@@ -135,7 +142,7 @@ final class Linux {
         return true;
     }
 
-    private long read(int file, long offset, MemorySegment into) throws IOException {
+    long read(int file, long offset, MemorySegment into) throws IOException {
         if (!into.isNative()) {
             long count = call(SYS_PREAD, file, reply.address(), Math.min(into.byteSize(), REPLY_BYTES), offset);
             MemorySegment.copy(reply, 0, into, 0, count);

@@ -44,6 +44,24 @@ final class LinuxCalls implements FileCalls {
     }
 
     @Override
+    public boolean readDirectly(StoredFile file, long offset, MemorySegment room, long length) {
+        Linux linux = Linux.ofThread();
+        try {
+            int descriptor = linux.openDirect(LocalPaths.bytes(file.path()));
+            try {
+                return linux.stat(descriptor).isListedAs(file)
+                        && linux.read(descriptor, offset, room) == length
+                        && linux.stat(descriptor).confirmsRead(file, true);
+            } finally {
+                linux.close(descriptor);
+            }
+        } catch (IOException e) {
+            // The ordinary read that follows meets any real failure too, and knows what it means.
+            return false;
+        }
+    }
+
+    @Override
     public void uncache(String path) throws IOException {
         Linux linux = Linux.ofThread();
         int descriptor = linux.openFile(LocalPaths.bytes(path), false);

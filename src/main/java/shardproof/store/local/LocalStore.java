@@ -3,6 +3,7 @@ package shardproof.store.local;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import java.io.EOFException;
 import java.io.IOException;
@@ -12,7 +13,10 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
+import java.nio.ByteBuffer;
+import java.util.Deque;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.BiFunction;
 import shardproof.common.AtomicFiles;
 import shardproof.store.FileChangedException;
@@ -25,7 +29,14 @@ import shardproof.store.StoredFile;
 
 /** Files on this machine. */
 public final class LocalStore implements Store {
+    /** A second read takes steps that a disk serves well, and that stay in a core's cache. */
+    private static final int STEP_BYTES = 512 << 10;
+
+    /** For less, a direct read saves nothing, and would wait until a new file is written back. */
+    private static final int LEAST_DIRECT_BYTES = 128 << 10;
+
     private final FileCalls calls;
+    private final Deque<MemorySegment> idleSteps = new ConcurrentLinkedDeque<>();
 
     public LocalStore() {
         this(FileCalls.forThisMachine());
@@ -133,6 +144,41 @@ public final class LocalStore implements Store {
         if (!intact) {
             throw new FileChangedException(file.path());
         }
+    }
+
+    @Override
+    public boolean readsAs(StoredFile file, EarlierRead earlier) throws IOException {
+        MemorySegment room = requireNonNullElseGet(idleSteps.poll(), LocalStore::newStep);
+        try {
+            boolean direct = true;
+            long offset = 0;
+            do {
+                MemorySegment step = room.asSlice(0, Math.min(STEP_BYTES, file.size() - offset));
+                if (direct && !readDirectly(file, offset, room, step.byteSize())) {
+                    direct = false;
+                    uncache(file);
+                }
+                if (!direct) {
+                    read(file, offset, step);
+                }
+                if (!earlier.match(offset, step)) {
+                    return false;
+                }
+                offset += STEP_BYTES;
+            } while (offset < file.size());
+            return true;
+        } finally {
+            idleSteps.push(room);
+        }
+    }
+
+    private boolean readDirectly(StoredFile file, long offset, MemorySegment room, long length) {
+        return file.regular() && file.size() >= LEAST_DIRECT_BYTES && calls.readDirectly(file, offset, room, length);
+    }
+
+    private static MemorySegment newStep() {
+        ByteBuffer memory = ByteBuffer.allocateDirect(STEP_BYTES + FileCalls.DIRECT_ALIGNMENT);
+        return MemorySegment.ofBuffer(memory.alignedSlice(FileCalls.DIRECT_ALIGNMENT)).asSlice(0, STEP_BYTES);
     }
 
     @Override

@@ -10,24 +10,36 @@ import org.jspecify.annotations.Nullable;
 import shardproof.store.s3.HttpTransport.Response;
 import software.amazon.awssdk.checksums.SdkChecksum;
 
-/** Fills a segment from one span of a listed object. A body that breaks off is resumed at its last byte. */
+/** Fetches one span of a listed object. A body that breaks off is resumed at its last byte. */
 final class S3Download implements HttpTransport.Sink {
     /** An attempt that brings this much has made progress, and does not count as a failure. */
     private static final int PROGRESS_BYTES = 64 << 10;
 
     private final ListedObject object;
     private final long offset;
-    private final MemorySegment into;
+    private final long size;
+    private final Receiver receiver;
     private long filled;
     private @Nullable ObjectChecksum checksum;
 
     /** Fed as the bytes arrive, while they are in the cache. Only for a CRC: a SHA would hold up the transport's few threads. */
     private @Nullable SdkChecksum running;
 
-    S3Download(ListedObject object, long offset, MemorySegment into) {
+    /** Takes each piece once, with its offset in the span. */
+    interface Receiver {
+        void accept(long at, MemorySegment piece);
+
+        static Receiver filling(MemorySegment into) {
+            MemorySegment target = Segments.forAnyThread(into);
+            return (at, piece) -> MemorySegment.copy(piece, 0, target, at, piece.byteSize());
+        }
+    }
+
+    S3Download(ListedObject object, long offset, long size, Receiver receiver) {
         this.object = object;
         this.offset = offset;
-        this.into = Segments.forAnyThread(into);
+        this.size = size;
+        this.receiver = receiver;
     }
 
     void run() throws IOException {
@@ -40,11 +52,11 @@ final class S3Download implements HttpTransport.Sink {
                 if (filled - before >= PROGRESS_BYTES) {
                     retries.progressed();
                 }
-                if (filled == before || filled < into.byteSize()) {
+                if (filled == before || filled < size) {
                     throw e;
                 }
             }
-            if (filled < into.byteSize()) {
+            if (filled < size) {
                 throw new RetryableException("S3's answer was cut short");
             }
             return filled;
@@ -56,16 +68,16 @@ final class S3Download implements HttpTransport.Sink {
         return Optional.ofNullable(checksum);
     }
 
-    boolean matches(ObjectChecksum expected, ObjectChecksum.PartSizes sizes) throws IOException {
+    boolean matches(ObjectChecksum expected, MemorySegment into, ObjectChecksum.PartSizes sizes) throws IOException {
         return running != null ? expected.is(running.getChecksumBytes()) : expected.matches(into, sizes);
     }
 
     private boolean asksForWhole() {
-        return into.byteSize() - filled == object.size();
+        return size - filled == object.size();
     }
 
     private Map<String, String> headers() {
-        return asksForWhole() ? ObjectChecksum.WANTED : ContentRange.request(offset + filled, into.byteSize() - filled);
+        return asksForWhole() ? ObjectChecksum.WANTED : ContentRange.request(offset + filled, size - filled);
     }
 
     @Override
@@ -84,10 +96,10 @@ final class S3Download implements HttpTransport.Sink {
 
     @Override
     public void accept(byte[] bytes, int length) throws IOException {
-        if (length > into.byteSize() - filled) {
+        if (length > size - filled) {
             throw new RetryableException("S3 sent other bytes than were asked for");
         }
-        MemorySegment.copy(bytes, 0, into, JAVA_BYTE, filled, length);
+        receiver.accept(filled, MemorySegment.ofArray(bytes).asSlice(0, length));
         filled += length;
         if (running != null) {
             running.update(bytes, 0, length);

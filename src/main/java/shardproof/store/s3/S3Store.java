@@ -106,6 +106,11 @@ public final class S3Store implements Store {
     }
 
     @Override
+    public boolean readsAs(StoredFile file, EarlierRead earlier) throws IOException {
+        return new WholeRead(client, file).matches(earlier);
+    }
+
+    @Override
     public Optional<Checked> copyChecked(StoredFile file, Copy copy) throws IOException {
         return new WholeRead(client, file).into(copy).map(checksum -> new Checked(checksum.sha256()));
     }

@@ -67,28 +67,39 @@ final class WholeRead {
                 file.path() + ": its bytes do not match the store's checksum of it (read " + MOST_READS + " times)");
     }
 
-    /** Fills a segment from any offset, with several requests at a time if it is large. */
+    /** Compares the bytes as they arrive, and so takes no memory. */
+    boolean matches(Store.EarlierRead earlier) throws IOException {
+        AtomicLong matched = new AtomicLong();
+        readSpan(object, 0, file.size(), (at, piece) -> matched.addAndGet(earlier.match(at, piece) ? piece.byteSize() : 0));
+        return matched.get() == file.size();
+    }
+
     static void readSpan(ListedObject object, long offset, MemorySegment into) throws IOException {
-        if (into.byteSize() <= PART_BYTES) {
-            new S3Download(object, offset, into).run();
+        readSpan(object, offset, into.byteSize(), S3Download.Receiver.filling(into));
+    }
+
+    /** Sends several requests at a time if the span is large. */
+    private static void readSpan(ListedObject object, long offset, long size, S3Download.Receiver receiver)
+            throws IOException {
+        if (size <= PART_BYTES) {
+            new S3Download(object, offset, size, receiver).run();
             return;
         }
-        MemorySegment target = Segments.forAnyThread(into);
         AtomicLong unclaimed = new AtomicLong();
         Parallel.copies(STREAMS_A_FILE, () -> {
-            long start;
-            while ((start = unclaimed.getAndAdd(PART_BYTES)) < target.byteSize()) {
-                MemorySegment part = target.asSlice(start, Math.min(PART_BYTES, target.byteSize() - start));
-                new S3Download(object, offset + start, part).run();
+            for (long next; (next = unclaimed.getAndAdd(PART_BYTES)) < size; ) {
+                long start = next;
+                S3Download.Receiver part = (at, piece) -> receiver.accept(start + at, piece);
+                new S3Download(object, offset + start, Math.min(PART_BYTES, size - start), part).run();
             }
         });
     }
 
     private boolean readAtOnce(MemorySegment into) throws IOException {
-        S3Download download = new S3Download(object, 0, into);
+        S3Download download = new S3Download(object, 0, into.byteSize(), S3Download.Receiver.filling(into));
         download.run();
         checksum = usable(download.checksum());
-        return checksum.isEmpty() || download.matches(checksum.get(), this::partSize);
+        return checksum.isEmpty() || download.matches(checksum.get(), into, this::partSize);
     }
 
     private boolean matchesStored(ObjectChecksum.Content content) throws IOException {
