@@ -186,6 +186,22 @@ class LauncherTest {
     }
 
     @Test
+    void aTrialThatPassedStandsOnlyUnderTheSameLimits() throws Exception {
+        ProcessBuilder launcher = launcher("verify");
+        launcher.environment().keySet().removeIf(name -> name.matches(".*JAVA.*_OPT(ION)?S"));
+        launcher.environment().put("XDG_CACHE_HOME", root.resolve("cache").toString());
+        Path passed = root.resolve("cache/shardproof/started-verify");
+        Result.of(launcher).expect(0);
+        var tried = Files.getLastModifiedTime(passed);
+
+        Result.of(launcher).expect(0);
+        assertThat(Files.getLastModifiedTime(passed)).isEqualTo(tried);
+
+        launcher.command().addAll(0, List.of("bash", "-c", "ulimit -v 500000 && exec \"$@\"", "bash"));
+        assertThat(Result.of(launcher).expect(70).err()).contains("the JVM does not start");
+    }
+
+    @Test
     void norIsOneThatLosesItsRoomLater() throws Exception {
         Result.of(launcher("--home")).expect(0);
         ProcessBuilder launcher = launcher("verify");
