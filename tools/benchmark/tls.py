@@ -121,7 +121,7 @@ def main() -> None:
     parser.add_argument("--cores", default="0-7", help="of the workers")
     parser.add_argument("--server-cores", default="8-15")
     parser.add_argument("--delay-ms", type=int, default=30, help="of each request")
-    parser.add_argument("--checksum", default="CRC64NVME", help="that the server keeps of each object")
+    parser.add_argument("--checksum", default="CRC64NVME", help="of each object; or NONE, or COLD for an MD5 as ETag")
     parser.add_argument(
         "--work-in-s3", action="store_true", help="puts the work store on the server, for local jobs too"
     )

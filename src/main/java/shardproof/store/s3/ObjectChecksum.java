@@ -8,6 +8,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import shardproof.store.Mappings;
@@ -40,6 +41,13 @@ record ObjectChecksum(ChecksumAlgorithm algorithm, String value, int parts) {
             DefaultChecksumAlgorithm.MD5);
 
     private static final Pattern PART_COUNT = Pattern.compile("-(\\d{1,5})$");
+    private static final Pattern MD5_IN_HEX = Pattern.compile("[0-9a-fA-F]{32}");
+
+    /** Up to this size, an MD5 takes less CPU time than one more request. */
+    private static final int CHEAP_MD5_BYTES = 128 << 10;
+
+    private static final Set<String> READ_WITHOUT_FEE =
+            Set.of("STANDARD", "REDUCED_REDUNDANCY", "INTELLIGENT_TIERING");
 
     /** How much of a {@link Content} is asked for at once. */
     private static final int SLICE_BYTES = 256 << 10;
@@ -67,6 +75,25 @@ record ObjectChecksum(ChecksumAlgorithm algorithm, String value, int parts) {
             }
         }
         return Optional.empty();
+    }
+
+    /**
+     * The ETag as an MD5, where computing that costs less than a second download (journal/confirming-by-etag.md). Not
+     * every ETag of this form is one, so bytes that differ from it are only unconfirmed.
+     */
+    static Optional<ObjectChecksum> ofETag(Response response, long objectBytes) {
+        String eTag = S3Version.unquote(response.header("etag").orElse(""));
+        String hex = PART_COUNT.matcher(eTag).replaceFirst("");
+        boolean pays = (objectBytes <= CHEAP_MD5_BYTES && partCount(eTag) == 0)
+                || !READ_WITHOUT_FEE.contains(
+                        response.header("x-amz-storage-class").orElse("STANDARD"));
+        boolean underKms =
+                response.header("x-amz-server-side-encryption").orElse("").startsWith("aws:kms");
+        if (!pays || underKms || !MD5_IN_HEX.matcher(hex).matches()) {
+            return Optional.empty();
+        }
+        String value = Base64.getEncoder().encodeToString(HexFormat.of().parseHex(hex));
+        return Optional.of(new ObjectChecksum(DefaultChecksumAlgorithm.MD5, value, partCount(eTag)));
     }
 
     /** The header with which the store checks an upload, and which it then keeps. */

@@ -21,6 +21,7 @@ final class S3Download implements HttpTransport.Sink {
     private final Receiver receiver;
     private long filled;
     private @Nullable ObjectChecksum checksum;
+    private @Nullable Response lastHead;
 
     /** Fed as the bytes arrive, while they are in the cache. Only for a CRC: a SHA would hold up the transport's few threads. */
     private @Nullable SdkChecksum running;
@@ -68,6 +69,11 @@ final class S3Download implements HttpTransport.Sink {
         return Optional.ofNullable(checksum);
     }
 
+    /** Of the last answer that brought bytes. */
+    Optional<Response> head() {
+        return Optional.ofNullable(lastHead);
+    }
+
     boolean matches(ObjectChecksum expected, MemorySegment into, ObjectChecksum.PartSizes sizes) throws IOException {
         return running != null ? expected.is(running.getChecksumBytes()) : expected.matches(into, sizes);
     }
@@ -88,6 +94,7 @@ final class S3Download implements HttpTransport.Sink {
             throw new ListedObject.Suspect("S3 sent another size");
         }
         range.requireStart(offset + filled);
+        lastHead = head;
         if (asksForWhole()) {
             checksum = ObjectChecksum.of(head).orElse(null);
             running = checksum != null && checksum.isOneCrc() ? checksum.start() : null;

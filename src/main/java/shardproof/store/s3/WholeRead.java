@@ -99,12 +99,27 @@ final class WholeRead {
         S3Download download = new S3Download(object, 0, into.byteSize(), S3Download.Receiver.filling(into));
         download.run();
         checksum = usable(download.checksum());
-        return checksum.isEmpty() || download.matches(checksum.get(), into, this::partSize);
+        if (checksum.isPresent()) {
+            return download.matches(checksum.get(), into, this::partSize);
+        }
+        checksum = matchingETag(download.head(), into::asSlice);
+        return true;
     }
 
     private boolean matchesStored(ObjectChecksum.Content content) throws IOException {
-        checksum = usable(ObjectChecksum.of(object.head(Map.of(), ObjectChecksum.WANTED)));
-        return checksum.isEmpty() || checksum.get().matches(content, file.size(), this::partSize);
+        HttpTransport.Response head = object.head(Map.of(), ObjectChecksum.WANTED);
+        checksum = usable(ObjectChecksum.of(head));
+        if (checksum.isPresent()) {
+            return checksum.get().matches(content, file.size(), this::partSize);
+        }
+        checksum = matchingETag(Optional.of(head), content);
+        return true;
+    }
+
+    private Optional<ObjectChecksum> matchingETag(Optional<HttpTransport.Response> head, ObjectChecksum.Content content)
+            throws IOException {
+        Optional<ObjectChecksum> md5 = usable(head.flatMap(response -> ObjectChecksum.ofETag(response, file.size())));
+        return md5.isPresent() && md5.get().matches(content, file.size(), this::partSize) ? md5 : Optional.empty();
     }
 
     /** A checksum that cannot be computed confirms nothing, and counts as none. */

@@ -241,6 +241,31 @@ class AmazonTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "9, 0, STANDARD, true",
+        "200000, 0, STANDARD, false",
+        "200000, 0, GLACIER_IR, true",
+        "200000, 150000, STANDARD_IA, true",
+        "16777217, 9000000, GLACIER_IR, true"
+    })
+    void anETagThatIsTheMd5ConfirmsAReadWhereASecondCostsMore(int size, long firstPart, String storage, boolean used)
+            throws IOException {
+        byte[] content = new byte[size];
+        new Random(1).nextBytes(content);
+        List<Long> parts = firstPart == 0 ? List.of() : List.of(firstPart, size - firstPart);
+        ServedObject otherTag = ServedObject.of(content).withHeader("x-amz-storage-class", storage);
+        String md5 = otherTag.withChecksum(DefaultChecksumAlgorithm.MD5, parts).headers().get("x-amz-checksum-md5");
+        String eTag = HexFormat.of().formatHex(Base64.getDecoder().decode(md5.substring(0, 24))) + md5.substring(24);
+        ServedObject tagged = new ServedObject(size, eTag, otherTag.content(), otherTag.headers(), parts);
+        MemorySegment into = MemorySegment.ofArray(new byte[size]);
+
+        assertThat(store.readChecked(put(tagged), into).isPresent()).isEqualTo(used);
+        assertThat(store.readChecked(put(flipping(tagged, 1000)), into)).isEmpty();
+        assertThat(store.readChecked(put(otherTag), into)).isEmpty();
+        assertThat(into.mismatch(MemorySegment.ofArray(content))).isEqualTo(-1);
+    }
+
     @Test
     void theFoldersAboveATopFolderAreSearchedAtOnce() throws IOException {
         String log = "lake/table/_delta_log/00000000000000000000.json";

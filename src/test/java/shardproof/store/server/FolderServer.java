@@ -22,14 +22,13 @@ import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import shardproof.common.Json;
 import software.amazon.awssdk.checksums.DefaultChecksumAlgorithm;
-import software.amazon.awssdk.checksums.spi.ChecksumAlgorithm;
 
 /**
  * Serves a folder's files over TLS as the bucket {@code data}, each with a checksum as on Amazon, until standard input
  * ends. Writes stay in memory. Once ready, it prints a client's variables as one line of JSON.
  *
  * <p>Arguments: the folder, a key store to create, the delay of each request in milliseconds, and the checksum's
- * algorithm.
+ * algorithm. NONE gives no checksum, and COLD gives none to objects of a cold class whose ETag is their MD5.
  */
 public final class FolderServer {
     private static final String PASSWORD = "only-a-test";
@@ -43,7 +42,7 @@ public final class FolderServer {
         Path folder = Path.of(arguments[0]);
         Path keys = Path.of(arguments[1]).toAbsolutePath();
         Duration delay = Duration.ofMillis(Long.parseLong(arguments[2]));
-        ChecksumAlgorithm algorithm = DefaultChecksumAlgorithm.fromValue(arguments[3]);
+        String algorithm = arguments[3];
         Bucket bucket = new Bucket();
         try (Stream<Path> files = Files.find(folder, Integer.MAX_VALUE, (_, file) -> file.isRegularFile())) {
             files.toList().parallelStream()
@@ -87,15 +86,22 @@ public final class FolderServer {
         return List.of("-Djavax.net.ssl.trustStore=" + keys, "-Djavax.net.ssl.trustStorePassword=" + PASSWORD);
     }
 
-    private static ServedObject load(Path file, ChecksumAlgorithm algorithm) {
+    @SuppressWarnings("deprecation") // S3 defines the ETag by MD5.
+    private static ServedObject load(Path file, String algorithm) {
         try (FileChannel channel = FileChannel.open(file)) {
             MemorySegment content = channel.size() < MAPPED_FROM_BYTES
                     ? MemorySegment.ofArray(Files.readAllBytes(file))
                     : channel.map(READ_ONLY, 0, channel.size(), Arena.global());
-            String eTag =
-                    Hashing.murmur3_128().hashUnencodedChars(file.toString()).toString();
-            return new ServedObject(content.byteSize(), eTag, () -> content, Map.of(), List.of())
-                    .withChecksum(algorithm, List.of());
+            if (algorithm.equals("COLD")) {
+                String md5 = Hashing.md5().hashBytes(content.asByteBuffer()).toString();
+                Map<String, String> headers = Map.of("x-amz-storage-class", "GLACIER_IR");
+                return new ServedObject(content.byteSize(), md5, () -> content, headers, List.of());
+            }
+            String eTag = Hashing.sha256().hashUnencodedChars(file.toString()).toString();
+            ServedObject object = new ServedObject(content.byteSize(), eTag, () -> content, Map.of(), List.of());
+            return algorithm.equals("NONE")
+                    ? object
+                    : object.withChecksum(DefaultChecksumAlgorithm.fromValue(algorithm), List.of());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
