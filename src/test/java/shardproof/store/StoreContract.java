@@ -18,8 +18,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -252,7 +252,8 @@ public abstract class StoreContract {
                     .isTrue();
 
             assertThat(seen).isEqualTo(content).hasSize(count.intValue());
-            assertThat(store.readsAs(file, (offset, bytes) -> size == 0 || offset + bytes.byteSize() < size)).isEqualTo(size == 0);
+            assertThat(store.readsAs(file, (offset, bytes) -> size == 0 || offset + bytes.byteSize() < size))
+                    .isEqualTo(size == 0);
             write("file", "other");
             assertThatThrownBy(() -> store.readsAs(file, (_, _) -> true)).isInstanceOf(FileChangedException.class);
         }

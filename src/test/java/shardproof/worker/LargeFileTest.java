@@ -210,7 +210,8 @@ class LargeFileTest {
                 Object result = switch (method.getName()) {
                     case "withProfiles" -> self;
                     case "fuseMount" -> fuseMount;
-                    case "readsAs" -> local.readsAs((StoredFile) arguments[0], watched((Store.EarlierRead) arguments[1]));
+                    case "readsAs" ->
+                        local.readsAs((StoredFile) arguments[0], watched((Store.EarlierRead) arguments[1]));
                     default -> method.invoke(local, arguments);
                 };
                 if (arguments[0] instanceof StoredFile

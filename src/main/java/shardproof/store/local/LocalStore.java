@@ -8,12 +8,12 @@ import static java.util.Objects.requireNonNullElseGet;
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
-import java.nio.ByteBuffer;
 import java.util.Deque;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -178,7 +178,8 @@ public final class LocalStore implements Store {
 
     private static MemorySegment newStep() {
         ByteBuffer memory = ByteBuffer.allocateDirect(STEP_BYTES + FileCalls.DIRECT_ALIGNMENT);
-        return MemorySegment.ofBuffer(memory.alignedSlice(FileCalls.DIRECT_ALIGNMENT)).asSlice(0, STEP_BYTES);
+        return MemorySegment.ofBuffer(memory.alignedSlice(FileCalls.DIRECT_ALIGNMENT))
+                .asSlice(0, STEP_BYTES);
     }
 
     @Override

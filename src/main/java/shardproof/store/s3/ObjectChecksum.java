@@ -46,8 +46,7 @@ record ObjectChecksum(ChecksumAlgorithm algorithm, String value, int parts) {
     /** Up to this size, an MD5 takes less CPU time than one more request. */
     private static final int CHEAP_MD5_BYTES = 128 << 10;
 
-    private static final Set<String> READ_WITHOUT_FEE =
-            Set.of("STANDARD", "REDUCED_REDUNDANCY", "INTELLIGENT_TIERING");
+    private static final Set<String> READ_WITHOUT_FEE = Set.of("STANDARD", "REDUCED_REDUNDANCY", "INTELLIGENT_TIERING");
 
     /** How much of a {@link Content} is asked for at once. */
     private static final int SLICE_BYTES = 256 << 10;

@@ -1,7 +1,5 @@
 package shardproof.store.s3;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.Map;

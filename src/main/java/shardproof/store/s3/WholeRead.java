@@ -70,7 +70,11 @@ final class WholeRead {
     /** Compares the bytes as they arrive, and so takes no memory. */
     boolean matches(Store.EarlierRead earlier) throws IOException {
         AtomicLong matched = new AtomicLong();
-        readSpan(object, 0, file.size(), (at, piece) -> matched.addAndGet(earlier.match(at, piece) ? piece.byteSize() : 0));
+        readSpan(
+                object,
+                0,
+                file.size(),
+                (at, piece) -> matched.addAndGet(earlier.match(at, piece) ? piece.byteSize() : 0));
         return matched.get() == file.size();
     }
 

@@ -255,7 +255,9 @@ class AmazonTest {
         new Random(1).nextBytes(content);
         List<Long> parts = firstPart == 0 ? List.of() : List.of(firstPart, size - firstPart);
         ServedObject otherTag = ServedObject.of(content).withHeader("x-amz-storage-class", storage);
-        String md5 = otherTag.withChecksum(DefaultChecksumAlgorithm.MD5, parts).headers().get("x-amz-checksum-md5");
+        String md5 = otherTag.withChecksum(DefaultChecksumAlgorithm.MD5, parts)
+                .headers()
+                .get("x-amz-checksum-md5");
         String eTag = HexFormat.of().formatHex(Base64.getDecoder().decode(md5.substring(0, 24))) + md5.substring(24);
         ServedObject tagged = new ServedObject(size, eTag, otherTag.content(), otherTag.headers(), parts);
         MemorySegment into = MemorySegment.ofArray(new byte[size]);
