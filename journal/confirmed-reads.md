@@ -1,6 +1,7 @@
 # Every scanned byte is confirmed
 
 This replaces the designs of [reading-once.md](reading-once.md) and [hidden-rows.md](hidden-rows.md), as far as they confirm reads.
+Since 0.7.0 the two reads are [compared, and not hashed](comparing-reads.md).
 
 Three mechanisms read files again where a bad read could cause a false alarm: in the scan for faults and misplaced rows, before a key
 was called absent, and before released rows were called lost. None covered a bad read that makes a shard look clean, or a wrong SHA-256

@@ -46,3 +46,10 @@ unknown when the JVM starts.
 
 Two more things that were seen with the ahead-of-time cache: `--add-modules jdk.incubator.vector` cost 0.35 s a start
 and printed a warning each time, and a heap of 40 GB turned the cache off without a word.
+
+## The trial start
+
+A trial start tells a JVM that cannot start from a MISMATCH. Staying as the JVM's parent would do that for nothing, but a signal that cannot be caught would then
+miss the JVM. So the launcher remembers a trial that passed, with its flags, limits, cgroup, JDK and boot. It never does so under a user's own flags, or without
+overcommitment. `--help` fell from 0.78, 0.75 and 0.58 s in 0.6.0 to 0.68, 0.70 and 0.56, with all other changes since. The goal of 0.6 times is missed.
+A limit on processes that is reached only later can still end a start with 1, as it could between a trial and its start.
