@@ -76,7 +76,13 @@ final class SelectedRows implements AutoCloseable {
             idsOf(fate.selecting(), this::isAdded).forEach(id -> selected.merge(id, rows, Long::sum));
             idsOf(fate.changing(), this::isAdded).forEach(id -> left.merge(id, rows, Long::sum));
             if (picked != null && fate.changing().stream().anyMatch(this::isAdded)) {
-                add(open.apply(scanner.roleFor(wide.columns(), role)), role, picked, fate);
+                try {
+ add(open.apply(scanner.roleFor(wide.columns(), role)), role, picked, fate);
+ } catch (FileFault fault) {
+ if (!ReadingScanner.isOtherTable(fault)) {
+ throw fault;
+ }
+ }
             }
         }
     }

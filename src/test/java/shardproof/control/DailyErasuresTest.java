@@ -23,7 +23,7 @@ import shardproof.rules.custody.Custody;
 @Tag("slow")
 class DailyErasuresTest extends OnErasures {
     private static final int DAYS = Integer.getInteger("erasures.days", 200);
-    /** The history is full by this day. */
+    /** Frequent audits have filled the history by this day, that of the job and that of the shard. */
     private static final int SETTLED = 120;
 
     @Test
@@ -44,7 +44,7 @@ class DailyErasuresTest extends OnErasures {
                 site.delete(archive(workspace));
             }
             site.write("archive/workspace=0/new.parquet", Row.range(0, 10_000, 10_000 + day));
-            if (day % 7 == 0) {
+            if (day % (day < SETTLED ? 2 : 7) == 0) {
                 passes();
             }
             if (day >= SETTLED && day % 4 == 0) {

@@ -1,5 +1,6 @@
 package shardproof.control.erase;
 
+import shardproof.rules.Placing;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -108,11 +109,11 @@ final class Acceptance {
                 });
     }
 
-    /** Surplus rows fail no obligation, and go to the shard's last one. */
+    /** Surplus rows fail no obligation, and go to the shard's last release. */
     private static Stream<Obligation> failed(OwedRows found) {
         return Stream.concat(
                         found.unproved().stream(),
-                        Stream.of(found.open().getLast()).filter(_ -> found.hasOtherRows()))
+                        found.open().reversed().stream().filter(owed -> owed.kind() == Obligation.Kind.RELEASE && found.hasOtherRows()).limit(1))
                 .distinct();
     }
 
@@ -124,7 +125,9 @@ final class Acceptance {
                 .map(Provable::id)
                 .collect(Collectors.toSet());
         int shard = owed.shard();
-        if (shard < job.job().shardCount() && ProofRule.compares(job.job(), owed)) {
+        // No edit takes a tenant from a released shard, but a certificate's may lie in a shard that is not named.
+ boolean inShard = owed.kind() == Obligation.Kind.RELEASE || Placing.of(job.job()).equals(owed.terms().placing());
+ if (shard < job.job().shardCount() && inShard && ProofRule.compares(job.job(), owed)) {
             return scanned.rowsOf(shard, pending)
                     .thenAccept(now ->
                             add(present(shard, now, pending.changeOf(shard).by(), of), lineage.getLast()));

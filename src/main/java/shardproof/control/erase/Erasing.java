@@ -81,7 +81,7 @@ public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns
     }
 
     private CompletableFuture<Reply.Acted> attempt(Caller caller, Request.Erase request, String id, int attempt) {
-        // A repeat of the request may have overtaken this one.
+        
         Act earlier = ledger.findAct(id);
         if (earlier != null) {
             return completedFuture(Statements.sign(Statements.signingKey(ledger), earlier));
@@ -158,10 +158,13 @@ public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns
                         .thenApply(done -> stored));
     }
 
-    /** Empty if the obligations have changed meanwhile. */
+    /** Empty if the obligations have changed meanwhile, or a repeat of the request has been recorded. */
     private CompletableFuture<Optional<Reply.Acted>> record(
             Caller caller, Request.Erase request, String id, @Nullable StoredSelector stored, Subtraction total) {
-        if (!total.refusals.isEmpty()) {
+        if (ledger.findAct(id) != null) {
+return completedFuture(Optional.empty());
+}
+if (!total.refusals.isEmpty()) {
             return completedFuture(Optional.of(Reply.Acted.refused(total.refusals.getFirst())));
         }
         String job = request.job().name();
