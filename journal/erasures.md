@@ -53,13 +53,24 @@ files again. Sums are secret and the evidence is not, so a tally is encrypted un
 
 The price is that a loss before the first audit names no tenant. Tallies from the scans of `verify` would close that gap, if their cost in archives that mix tenants proves small.
 
+## A year of erasures
+
+`DailyErasuresTest` erases a live archive's oldest rows every day. Once the history is full, the ledger's snapshot only swings with the acts that wait for their volume, and scratch stays at about ten files.
+The suite runs 200 days, and `-Derasures.days=365` a year. A first run of that grew from 91 to 113 kB, because weekly audits take 50 weeks to fill a shard's 100 events.
+
 ## Wrong guesses
 
 - The first version deleted each selector right after its erasure had opened, because the ledger still listed it for sweeping. Most tests passed all the same: an erasure that has not begun, or is finished, needs no selector.
 - An audit during an open erasure built no tally. It counted the rows that would be left, and held them against the obligation that was still whole. Only a run by hand showed that.
 - A selector's column that another job does not compare crashed the worker. The random operator found it.
 - After an erasure, a new export's list called the erased keys `missing` without a word, and repairing by it brought the tenant back. Such lists now warn of that.
+- Giving a top-up the digest of the rows that are there made it vouch for rows that the erasure had hidden from the comparison. After a withdrawal, a tester's audit passed a duplicate and an altered late row.
+  Later rows are now compared as stored, all keys are joined, and such a digest accounts for no surplus row once no erasure is open. It can still be a base, or get a later erasure's remainder, so the design's
+  digest would be the safer choice wherever no base fits the stored rows.
+- Repeats of one request that ran together each signed an act of their own under one id.
 
 ## Not built
+
+A withdrawal adds back the rows that a later erasure selected too. Taking them off again needs proof that the first erasure had subtracted them, and that they are no late rows.
 
 Footers are fetched one after the other within a task, which is slow on S3 for a selector that no path narrows. A table's own file statistics are not used.

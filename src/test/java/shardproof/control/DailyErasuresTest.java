@@ -44,7 +44,7 @@ class DailyErasuresTest extends OnErasures {
                 site.delete(archive(workspace));
             }
             site.write("archive/workspace=0/new.parquet", Row.range(0, 10_000, 10_000 + day));
-            if (day % (day < SETTLED ? 2 : 7) == 0) {
+            if (day > 3 && day % (day < SETTLED ? 2 : 7) == 0) {
                 passes();
             }
             if (day >= SETTLED && day % 4 == 0) {

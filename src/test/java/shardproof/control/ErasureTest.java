@@ -508,4 +508,37 @@ class ErasureTest extends OnErasures {
         site.delete("moved/workspace=3");
         passes();
     }
+
+    @Test
+    void aSurplusRowThatAnErasureHidFromATopUpFailsTheAuditOnceThatIsWithdrawn() throws Exception {
+        releaseAll();
+        ActRecord mistake = erase(tenants(3));
+        site.write("archive/workspace=3/stray.parquet", Row.range(3, 9, 9));
+        site.write("archive/workspace=0/late.parquet", Row.range(0, 4, 4));
+        site.write("source/shard=0/late.parquet", Row.range(0, 4, 4));
+        releaseAll();
+        passes(4);
+
+        recorded(withdraw(mistake));
+
+        assertThat(new Auditor(site).findings()).startsWith("0 released-rows-differ");
+    }
+
+    @Test
+    void goneKeepsAnEarlierReleaseProvedByItsTopUp() throws Exception {
+        releaseAll();
+        passes();
+        site.write(archive(0), Row.range(0, 1, 4));
+        site.write("source/shard=0/late.parquet", Row.range(0, 4, 4));
+        releaseAll();
+        passes();
+        site.delete(archive(3));
+        site.write(archive(0), Row.all(0));
+
+        gone(3);
+
+        assertThat(damaged()).containsExactly("0 4 3");
+        site.write(archive(0), Row.range(0, 1, 4));
+        passes();
+    }
 }

@@ -155,11 +155,19 @@ final class Acceptance {
                         Set<String> erasures = Sets.union(
                                 Remainder.of(closest).erasures(),
                                 pending.changeOf(owed.shard()).by());
-                        Heir remainder = present(owed.shard(), found.rows(), erasures, Set.of(closest.id()));
+                        Heir remainder = present(owed.shard(), found.rows(), erasures, twinsOf(closest));
                         add(remainder, closest);
                         total.tallies.put(remainder.rowsId(), requireNonNull(found.accepted()));
                     }
                 });
+    }
+
+    /** An obligation and the heir that its verdict gave earlier ones have the same rows, and need the same remainder. */
+    private Set<String> twinsOf(Provable record) {
+        return custody.lineage(custody.open(record.shard())).stream()
+                .filter(other -> other.hasRowsOf(record) && Remainder.of(other).erasures().equals(Remainder.of(record).erasures()))
+                .map(Provable::id)
+                .collect(Collectors.toSet());
     }
 
     /** A remainder under the job's present terms. */

@@ -1,5 +1,6 @@
 package shardproof.control.proof;
 
+import shardproof.rules.custody.ErasureRule;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -139,7 +140,8 @@ public final class ArchiveProofs {
                     .map(record -> new Prover.Proof(record, Prover.Way.DIGEST, List.of(), Meanings.TODAY))
                     .orElse(null);
         }
-        return wholes.proofOf(records.getFirst().id());
+        Prover.Proof whole = wholes.proofOf(records.getFirst().id());
+return whole != null && erasures.all().isEmpty() && ErasureRule.hasUncomparedRows(custody, whole.by()) ? null : whole;
     }
 
     private CompletableFuture<Found> found(
@@ -235,7 +237,7 @@ public final class ArchiveProofs {
                     + ", so if the archive lies there now, give that as archive.path"));
         }
         String then = home.node();
-        String unknown = "the manifest kept at release is lost, so the changed files cannot be named";
+        String unknown = "no manifest of their last proof is kept, so the changed files cannot be named";
         if (then == null || rows.archiveRows() == null) {
             return completedFuture(rows.withChangedFiles(unknown));
         }

@@ -1,5 +1,7 @@
 package shardproof.rules.custody;
 
+import shardproof.rules.Decision;
+import shardproof.rules.TopUp;
 import java.util.Arrays;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +61,20 @@ public final class ErasureRule {
             }
         }
         return true;
+    }
+
+    /**
+     * Whether a record is a top-up with rows that nothing has compared, since an erasure was about to take them. If that is
+     * withdrawn, any of them may be surplus.
+     */
+    public static boolean hasUncomparedRows(Custody custody, Provable record) {
+        Decision.Basis basis = record.basis();
+        TopUp topUp = basis == null ? null : basis.source().topUp();
+        return topUp != null
+                && topUp.erased() != null
+                && custody.lineage(custody.open(record.shard())).stream()
+                        .noneMatch(other -> topUp.whole().minus(topUp.later()).equals(other.digest())
+                                );
     }
 
     /** Subtracting from rows that are not there would accept their loss. */
