@@ -67,6 +67,8 @@ The suite runs 200 days, and `-Derasures.days=365` a year. A first run of that g
 - Giving a top-up the digest of the rows that are there made it vouch for rows that the erasure had hidden from the comparison. After a withdrawal, a tester's audit passed a duplicate and an altered late row.
   Later rows are now compared as stored, all keys are joined, and such a digest accounts for no surplus row once no erasure is open. It can still be a base, or get a later erasure's remainder, so the design's
   digest would be the safer choice wherever no base fits the stored rows.
+- An erasure applied to whatever lay at or below the path at which it was announced. A tester put another job's archive there, after a move and in a skipped folder, and its audit passed a loss.
+  It now needs the same top folder, and leaves that with its job.
 - Repeats of one request that ran together each signed an act of their own under one id.
 
 ## Not built

@@ -1,5 +1,6 @@
 package shardproof.ledger;
 
+import com.google.common.collect.Lists;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Instant;
@@ -20,6 +21,9 @@ import shardproof.common.Json;
 import shardproof.log.Machine;
 import shardproof.rules.custody.Act;
 import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.Erasure;
+import shardproof.rules.custody.Home;
+import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.OpenErasures;
 import shardproof.task.Chunk;
 import tools.jackson.core.JacksonException;
@@ -175,7 +179,23 @@ public final class Ledger implements Machine {
 
     /** Those that apply at a job's archive. A copy that serves an audit knows only the ones that it came with. */
     public synchronized OpenErasures openErasures(JobState job) {
-        return OpenErasures.at(job.home(null), job.custody(), job.temporary() ? List.of() : custodies());
+        Custody own = job.custody();
+        return new OpenErasures(
+                OpenErasures.at(job.home(null), own, job.temporary() ? List.of() : custodies()).all().stream()
+                        .filter(erasure -> own.erasure(erasure.id()) != null || !hasMoved(erasure))
+                        .toList(),
+                own);
+    }
+
+    /** Whether an erasure's archive has left the path at which it was announced, where another may lie by now. */
+    public synchronized boolean hasMoved(Erasure erasure) {
+        JobState job = find(erasure.job());
+        if (job == null) {
+            return false;
+        }
+        List<Home> homes = Lists.transform(job.custody().open(), Obligation::home);
+        return !erasure.archive().hasFolderOf(job.home(null))
+                || (!homes.isEmpty() && homes.stream().noneMatch(erasure.archive()::hasFolderOf));
     }
 
     /** Read it before the facts on which a decision rests. */

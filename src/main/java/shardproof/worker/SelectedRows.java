@@ -77,12 +77,12 @@ final class SelectedRows implements AutoCloseable {
             idsOf(fate.changing(), this::isAdded).forEach(id -> left.merge(id, rows, Long::sum));
             if (picked != null && fate.changing().stream().anyMatch(this::isAdded)) {
                 try {
- add(open.apply(scanner.roleFor(wide.columns(), role)), role, picked, fate);
- } catch (FileFault fault) {
- if (!ReadingScanner.isOtherTable(fault)) {
- throw fault;
- }
- }
+                    add(open.apply(scanner.roleFor(wide.columns(), role)), role, picked, fate);
+                } catch (FileFault fault) {
+                    if (!ReadingScanner.isOtherTable(fault)) {
+                        throw fault;
+                    }
+                }
             }
         }
     }

@@ -1,6 +1,5 @@
 package shardproof.control.erase;
 
-import shardproof.rules.Placing;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -27,6 +26,7 @@ import shardproof.reconcile.Digest;
 import shardproof.row.ColumnType;
 import shardproof.row.Values;
 import shardproof.rules.Decision;
+import shardproof.rules.Placing;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.ErasureRule;
 import shardproof.rules.custody.Heir;
@@ -113,7 +113,9 @@ final class Acceptance {
     private static Stream<Obligation> failed(OwedRows found) {
         return Stream.concat(
                         found.unproved().stream(),
-                        found.open().reversed().stream().filter(owed -> owed.kind() == Obligation.Kind.RELEASE && found.hasOtherRows()).limit(1))
+                        found.open().reversed().stream()
+                                .filter(owed -> owed.kind() == Obligation.Kind.RELEASE && found.hasOtherRows())
+                                .limit(1))
                 .distinct();
     }
 
@@ -126,8 +128,9 @@ final class Acceptance {
                 .collect(Collectors.toSet());
         int shard = owed.shard();
         // No edit takes a tenant from a released shard, but a certificate's may lie in a shard that is not named.
- boolean inShard = owed.kind() == Obligation.Kind.RELEASE || Placing.of(job.job()).equals(owed.terms().placing());
- if (shard < job.job().shardCount() && inShard && ProofRule.compares(job.job(), owed)) {
+        boolean inShard = owed.kind() == Obligation.Kind.RELEASE
+                || Placing.of(job.job()).equals(owed.terms().placing());
+        if (shard < job.job().shardCount() && inShard && ProofRule.compares(job.job(), owed)) {
             return scanned.rowsOf(shard, pending)
                     .thenAccept(now ->
                             add(present(shard, now, pending.changeOf(shard).by(), of), lineage.getLast()));
@@ -165,7 +168,10 @@ final class Acceptance {
     /** An obligation and the heir that its verdict gave earlier ones have the same rows, and need the same remainder. */
     private Set<String> twinsOf(Provable record) {
         return custody.lineage(custody.open(record.shard())).stream()
-                .filter(other -> other.hasRowsOf(record) && Remainder.of(other).erasures().equals(Remainder.of(record).erasures()))
+                .filter(other -> other.hasRowsOf(record)
+                        && Remainder.of(other)
+                                .erasures()
+                                .equals(Remainder.of(record).erasures()))
                 .map(Provable::id)
                 .collect(Collectors.toSet());
     }

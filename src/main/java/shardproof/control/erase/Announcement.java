@@ -55,7 +55,7 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
 
     /** For the obligations whose home lies in this archive. The scanning job's others count too, if they are found here. */
     CompletableFuture<Void> subtract(Custody custody, Home archive) {
-        Predicate<Obligation> here = owed -> owed.home().liesIn(archive);
+        Predicate<Obligation> here = owed -> owed.home().hasFolderOf(archive);
         ErasedRows rows = scanned.search(custody);
         return rows.find(custody.open().stream()
                         .filter(here.or(owed -> scanned.open().custody().find(owed.id()) != null))

@@ -81,7 +81,7 @@ public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns
     }
 
     private CompletableFuture<Reply.Acted> attempt(Caller caller, Request.Erase request, String id, int attempt) {
-        
+
         Act earlier = ledger.findAct(id);
         if (earlier != null) {
             return completedFuture(Statements.sign(Statements.signingKey(ledger), earlier));
@@ -162,9 +162,9 @@ public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns
     private CompletableFuture<Optional<Reply.Acted>> record(
             Caller caller, Request.Erase request, String id, @Nullable StoredSelector stored, Subtraction total) {
         if (ledger.findAct(id) != null) {
-return completedFuture(Optional.empty());
-}
-if (!total.refusals.isEmpty()) {
+            return completedFuture(Optional.empty());
+        }
+        if (!total.refusals.isEmpty()) {
             return completedFuture(Optional.of(Reply.Acted.refused(total.refusals.getFirst())));
         }
         String job = request.job().name();
@@ -232,7 +232,7 @@ if (!total.refusals.isEmpty()) {
         return Stream.concat(
                         Stream.of(own),
                         ledger.others(own.job().name()).stream()
-                                .filter(other -> other.home(null).liesIn(own.home(null))
+                                .filter(other -> other.home(null).hasFolderOf(own.home(null))
                                         && !other.custody().open().isEmpty()))
                 .map(state -> state.job().name())
                 .toList();

@@ -64,18 +64,21 @@ public record ErasureUpkeep(ScannedArchive scanned, String caller) {
     }
 
     /** The job that announced an erasure may be forgotten, or absent after the restore of another's bundle. */
- private boolean answersFor(Erasure erasure) {
- return erasure.job().equals(scanned.job().job().name()) || scanned.session().ledger.find(erasure.job()) == null;
- }
+    private boolean answersFor(Erasure erasure) {
+        return erasure.job().equals(scanned.job().job().name())
+                || scanned.session().ledger.find(erasure.job()) == null;
+    }
 
- /** Where the selector is lost, only the digests can show that the rows are gone. */
+    /** Where the selector is lost, only the digests can show that the rows are gone. */
     private boolean isDone(Erasure erasure, ErasedRows.Found found, SelectedSums pending) {
         OpenErasures open = scanned.open();
         String id = erasure.id();
         boolean seesAll = erasure.job().equals(scanned.job().job().name())
-                || erasure.archive().liesIn(scanned.job().home(null));
+                || (erasure.archive().hasFolderOf(scanned.job().home(null))
+                        && !scanned.session().ledger.hasMoved(erasure));
         boolean gone = pending.lost().contains(id)
-                ? answersFor(erasure) && pending.left().isEmpty()
+                ? answersFor(erasure)
+                        && pending.left().isEmpty()
                         && found.records().stream().noneMatch(each -> open.precedes(each.record(), id))
                 : !pending.left().containsKey(id);
         return seesAll

@@ -1,6 +1,5 @@
 package shardproof.control.proof;
 
-import shardproof.rules.custody.ErasureRule;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -26,6 +25,7 @@ import shardproof.reconcile.Comparison;
 import shardproof.rules.Decision;
 import shardproof.rules.Placing;
 import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.ErasureRule;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.OpenErasures;
@@ -141,7 +141,9 @@ public final class ArchiveProofs {
                     .orElse(null);
         }
         Prover.Proof whole = wholes.proofOf(records.getFirst().id());
-return whole != null && erasures.all().isEmpty() && ErasureRule.hasUncomparedRows(custody, whole.by()) ? null : whole;
+        return whole != null && erasures.all().isEmpty() && ErasureRule.hasUncomparedRows(custody, whole.by())
+                ? null
+                : whole;
     }
 
     private CompletableFuture<Found> found(

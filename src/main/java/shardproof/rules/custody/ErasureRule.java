@@ -1,7 +1,5 @@
 package shardproof.rules.custody;
 
-import shardproof.rules.Decision;
-import shardproof.rules.TopUp;
 import java.util.Arrays;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +12,10 @@ import shardproof.job.Selector;
 import shardproof.job.ShardRule;
 import shardproof.row.Column;
 import shardproof.row.Values;
+import shardproof.rules.Decision;
 import shardproof.rules.Placing;
 import shardproof.rules.Terms;
+import shardproof.rules.TopUp;
 
 /** When an erasure is refused, and which obligations it concerns. */
 public final class ErasureRule {
@@ -73,8 +73,7 @@ public final class ErasureRule {
         return topUp != null
                 && topUp.erased() != null
                 && custody.lineage(custody.open(record.shard())).stream()
-                        .noneMatch(other -> topUp.whole().minus(topUp.later()).equals(other.digest())
-                                );
+                        .noneMatch(other -> topUp.whole().minus(topUp.later()).equals(other.digest()));
     }
 
     /** Subtracting from rows that are not there would accept their loss. */

@@ -57,4 +57,9 @@ public record Home(
                         || !folder().equals(other.folder())
                         || place.equals(other.place));
     }
+
+    /** Whether both have one top folder. A folder within it may be skipped, and be another archive. */
+    public boolean hasFolderOf(Home other) {
+        return liesIn(other) && other.liesIn(this);
+    }
 }

@@ -22,7 +22,7 @@ public record OpenErasures(List<Erasure> all, Custody custody) {
                         own.erasures().stream(),
                         custodies.stream()
                                 .flatMap(custody -> custody.erasures().stream())
-                                .filter(erasure -> archive.liesIn(erasure.archive())))
+                                .filter(erasure -> archive.hasFolderOf(erasure.archive())))
                 .forEach(erasure -> found.putIfAbsent(erasure.id(), erasure));
         return new OpenErasures(List.copyOf(found.values()), own);
     }
