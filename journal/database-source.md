@@ -20,6 +20,12 @@ A scan and a drill-down must reproduce the survey's checksum. The price is that 
 - **A lost survey voids nothing.** The listing makes a new one if a verdict needs it.
 - A release's one read is both its survey and the comparison that licenses the deletion.
 
+On three control nodes and three workers, 3 million rows were verified at 300,000 a second while a worker and then the leader were killed. That took 40 s on an overloaded machine, where
+three reads at this rate need 29. The two surveys of its 10 slices counted 20 finished tasks.
+
+A fresh test found two paths that skipped a step. `verify` and `check` took a released table that had left the search path for dropped, and `offenders --all` listed without a survey.
+The first rule now lies in `TableRead`, which every path uses. The second remains a risk: a new caller of the listing must ask for its survey, and a new task that reads a source must be named in `ServerLoad`.
+
 ## What it still costs
 
 - A first `verify` reads the table three times, where the proof needs two. The first survey could store the scan, but a scan's id is the hash of a version that only the read gives.

@@ -81,6 +81,11 @@ public final class TableSurveys {
         return forRun(tablesOf(shards), "verdict");
     }
 
+    /** Outside a run. No slice of an interrupted survey is taken over. */
+    public CompletableFuture<?> afresh(List<Integer> shards) {
+        return forRun(tablesOf(shards), session.environment.randomId());
+    }
+
     /** Makes this read its shard's survey. A fault of the table is recorded too, unless it may be the script's. */
     public CompletableFuture<TableRead.Found> survey(TableRead read) {
         int shard = read.count.shard();
@@ -108,7 +113,7 @@ public final class TableSurveys {
         return session.offLoop(() -> content(survey)).thenCompose(content -> {
             if (content.isEmpty() && state.standing() != null && !state.sourceIsReleased()) {
                 // The loss of a survey is no change of the table.
-                return forRun(List.of(shard), session.environment.randomId())
+                return afresh(List.of(shard))
                         .thenCompose(done -> list(shard, last(List.of(shard)).get(shard), keep));
             }
             return session.offLoop(() -> content.isEmpty() || holdsOnlyReleasedRows(state, content.get()))

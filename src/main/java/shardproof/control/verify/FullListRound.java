@@ -93,7 +93,8 @@ final class FullListRound {
 
     private CompletableFuture<FullList.Answer> afterListing(
             Function<ListingSnapshot, CompletableFuture<FullList.Answer>> step) {
-        return detector.listAndRecord(List.of(), ChangeDetector.Scope.ALL, caller.name())
+        return detector.survey(tables -> tables.afresh(List.copyOf(generations.keySet())))
+                .thenCompose(surveyed -> detector.listAndRecord(List.of(), ChangeDetector.Scope.ALL, caller.name()))
                 .thenCompose(listing -> {
                     refusals.putAll(FullLists.refusals(session.state(), generations));
                     return unlessRefused(() -> step.apply(listing));

@@ -78,6 +78,8 @@ class DatabaseSourceTest extends OnNotes {
         }
         admin.execute("TRUNCATE notes; INSERT INTO notes TABLE saved");
         verify(0);
+        admin.execute("DELETE FROM notes WHERE id = 4");
+        run("offenders", jobFile, "--all", "--out", root.resolve("stale")).expect(3);
     }
 
     @ParameterizedTest
