@@ -117,7 +117,12 @@ final class RandomOperatorService implements Api, AutoCloseable {
                 .anyMatch(erasure -> erasure.id().equals(id));
     }
 
-    Custody custody(String job) {
+    boolean hasArchive(String job, String folder) {
+JobState state = ledger.find(job);
+return state != null && state.home(null).folder().equals(folder);
+}
+
+Custody custody(String job) {
         return ledger.state(job).custody();
     }
 
