@@ -157,12 +157,12 @@ public final class Judge {
             return Ruling.of(Verdict.REFUSED, objection);
         }
         Ruling ruling = facts.topUp() == null ? compare(facts, drilled) : topUp(facts, facts.topUp());
-Obligation lost = owed == null ? null : owed.lostRelease();
-// After an erasure, a whole export that holds every release may have fewer rows than were released.
-if (ruling.verdict() != Verdict.VERIFIED || owed == null || lost != null) {
-ruling = review(facts, ruling, offences);
-}
-if (lost != null && ruling.verdict() == Verdict.VERIFIED) {
+        Obligation lost = owed == null ? null : owed.lostRelease();
+        // After an erasure, a whole export that holds every release may have fewer rows than were released.
+        if (ruling.verdict() != Verdict.VERIFIED || owed == null || lost != null) {
+            ruling = review(facts, ruling, offences);
+        }
+        if (lost != null && ruling.verdict() == Verdict.VERIFIED) {
             ruling = Ruling.of(Verdict.REFUSED, AuditRule.withoutRelease(lost));
         }
         return ruling;

@@ -147,7 +147,11 @@ record RandomOperatorErasures(
                         Objects.requireNonNullElse(acted.refusal(), request.selection() + " " + request.shards()));
         if (acted.act() != null) {
             Set<Promise> reached = custody.model().open().stream()
-                    .filter(promise -> promise.job().name().equals(job.name()) || (!request.gone() && custody.service().hasArchive(promise.job().name(), job.archiveTop())) || (!request.gone()
+                    .filter(promise -> promise.job().name().equals(job.name())
+                            || (!request.gone()
+                                    && custody.service()
+                                            .hasArchive(promise.job().name(), job.archiveTop()))
+                            || (!request.gone()
                                     && custody.homeOf(promise.id(), files)
                                             .folder()
                                             .equals(job.archiveTop())))

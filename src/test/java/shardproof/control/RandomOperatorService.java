@@ -118,11 +118,11 @@ final class RandomOperatorService implements Api, AutoCloseable {
     }
 
     boolean hasArchive(String job, String folder) {
-JobState state = ledger.find(job);
-return state != null && state.home(null).folder().equals(folder);
-}
+        JobState state = ledger.find(job);
+        return state != null && state.home(null).folder().equals(folder);
+    }
 
-Custody custody(String job) {
+    Custody custody(String job) {
         return ledger.state(job).custody();
     }
 

@@ -108,6 +108,10 @@ class RandomOperatorTest {
             a job verifies while another lists its rows as extra | SECOND_JOB 4 4, SWAP_SIDES 1 45, PAUSE 2 103, FOLLOW_ADVICE 0 30
             a job releases what another calls extra elsewhere | SWAP_SIDES 5 22, VERIFY 1 1, SECOND_JOB 1 69, SWAP_SIDES 5 56, RELEASE 1 1
             a job releases the archive of another's verdict | MIRROR_SOURCE 0 0, SECOND_JOB 0 0, SWAP_SIDES 0 0, VERIFY 0 0, OTHER_JOB 0 0, RELEASE 0 0, OTHER_JOB 0 0, VERIFY 0 0
+            a shard that was released twice is topped up | RELEASE 3 51, EXPORT 1 10, TOP_UP 1 69
+            a job lacks a column that an erasure redacts | RELEASE 0 85, ERASE 3 6, TEXT_COLUMN 2 99, VERIFY 0 24, MOVE_BY_CHAIN 0 79
+            an erasure reaches a shard that has left another job | CERTIFY 2 42, SHARD_COUNT 3 95, REPARTITION 1 57, SECOND_JOB 0 60, OTHER_JOB 2 36, PAUSE 0 118, RELEASE 0 87, ERASE 5 56
+            or a job whose home has not followed its path | MIRROR_SOURCE 5 38, CHAIN 5 19, FOLLOW_ADVICE 3 30, RELEASE_TWO_JOBS 3 31, CHAIN 1 116, ACCEPT_GONE 1 59, KEY 0 103, ACCEPT_GONE 0 4, FOLLOW_ADVICE 2 45, ERASE 1 103
             a source row is misread out of the range | RANGE 0 86, WRONG_BYTES 3 0, FOLLOW_ADVICE 0 10, VERIFY 0 0
             another job calls a released row altered | RELEASE 0 116, DELETE_PRINTED 3 60, LATE_ROW 3 29, UPDATE_ROW 4 48, LATE_ROW 5 17, EXPORT 4 85, SWAP_SIDES 0 51, SECOND_JOB 4 88, UPDATE_ROW 4 1, EXPORT 2 10, FOLLOW_ADVICE 4 97
             a job's first read meets rot that another has not | SECOND_JOB 4 51, RELEASE 0 40, PAUSE 5 73, COMPACT 0 118, RELEASE 4 28, PAUSE 0 56, ROT 1 97, OTHER_JOB 3 101, RELEASE_TWO_JOBS 5 23

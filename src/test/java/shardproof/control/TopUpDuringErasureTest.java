@@ -36,19 +36,19 @@ class TopUpDuringErasureTest extends OnErasures {
     }
 
     @Test
-void aShardThatWasWhollyErasedTakesLateRows() throws Exception {
-releaseAll();
-erase(idsBefore(4));
-site.delete(archive(3));
-site.write(archive(0), Row.range(0, 4, 4));
-site.write(LATE, Row.range(0, 4, 4));
-site.verify(0);
+    void aShardThatWasWhollyErasedTakesLateRows() throws Exception {
+        releaseAll();
+        erase(idsBefore(4));
+        site.delete(archive(3));
+        site.write(archive(0), Row.range(0, 4, 4));
+        site.write(LATE, Row.range(0, 4, 4));
+        site.verify(0);
 
-assertThat(site.deletable(0)).containsExactly(LATE);
-}
+        assertThat(site.deletable(0)).containsExactly(LATE);
+    }
 
-@Test
-void itIsReleasedWhileTheErasureIsHalfDoneAndMayThenGo() throws Exception {
+    @Test
+    void itIsReleasedWhileTheErasureIsHalfDoneAndMayThenGo() throws Exception {
         releaseAll();
         erase(tenants(3));
         site.write(archive(3), Row.range(3, 3, 4));

@@ -95,7 +95,8 @@ public final class HeirSearch {
         var sources = new ScannedFiles(sides, Maps.transformValues(shards, EqualSides::source));
         var archived = ScannedFiles.ofArchive(sides, archive);
         Function<Provable, EqualSides> sidesOf = record -> requireNonNull(shards.get(record.shard()));
-        prover.byDigest(record -> Digest.EMPTY.equals(record.digest()) || known.gives(record)
+        prover.byDigest(record -> Digest.EMPTY.equals(record.digest())
+                || known.gives(record)
                 || isKept(record, sidesOf.apply(record))
                 || isBase(record, sidesOf.apply(record).topUp()));
         Map<Integer, Found> found = new HashMap<>();

@@ -250,6 +250,7 @@ final class TopUpStage {
         return "it is no top-up, since "
                 + (keys.isEmpty()
                         ? "the archive's other rows are not exactly the owed ones"
-                        : String.join(", ", keys) + ", so repair those in the archive and verify again");
+                        : String.join(", ", keys)
+                                + ". Add any missing row to the archive, but overwrite none, since a released row may have the same key");
     }
 }
