@@ -29,8 +29,9 @@ public sealed interface CustodyResult extends Result {
     @JsonTypeName("recognized")
     record Recognized(List<String> paths, boolean all) implements CustodyResult {}
 
+    /** {@code whole} is false if a footer could not be read, so that a later look may find otherwise. */
     @JsonTypeName("traits")
-    record Traits(SourceTraits traits) implements CustodyResult {}
+    record Traits(SourceTraits traits, boolean whole) implements CustodyResult {}
 
     /** The tables' names, and whether status files name the folder of every file. */
     @JsonTypeName("tables")

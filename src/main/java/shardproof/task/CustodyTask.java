@@ -69,7 +69,7 @@ public sealed interface CustodyTask<R extends Result> extends Task<R> {
     /** Finds what some of an export's files hold beside the compared columns: by their paths, and if asked by their footers. */
     @JsonTypeName("find-traits")
     record FindTraits(Job.Source export, List<Page> pages, boolean footers)
-            implements CustodyTask<CustodyResult.Traits> {}
+            implements CustodyTask<CustodyResult.Traits>, Kept<CustodyResult.Traits> {}
 
     /** Finds the database tables whose exports are the files of {@code pages}, and of every {@code parts}th page of a node. */
     @JsonTypeName("find-tables")

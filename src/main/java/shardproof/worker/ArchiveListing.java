@@ -1,5 +1,9 @@
 package shardproof.worker;
 
+import java.util.concurrent.CopyOnWriteArrayList;
+import shardproof.store.Listing;
+import shardproof.manifest.Page;
+import shardproof.workstore.ReadAhead;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -32,7 +36,9 @@ import shardproof.store.StoredFile;
 
 /** A fresh look at any job's archive, from one worker. In a table, only the current snapshot's logical files show. */
 final class ArchiveListing {
-    private final Store store;
+    private static final int RANGE_FILES = 10_000;
+
+private final Store store;
     private final Job job;
     private final Layout layout;
     private final ProgressCounters counters;
@@ -67,6 +73,11 @@ final class ArchiveListing {
      * refused, because the table may have deleted rows and left their files.
      */
     <T> List<T> select(Function<Split, Optional<T>> selector) throws IOException {
+        return select(selector, List.of());
+    }
+
+    /** The same for a thread-safe {@code selector}. A remote folder is listed in many ranges at once, which the pages of an earlier manifest bound. */
+    <T> List<T> select(Function<Split, Optional<T>> selector, List<Page> earlier) throws IOException {
         Function<Split, Optional<T>> counted = split -> {
             counters.listed(1);
             return selector.apply(split);
@@ -76,14 +87,19 @@ final class ArchiveListing {
         }
         List<T> selected = new ArrayList<>();
         List<String> tableFiles =
-                new ArrayList<>(new Surroundings(store, job.profiles(), layout.archiveRoot()).tableFiles());
-        store.listing().visit(layout.archiveRoot(), PathRange.ALL, file -> {
-            counted.apply(Split.of(file)).ifPresent(selected::add);
-            if (TableFormat.of(file.path()) != null) {
-                tableFiles.add(file.path());
-            }
-            return tableFiles.isEmpty();
-        });
+                new CopyOnWriteArrayList<>(new Surroundings(store, job.profiles(), layout.archiveRoot()).tableFiles());
+        Listing listing = store.listing();
+        ReadAhead.forPath(layout.archiveRoot()).forEach(ranges(earlier), _ -> 0, range -> {
+            List<T> own = new ArrayList<>();
+            listing.visit(layout.archiveRoot(), range, file -> {
+                counted.apply(Split.of(file)).ifPresent(own::add);
+                if (TableFormat.of(file.path()) != null) {
+                    tableFiles.add(file.path());
+                }
+                return tableFiles.isEmpty();
+            });
+            return own;
+        }, (_, own) -> selected.addAll(own));
         if (!tableFiles.isEmpty()) {
             String path = tableFiles.getFirst();
             throw new InputException(
@@ -91,6 +107,23 @@ final class ArchiveListing {
                     path + ": " + requireNonNull(TableFormat.of(path)).cause());
         }
         return selected;
+    }
+
+    /** Ranges that tile the whole folder. */
+    static List<PathRange> ranges(List<Page> pages) {
+        List<PathRange> ranges = new ArrayList<>();
+        String after = null;
+        long files = 0;
+        for (Page page : pages) {
+            files += page.span().files();
+            if (files >= RANGE_FILES && (after == null || PathRange.precedes(after, page.span().last()))) {
+                ranges.add(new PathRange(after, page.span().last()));
+                after = page.span().last();
+                files = 0;
+            }
+        }
+        ranges.add(new PathRange(after, null));
+        return ranges;
     }
 
     /** Scanned files, in this listing's columns. Those of a table must still be there, with the same rows deleted. */

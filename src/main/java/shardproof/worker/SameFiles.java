@@ -88,7 +88,7 @@ record SameFiles(TaskContext context, Manifests manifests) {
                                     ? LongStream.of(FileIdentities.listed(entry.file()))
                                     : LongStream.empty());
             BitSet found = new BitSet();
-            list(task, earlier, found);
+            list(task, pages, earlier, found);
             if (found.cardinality() < earlier.marks().length) {
                 return new CustodyResult.Recognized(List.of(), false);
             }
@@ -96,7 +96,7 @@ record SameFiles(TaskContext context, Manifests manifests) {
         return new CustodyResult.Recognized(List.of(), true);
     }
 
-    private void list(CustodyTask.Remains task, Batch earlier, BitSet found) {
+    private void list(CustodyTask.Remains task, List<Page> pages, Batch earlier, BitSet found) {
         Function<StoredFile, Optional<Integer>> indexOf = file ->
                 Optional.of(earlier.indexOf(FileIdentities.listed(file))).filter(index -> index >= 0);
         try {
@@ -106,7 +106,7 @@ record SameFiles(TaskContext context, Manifests manifests) {
             }
             if (task.archive() != null) {
                 new ArchiveListing(context, task.archive())
-                        .select(split -> indexOf.apply(split.identity()))
+                        .select(split -> indexOf.apply(split.identity()), pages)
                         .forEach(found::set);
                 return;
             }

@@ -1,5 +1,6 @@
 package shardproof.worker;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -40,6 +41,7 @@ record SourceInspection(TaskContext context, Manifests manifests) {
     CustodyResult.Traits traits(CustodyTask.FindTraits task) throws IOException {
         Function<String, SourceTraits> byPath = SourceTraits.byPath(context.job, task.export());
         Set<SourceTraits> distinct = new HashSet<>();
+AtomicBoolean whole = new AtomicBoolean(true);
         for (Page page : task.pages()) {
             List<StoredFile> files = filesWithRows(page);
             if (task.footers()) {
@@ -51,7 +53,7 @@ record SourceInspection(TaskContext context, Manifests manifests) {
                                 file -> withFooter(
                                         byPath.apply(file.path()),
                                         file,
-                                        task.export().settings()),
+                                        task.export().settings(), () -> whole.set(false)),
                                 (_, traits) -> {
                                     context.counters.listed(1);
                                     distinct.add(traits);
@@ -60,7 +62,7 @@ record SourceInspection(TaskContext context, Manifests manifests) {
                 files.forEach(file -> distinct.add(byPath.apply(file.path())));
             }
         }
-        return new CustodyResult.Traits(distinct.stream().reduce(SourceTraits.NONE, SourceTraits::and));
+        return new CustodyResult.Traits(distinct.stream().reduce(SourceTraits.NONE, SourceTraits::and), whole.get());
     }
 
     CustodyResult.Tables tables(CustodyTask.FindTables task) throws IOException {
@@ -94,7 +96,7 @@ record SourceInspection(TaskContext context, Manifests manifests) {
     }
 
     /** A file that is gone or changed is never printed for deletion. Of any other that cannot be read, the worst holds. */
-    private SourceTraits withFooter(SourceTraits byPath, StoredFile file, SideSettings side)
+    private SourceTraits withFooter(SourceTraits byPath, StoredFile file, SideSettings side, Runnable onUnread)
             throws StoreAccessException {
         try {
             Set<String> present = new HashSet<>();
@@ -110,12 +112,14 @@ record SourceInspection(TaskContext context, Manifests manifests) {
             }
             return byPath.withFooters(present, parses);
         } catch (FileFault e) {
+onUnread.run();
             return byPath;
         } catch (UncheckedIOException e) {
             if (e.getCause() instanceof StoreAccessException access) {
                 throw access;
             }
-            return e.getCause() instanceof FileChangedException ? SourceTraits.NONE : byPath;
+            onUnread.run();
+return e.getCause() instanceof FileChangedException ? SourceTraits.NONE : byPath;
         }
     }
 

@@ -1,5 +1,10 @@
 package shardproof.control;
 
+import shardproof.api.Api;
+import java.time.Duration;
+import shardproof.ledger.Ledger;
+import shardproof.log.local.LocalLog;
+import shardproof.worker.Worker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.verdicts;
 
@@ -71,5 +76,21 @@ class ScopedGateTest extends OnSite {
         assertThat(site.check(2, null).code()).isNotNull();
 
         assertThat(verdicts(site.status())).containsExactly(Verdict.VERIFIED, Verdict.VERIFIED, Verdict.VOID);
+    }
+
+    @Test
+    void orForTheTimerWhichNoStreamOfGatesPutsOff() throws IOException {
+        Ledger ledger = new Ledger();
+        try (LocalLog log = LocalLog.open(site.path("ledger"), ledger);
+                ControlService control = ControlService.start(ledger, log, site.store, site.path("work") + "/", Duration.ofSeconds(1))) {
+            Api api = new DirectApi(control, request -> request);
+            site.use(api);
+            try (var _ = Worker.start("test", api, site.store, site.path("spool"), 2)) {
+                site.verify();
+                site.write("source/shard=2/late", List.of(Row.of(2, 9)));
+
+                Site.await(() -> site.check(1, null).code() == null && verdicts(site.status()).get(2) == Verdict.VOID);
+            }
+        }
     }
 }

@@ -147,7 +147,7 @@ record Answers(Estate estate, Set<Integer> damaged, Map<String, List<Page>> page
                 new CustodyResult.Recognized(List.of(), false);
             case ProbeTask.Expiry _ -> new ProbeResult.Expiries(Map.of(), null, null);
             case ProbeTask.FindTwins _ -> new ProbeResult.Twins(Map.of());
-            case CustodyTask.FindTraits _ -> new CustodyResult.Traits(SourceTraits.NONE);
+            case CustodyTask.FindTraits _ -> new CustodyResult.Traits(SourceTraits.NONE, true);
             case CustodyTask.FindTables _ -> new CustodyResult.Tables(Set.of(), false);
             case ProbeTask.Identify _ -> new ProbeResult.Identified(List.of(), null);
 

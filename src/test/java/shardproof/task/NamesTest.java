@@ -35,7 +35,8 @@ class NamesTest {
                         "sum-selected sumSelectedTasks",
                         "sum-tenants sumTenantsTasks",
                         "read-slice readSliceTasks",
-                        "write-pages writePagesTasks",
+                        "find-traits findTraitsTasks",
+"write-pages writePagesTasks",
                         "seal sealTasks");
     }
 

@@ -78,11 +78,9 @@ final class RangeDealer {
                     return list(task, listersOf(task.range(), avoided));
                 }
                 // Every worker has listed a part of this range, so it is cut where they changed.
-                String bound = firstChange(task.range(), avoided);
-                if (bound != null) {
-                    PathRange rest = new PathRange(bound, task.range().upTo());
-                    return apply(task.over(new PathRange(task.range().after(), bound)))
-                            .thenApply(listed -> listed.followedBy(rest));
+                List<PathRange> pieces = cut(task.range(), avoided);
+                if (pieces.size() > 1) {
+                    return apply(task.over(pieces.getFirst())).thenApply(listed -> listed.followedBy(pieces.subList(1, pieces.size())));
                 }
             }
             return list(task, Set.of());
@@ -121,16 +119,32 @@ final class RangeDealer {
         return workers;
     }
 
-    /** The first bound between two workers' ranges that lies inside this range, in whichever order its store lists. */
-    private static @Nullable String firstChange(PathRange range, List<RangeMap<String, String>> listings) {
+    /** Cuts a range into few pieces, each of which some worker has not listed, as far as its bounds allow. */
+    private List<PathRange> cut(PathRange range, List<RangeMap<String, String>> listings) {
+        List<String> bounds = changes(range, listings);
+        List<PathRange> pieces = new ArrayList<>();
+        String after = range.after();
+        for (int index = 0; index < bounds.size(); index++) {
+            String bound = bounds.get(index);
+            PathRange longer = new PathRange(after, index + 1 < bounds.size() ? bounds.get(index + 1) : range.upTo());
+            if (!scheduler.hasWorkerBesides(job, listersOf(longer, listings)) && (after == null || PathRange.precedes(after, bound))) {
+                pieces.add(new PathRange(after, bound));
+                after = bound;
+            }
+        }
+        pieces.add(new PathRange(after, range.upTo()));
+        return pieces;
+    }
+
+    /** The bounds between two workers' ranges that lie inside this range, in whichever order its store lists. */
+    private static List<String> changes(PathRange range, List<RangeMap<String, String>> listings) {
         return listings.stream()
                 .flatMap(listing -> listing.subRangeMap(paths(range)).asMapOfRanges().keySet().stream())
                 .filter(Range::hasUpperBound)
                 .map(Range::upperEndpoint)
                 .filter(bound -> (range.after() == null || PathRange.precedes(range.after(), bound))
                         && (range.upTo() == null || PathRange.precedes(bound, range.upTo())))
-                .min(String::compareTo)
-                .orElse(null);
+                .distinct().sorted().toList();
     }
 
     /** A store may order a few paths otherwise than Java does. That can cost a precaution, but never a file. */
