@@ -35,6 +35,9 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Comparing the nodes' views of the input](comparing-views.md) is **replaced** by [pinned-places.md](pinned-places.md).
 - [Listings that are wrong each time](listings-that-are-wrong-each-time.md) is **replaced in part** by [evidence-from-stores.md](evidence-from-stores.md).
 - [Every scanned byte is confirmed](confirmed-reads.md)
+- [A second read is compared, and not hashed](comparing-reads.md)
+- [An ETag's MD5 against a second download](confirming-by-etag.md)
+- [A file's checksum stays SHA-256](file-hash.md)
 - [Confirming that a row is absent](hidden-rows.md) is **replaced in part** by [confirmed-reads.md](confirmed-reads.md).
 - [Reading once](reading-once.md) is **replaced in part** by [confirmed-reads.md](confirmed-reads.md).
 - [A file that cannot be read again](read-errors.md)
@@ -141,6 +144,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [The leader's heap at 120 million files](leader-heap.md)
 - [A fail-over with 1,000 workers](fail-over-at-scale.md)
 - [Scaling out](scaling-out.md)
+- [Gates and tails at 120 million files](gates-and-tails-at-scale.md)
 - [A million files under writes](live-archive-load.md)
 - [Verifying 200 billion rows for real](two-hundred-billion-rows.md)
 - [Scale runs and sizing of 0.3.0](scale-runs-of-0.3.0.md) is **replaced** by [two-hundred-billion-rows.md](two-hundred-billion-rows.md).

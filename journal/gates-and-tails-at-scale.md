@@ -22,15 +22,37 @@ The changes were timed together. But each acts on its own kind of task, so its r
 
 | Change | Requests of | Before | After |
 |---|---|---|---|
-| A range has at least eight times the root of the job's files, and 2,048 are split at a time | One listing of known files | 263,000 | About 150,000, by the gate's share |
-| A gate passes over other shards' folders | Its listing | The same | 25,300 |
+| A range has at least eight times the root of the job's files, and 2,048 are split at a time | A listing of the run, on average | 250,000 | 182,000 |
+| A gate also passes over other shards' folders | Its listing | 263,000 | 25,300 |
 | The rules are read before the manifest | A gate's question about expiry | 74,600 | 0 |
 | The inspection says whether any path could be an export's | A gate's search for tables' names | 75,100 | 1,000 |
 | A source's summaries are merged early, and the archive's twice | Comparisons, all after the last scan | 309,000 | 5,100, for 164,000 more in merges |
-| Pages are inspected while scans run | Inspections after the last scan | 181,000 | A few hundred; 152,000 come earlier |
+| Pages are inspected while scans run | Inspections after the last scan | 181,000 | Not counted apart; 152,000 in all |
 | The check of keys names the runs that hold a repeat | Settling collisions | 1,291,000 | 26,000 |
 | The runs' indexes are packed | Checks of keys | 3,446,000 | 1,750,000, and 218,000 to pack |
 | The archive's small runs of records are packed | Joins | 153,000 | 14,000, and 4,000 to pack |
+
+That `check` still read the archive's pages twice. Its large inspections were timed against the source's small ones, and were all copied as stragglers. Timed apart, it made 72,000 requests in place of 151,000, and took 21 s.
+
+The same later run met a machine load of up to 160, and its leader changed without being asked to. Its verdicts were right, but came after 422 s. So it does not show what two other changes gain: scanning the archive group by group, so
+that merges begin early, and resuming planned scans while a new leader lists. That leader still repeats the listing itself.
+
+## On a real cluster
+
+Three control nodes and eight workers ran 360,000 files, half of them in 20 sources, against a mock S3 with 250 ms for each listing request. The machine's load was 20 to 40 before, and over 100 after. Times include the client's start, about 2 s.
+
+| Seconds; listing requests | Before | After |
+|---|---|---|
+| First `verify` of two shards | 129; 1,692 | 34; 1,211 |
+| `certificate` after that | 112; 925 | 7; 406 |
+| Unchanged `verify`, three runs | 5.1 to 5.4; 688 | 5.5 to 7.0; 589 |
+| `certificate` once all are verified | 5.1; 688 | 5.0 and 5.4; 399 and 394 |
+
+With the bounds remembered, the first `certificate` still made 519 requests in 35 s, though against a mock that drew a HEAD for each file. A range goes to a worker that has not listed it, and a first listing leaves many tiny ranges. So a range that
+all workers had touched was cut at each of those, one piece after another. It is now cut into the fewest pieces, which run at once.
+
+Two savings have tests, but no timing. The ledger keeps what a source's footers showed, so `check` and `release` do not read them again after `certificate`. And a worker lists another job's remote archive in up to 64 ranges at once.
+Gates still do not share that listing.
 
 ## How a gate lists less
 
@@ -55,4 +77,6 @@ The bounds of sources that were never scanned stay in the leader's memory, and n
 - **The job makes 4.6 million requests to the work store, not 2.** Scans write 970,000 objects, and each of eight checks reads every run. Four checks would save 870,000, and need 22 GB of disk each.
   Regrouping the runs by slice would also end the quadratic growth above 16 billion rows a shard, but writes and reads the whole index once more.
 - **Scratch keeps one prefix a job.** Its names are hashes, which S3 can split by itself. Whether it does so in time can only be measured on Amazon.
+- **`forget` of 10,000 shards is still slow on a local disk:** 177 s at a load of 100, although it now works on 32 objects at once, and confirms the ledger once for 512. We have no run of the old code under that load.
+  Each object is still copied and synced before it is deleted.
 - Chunk lists and rosters are still in the leader's heap.

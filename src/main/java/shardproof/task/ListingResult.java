@@ -40,8 +40,7 @@ public sealed interface ListingResult extends Result {
             implements ListingResult {
         /** The same as the start of a longer range, which goes on with {@code later}. */
         public Listed followedBy(List<PathRange> later) {
-            List<PathRange> left =
-                    Stream.concat(rest.stream(), later.stream()).toList();
+            List<PathRange> left = Stream.concat(rest.stream(), later.stream()).toList();
             return new Listed(chunks, digests, strays, strayCount, left, dataFiles, findings);
         }
     }

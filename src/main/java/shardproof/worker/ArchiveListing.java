@@ -1,9 +1,5 @@
 package shardproof.worker;
 
-import java.util.concurrent.CopyOnWriteArrayList;
-import shardproof.store.Listing;
-import shardproof.manifest.Page;
-import shardproof.workstore.ReadAhead;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -14,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
@@ -29,16 +26,19 @@ import shardproof.job.Layout;
 import shardproof.job.Surroundings;
 import shardproof.job.TableFormat;
 import shardproof.job.TableSettings;
+import shardproof.manifest.Page;
 import shardproof.store.FileChangedException;
+import shardproof.store.Listing;
 import shardproof.store.PathRange;
 import shardproof.store.Store;
 import shardproof.store.StoredFile;
+import shardproof.workstore.ReadAhead;
 
 /** A fresh look at any job's archive, from one worker. In a table, only the current snapshot's logical files show. */
 final class ArchiveListing {
     private static final int RANGE_FILES = 10_000;
 
-private final Store store;
+    private final Store store;
     private final Job job;
     private final Layout layout;
     private final ProgressCounters counters;
@@ -89,17 +89,22 @@ private final Store store;
         List<String> tableFiles =
                 new CopyOnWriteArrayList<>(new Surroundings(store, job.profiles(), layout.archiveRoot()).tableFiles());
         Listing listing = store.listing();
-        ReadAhead.forPath(layout.archiveRoot()).forEach(ranges(earlier), _ -> 0, range -> {
-            List<T> own = new ArrayList<>();
-            listing.visit(layout.archiveRoot(), range, file -> {
-                counted.apply(Split.of(file)).ifPresent(own::add);
-                if (TableFormat.of(file.path()) != null) {
-                    tableFiles.add(file.path());
-                }
-                return tableFiles.isEmpty();
-            });
-            return own;
-        }, (_, own) -> selected.addAll(own));
+        ReadAhead.forPath(layout.archiveRoot())
+                .forEach(
+                        ranges(earlier),
+                        _ -> 0,
+                        range -> {
+                            List<T> own = new ArrayList<>();
+                            listing.visit(layout.archiveRoot(), range, file -> {
+                                counted.apply(Split.of(file)).ifPresent(own::add);
+                                if (TableFormat.of(file.path()) != null) {
+                                    tableFiles.add(file.path());
+                                }
+                                return tableFiles.isEmpty();
+                            });
+                            return own;
+                        },
+                        (_, own) -> selected.addAll(own));
         if (!tableFiles.isEmpty()) {
             String path = tableFiles.getFirst();
             throw new InputException(
@@ -116,7 +121,8 @@ private final Store store;
         long files = 0;
         for (Page page : pages) {
             files += page.span().files();
-            if (files >= RANGE_FILES && (after == null || PathRange.precedes(after, page.span().last()))) {
+            if (files >= RANGE_FILES
+                    && (after == null || PathRange.precedes(after, page.span().last()))) {
                 ranges.add(new PathRange(after, page.span().last()));
                 after = page.span().last();
                 files = 0;

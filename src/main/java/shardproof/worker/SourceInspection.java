@@ -1,6 +1,5 @@
 package shardproof.worker;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import shardproof.format.FileDescription;
@@ -41,7 +41,7 @@ record SourceInspection(TaskContext context, Manifests manifests) {
     CustodyResult.Traits traits(CustodyTask.FindTraits task) throws IOException {
         Function<String, SourceTraits> byPath = SourceTraits.byPath(context.job, task.export());
         Set<SourceTraits> distinct = new HashSet<>();
-AtomicBoolean whole = new AtomicBoolean(true);
+        AtomicBoolean whole = new AtomicBoolean(true);
         for (Page page : task.pages()) {
             List<StoredFile> files = filesWithRows(page);
             if (task.footers()) {
@@ -53,7 +53,8 @@ AtomicBoolean whole = new AtomicBoolean(true);
                                 file -> withFooter(
                                         byPath.apply(file.path()),
                                         file,
-                                        task.export().settings(), () -> whole.set(false)),
+                                        task.export().settings(),
+                                        () -> whole.set(false)),
                                 (_, traits) -> {
                                     context.counters.listed(1);
                                     distinct.add(traits);
@@ -112,14 +113,14 @@ AtomicBoolean whole = new AtomicBoolean(true);
             }
             return byPath.withFooters(present, parses);
         } catch (FileFault e) {
-onUnread.run();
+            onUnread.run();
             return byPath;
         } catch (UncheckedIOException e) {
             if (e.getCause() instanceof StoreAccessException access) {
                 throw access;
             }
             onUnread.run();
-return e.getCause() instanceof FileChangedException ? SourceTraits.NONE : byPath;
+            return e.getCause() instanceof FileChangedException ? SourceTraits.NONE : byPath;
         }
     }
 

@@ -1,32 +1,33 @@
 package shardproof.control;
 
-import shardproof.api.Api;
-import shardproof.task.Assignment;
-import shardproof.task.Chunk;
-import shardproof.task.CompareTask;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Consumer;
-import java.util.concurrent.Executors;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import com.google.common.collect.Iterables;
-import shardproof.api.JobStatus;
-import java.util.List;
-import shardproof.task.ListingResult;
-import shardproof.task.ListingTask;
-import com.google.common.collect.Lists;
-import java.util.Queue;
-import shardproof.task.Report;
-import java.util.stream.Stream;
-import shardproof.task.Task;
-import shardproof.worker.TaskContext;
-import shardproof.worker.TaskRunner;
-import org.junit.jupiter.api.Test;
-import shardproof.reconcile.Verdict;
-import shardproof.worker.Worker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.offenders;
 import static shardproof.control.Site.verdicts;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import shardproof.api.Api;
+import shardproof.api.JobStatus;
+import shardproof.reconcile.Verdict;
+import shardproof.task.Assignment;
+import shardproof.task.Chunk;
+import shardproof.task.CompareTask;
+import shardproof.task.ListingResult;
+import shardproof.task.ListingTask;
+import shardproof.task.Report;
+import shardproof.task.Task;
+import shardproof.worker.TaskContext;
+import shardproof.worker.TaskRunner;
+import shardproof.worker.Worker;
 
 /**
  * Only a large job merges its summaries twice, and packs the records of its joins. Here each listed file is called a huge
@@ -53,22 +54,36 @@ class ManyScansTest extends OnSite {
         try (var leader = new LoneLeader(site)) {
             Api api = new DirectApi(leader.control, request -> request);
             site.use(api);
-            try (var _ = Worker.start("test", api, site.store, site.path("spool"), 2, Executors.newCachedThreadPool(), this::runOverstated)) {
+            try (var _ = Worker.start(
+                    "test",
+                    api,
+                    site.store,
+                    site.path("spool"),
+                    2,
+                    Executors.newCachedThreadPool(),
+                    this::runOverstated)) {
                 JobStatus damaged = site.verify();
 
                 for (int shard = 0; shard < SHARDS; shard++) {
                     String start = "altered " + shard + "/";
-                    assertThat(offenders(damaged, shard)).containsExactlyInAnyOrderElementsOf(IntStream.range(0, IDS).mapToObj(id -> start + id).toList());
+                    assertThat(offenders(damaged, shard))
+                            .containsExactlyInAnyOrderElementsOf(IntStream.range(0, IDS)
+                                    .mapToObj(id -> start + id)
+                                    .toList());
                 }
-                assertThat(Iterables.filter(tasks, CompareTask.Join.class)).isNotEmpty().allMatch(join -> !join.packs().isEmpty());
+                assertThat(Iterables.filter(tasks, CompareTask.Join.class))
+                        .isNotEmpty()
+                        .allMatch(join -> !join.packs().isEmpty());
 
                 for (int id = 0; id < IDS; id++) {
                     site.write("archive/" + id, rows(id));
                 }
 
                 assertThat(verdicts(site.verifyAndRelease())).containsOnly(Verdict.VERIFIED);
-                assertThat(Iterables.filter(tasks, CompareTask.Compare.class)).isNotEmpty()
-                        .allMatch(compare -> compare.source().size() == 1 && compare.archive().size() == 2);
+                assertThat(Iterables.filter(tasks, CompareTask.Compare.class))
+                        .isNotEmpty()
+                        .allMatch(compare -> compare.source().size() == 1
+                                && compare.archive().size() == 2);
             }
         }
     }
@@ -88,12 +103,27 @@ class ManyScansTest extends OnSite {
                     if (files.list() == null) {
                         return Stream.of(files);
                     }
-                    var split = new Assignment(given.id(), given.job(), given.revision(), new ListingTask.Split(files.chunk(), files.list(), 1), false);
-                    return ((ListingResult.Parts) TaskRunner.run(split, context, beforeFile).result()).chunks().stream();
+                    var split = new Assignment(
+                            given.id(),
+                            given.job(),
+                            given.revision(),
+                            new ListingTask.Split(files.chunk(), files.list(), 1),
+                            false);
+                    return ((ListingResult.Parts)
+                                    TaskRunner.run(split, context, beforeFile).result())
+                            .chunks().stream();
                 })
-                .map(files -> new Task.Files(new Chunk(files.chunk().owner(), files.chunk().span(), STATED_BYTES), null, files.list()))
+                .map(files -> new Task.Files(
+                        new Chunk(files.chunk().owner(), files.chunk().span(), STATED_BYTES), null, files.list()))
                 .toList();
-        var overstated = new ListingResult.Listed(chunks, listed.digests(), listed.strays(), listed.strayCount(), listed.rest(), listed.dataFiles(), listed.findings());
+        var overstated = new ListingResult.Listed(
+                chunks,
+                listed.digests(),
+                listed.strays(),
+                listed.strayCount(),
+                listed.rest(),
+                listed.dataFiles(),
+                listed.findings());
         return new Report(given.id(), given.job(), given.revision(), overstated, 0, 0, 0);
     }
 }

@@ -1,14 +1,10 @@
 package shardproof.control;
 
-import shardproof.api.Api;
-import java.time.Duration;
-import shardproof.ledger.Ledger;
-import shardproof.log.local.LocalLog;
-import shardproof.worker.Worker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.Site.verdicts;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,8 +12,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.api.Api;
 import shardproof.api.JobStatus;
+import shardproof.ledger.Ledger;
+import shardproof.log.local.LocalLog;
 import shardproof.reconcile.Verdict;
+import shardproof.worker.Worker;
 
 /** A gate passes over the large sources of other shards, and still sees all that concerns its own. */
 class ScopedGateTest extends OnSite {
@@ -82,14 +82,16 @@ class ScopedGateTest extends OnSite {
     void orForTheTimerWhichNoStreamOfGatesPutsOff() throws IOException {
         Ledger ledger = new Ledger();
         try (LocalLog log = LocalLog.open(site.path("ledger"), ledger);
-                ControlService control = ControlService.start(ledger, log, site.store, site.path("work") + "/", Duration.ofSeconds(1))) {
+                ControlService control =
+                        ControlService.start(ledger, log, site.store, site.path("work") + "/", Duration.ofSeconds(1))) {
             Api api = new DirectApi(control, request -> request);
             site.use(api);
             try (var _ = Worker.start("test", api, site.store, site.path("spool"), 2)) {
                 site.verify();
                 site.write("source/shard=2/late", List.of(Row.of(2, 9)));
 
-                Site.await(() -> site.check(1, null).code() == null && verdicts(site.status()).get(2) == Verdict.VOID);
+                Site.await(() -> site.check(1, null).code() == null
+                        && verdicts(site.status()).get(2) == Verdict.VOID);
             }
         }
     }

@@ -1,6 +1,5 @@
 package shardproof.control;
 
-import shardproof.task.ProofSums;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static shardproof.control.SimulationFiles.ARCHIVE;
 import static shardproof.control.SimulationFiles.JOB;
@@ -47,6 +46,7 @@ import shardproof.rules.InvalidationRule;
 import shardproof.rules.Release;
 import shardproof.rules.ShardState;
 import shardproof.task.Assignment;
+import shardproof.task.ProofSums;
 import shardproof.task.ScanResult;
 import shardproof.task.ScratchTask;
 
@@ -560,7 +560,9 @@ final class SimulationPromises {
     /** Whether a proof's page lists a file whose later read has failed or differed. It may be the very page of that file's scan. */
     private boolean listsMisreadFile(String task, KeptResult kept, String name) {
         return kept.result() instanceof ProofSums sums
-                && sums.pages().stream().anyMatch(page -> page.sha256().equals(name) && files.badReadSince(assignedAt.getOrDefault(task, 0L), page.span()::holds));
+                && sums.pages().stream()
+                        .anyMatch(page -> page.sha256().equals(name)
+                                && files.badReadSince(assignedAt.getOrDefault(task, 0L), page.span()::holds));
     }
 
     private void checkForgotten(TaskCommand.Forget forget) {
@@ -576,7 +578,7 @@ final class SimulationPromises {
             kept.result()
                     .objects()
                     .filter(forget.objects()::contains)
- .filter(name -> !listsMisreadFile(entry.getKey(), kept, name))
+                    .filter(name -> !listsMisreadFile(entry.getKey(), kept, name))
                     .forEach(name -> events.require(
                             work.everLost(name) || lostToRecovery.contains(name), ONCE, "%s was never lost", name));
         }

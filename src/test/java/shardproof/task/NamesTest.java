@@ -36,7 +36,7 @@ class NamesTest {
                         "sum-tenants sumTenantsTasks",
                         "read-slice readSliceTasks",
                         "find-traits findTraitsTasks",
-"write-pages writePagesTasks",
+                        "write-pages writePagesTasks",
                         "seal sealTasks");
     }
 

@@ -1,12 +1,14 @@
 package shardproof.worker;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
-import shardproof.manifest.Page;
-import shardproof.store.PathRange;
-import shardproof.manifest.Span;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import shardproof.manifest.Page;
+import shardproof.manifest.Span;
+import shardproof.store.PathRange;
+
 class HomeRangesTest {
     @Test
     void theRangesTileTheFolderEvenIfThePagesOfTwoManifestsOverlap() {
@@ -15,7 +17,8 @@ class HomeRangesTest {
                 .toList();
 
         assertThat(ArchiveListing.ranges(pages))
-                .containsExactly(new PathRange(null, "/a/4"), new PathRange("/a/4", "/a/5"), new PathRange("/a/5", null));
+                .containsExactly(
+                        new PathRange(null, "/a/4"), new PathRange("/a/4", "/a/5"), new PathRange("/a/5", null));
         assertThat(ArchiveListing.ranges(List.of())).containsExactly(PathRange.ALL);
     }
 }

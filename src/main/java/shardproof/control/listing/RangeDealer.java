@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import shardproof.control.schedule.Scheduler;
 import shardproof.control.schedule.WorkerChoice;
 import shardproof.control.session.TaskCache;
@@ -80,7 +79,8 @@ final class RangeDealer {
                 // Every worker has listed a part of this range, so it is cut where they changed.
                 List<PathRange> pieces = cut(task.range(), avoided);
                 if (pieces.size() > 1) {
-                    return apply(task.over(pieces.getFirst())).thenApply(listed -> listed.followedBy(pieces.subList(1, pieces.size())));
+                    return apply(task.over(pieces.getFirst()))
+                            .thenApply(listed -> listed.followedBy(pieces.subList(1, pieces.size())));
                 }
             }
             return list(task, Set.of());
@@ -127,7 +127,8 @@ final class RangeDealer {
         for (int index = 0; index < bounds.size(); index++) {
             String bound = bounds.get(index);
             PathRange longer = new PathRange(after, index + 1 < bounds.size() ? bounds.get(index + 1) : range.upTo());
-            if (!scheduler.hasWorkerBesides(job, listersOf(longer, listings)) && (after == null || PathRange.precedes(after, bound))) {
+            if (!scheduler.hasWorkerBesides(job, listersOf(longer, listings))
+                    && (after == null || PathRange.precedes(after, bound))) {
                 pieces.add(new PathRange(after, bound));
                 after = bound;
             }
@@ -144,7 +145,9 @@ final class RangeDealer {
                 .map(Range::upperEndpoint)
                 .filter(bound -> (range.after() == null || PathRange.precedes(range.after(), bound))
                         && (range.upTo() == null || PathRange.precedes(bound, range.upTo())))
-                .distinct().sorted().toList();
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     /** A store may order a few paths otherwise than Java does. That can cost a precaution, but never a file. */

@@ -198,7 +198,8 @@ final class LastCopyStep {
         return Futures.each(
                         Lists.partition(candidates.basis(shard).source().pages(), PAGES_PER_TASK),
                         pages -> traits.computeIfAbsent(
-                                new CustodyTask.FindTraits(candidates.export(shard), pages, footers), task -> findOnce(shard, task)))
+                                new CustodyTask.FindTraits(candidates.export(shard), pages, footers),
+                                task -> findOnce(shard, task)))
                 .thenApply(parts -> question.knowing(question.rule()
                         .with(parts.stream()
                                 .map(CustodyResult.Traits::traits)
@@ -207,7 +208,8 @@ final class LastCopyStep {
 
     /** The ledger keeps the answer, which serves later gates if every footer could be read. */
     private CompletableFuture<CustodyResult.Traits> findOnce(int shard, CustodyTask.FindTraits task) {
-        return session.run(shard, task, List.of(session.revision, task)).thenCompose(kept -> kept.whole() ? completedFuture(kept) : session.run(task));
+        return session.run(shard, task, List.of(session.revision, task))
+                .thenCompose(kept -> kept.whole() ? completedFuture(kept) : session.run(task));
     }
 
     private CompletableFuture<Void> prove(Owing owing, List<Question> questions, List<String> without) {
