@@ -87,3 +87,14 @@ layout could not have audited it.
 
 With the limit raised, one `verify` of 150 small shards on a local cluster took 18 s under a map of 7 million ints (35 MB)
 and 27 s under one of UUIDs (125 MB), on a 32-core machine with a load of 70 to 120.
+
+## All of `rules`
+
+The first run over the whole package took under three minutes on 5 threads. **Of 2,742 mutants, 852 were left.** About four in five of those lie in code that the package's own tests never run, such as `Custody` (251),
+`ErasureRule` (67) and `RemainderRule` (54). Tests of the ledger and the service do run it, but a run with those tests had not ended after ten minutes on a busy machine, and was stopped.
+
+Tests were then added for these gaps, and the run was not repeated:
+
+- An audit could pass an archive that may be its own source, or drop the objection to a misread one.
+- Scopes could count as disjoint under another unit, another column's name, or a renamed shard column.
+- A list could keep other kinds of rows than its reason named.

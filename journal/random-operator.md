@@ -118,13 +118,35 @@ The model was narrowed where the new rules promise less than the old guesses did
 
 - Rows that were only VERIFIED, and never passed the gate, are protected from their own job, and from one with the same archive or the same columns and key. 0.6.0 also protected them from any job with a similar key.
 - A released key may be listed as `extra`, marked to be kept, in a rewritten copy that the releasing job itself reads, and in one with other columns or another key.
-- Rows whose certificate was withdrawn are given up, even if the operator did delete on it.
 
 It also found that a byte copy went unrecognised once the work store had lost its home's manifest. The advice now takes an alike archive for a copy then.
 
-**Of 20,000 sequences, 23 broke an invariant, and 21 of those are open.** Two were faults of the model, which are mended. Those 21 break only invariant 3, on lists of `extra` keys. Played on without it, none lost a row or passed
-an audit wrongly. Of the 12 that were shrunk, some list a released key in a copy, with or without advice to keep it, and some give no such advice for rows that no open obligation has. It is not settled for each whether
-the rules or the model should change. The seeds are -899, 1571, 1821, -2725, 3072, -4425, -4483, -4530, -4993, -5106, 6228, -6367, -6471, -7427, -7805, -7807, -8141, -8405, 9042, 9396 and -9866. The suite's own 600 sequences pass.
+Of a first 20,000 sequences, 21 broke invariant 3. [advice-in-copies.md](advice-in-copies.md) says what changed in the rules, and what in the model. A `withdraw` now gives up no row, and a `retire` only its own job's.
+
+## Top-ups, erasures and moves
+
+Negative seeds also top up, erase by tenant, column, age and redaction, accept losses, withdraw erasures, partition an archive anew, and move it by a further job. The model notes which promises each erasure has reached.
+These actions add an invariant: if an audit passes before a sound flow, the flow needs no act.
+
+| Fault that it found | Harm |
+|---|---|
+| A shard had two releases of the same rows, and only one's files were left. | A sound source was refused after a compaction. |
+| A job lacked a column that an open erasure redacts. | The worker's task broke off. |
+| `erase` passed over its own job's obligation, whose home had not followed `archive.path`. | The next audit failed. |
+| After an erasure, a whole export had fewer rows than were released. | It was refused, and rows were called lost. |
+
+All are fixed. It missed two wrong VERIFIEDs that a tester found, both top-ups during an open erasure, since the model accepts any state of the selected rows.
+
+**Of 20,000 sequences, 9 broke an invariant, and 6 of those are open.** They held 4,499 top-ups, 8,257 erasures, 2,428 accepted losses and 2,259 moves, and took 19 minutes on 4 to 6 cores of a busy machine.
+One failure was the last fault above, and in two the model missed a promise that an erasure rightly reaches. The whole run was not repeated after the last fixes.
+
+| Seed | What happens |
+|---|---|
+| -6022 | After the count of shards has changed, `erase --gone --shards 0` accepts an older check's shard 0, with a tenant that is now in another shard. There the loss still failed the audit. |
+| -2325 | Retired rows that were VERIFIED again are plain `extra` in another job. |
+| -3444 | After a restore, released keys in a byte copy with other columns are listed to be kept, and not refused. |
+| -2021, -9845 | `erase` refuses an archive that does not fit the edited job, although an audit has just passed. |
+| -6343 | `erase --gone --shards` is recorded, but the audit still fails, in an archive with misplaced rows. |
 
 ## What it leaves out
 
@@ -134,5 +156,5 @@ the rules or the model should change. The seeds are -899, 1571, 1821, -2725, 307
   discards their printed lists.
 - The command line, a bundle's ZIP file and seal, S3, mounts, expiry, states of earlier releases, and types other than `int` and `string`.
 - Rot in a source, or in an archive that several jobs share. Only an audit reads a file afresh, and only for its own job.
-- Erasures and top-ups, which do not exist yet.
+- Tables and databases.
 - Faults of nodes and networks, which are the simulation's.

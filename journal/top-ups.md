@@ -34,6 +34,11 @@ stop this, and overlooked that it was the very release being proved.
 
 Now the digests decide. A record's *rest* is its digest less that of its source files, and unchanged files count only for a verdict with the same rest.
 
+## During an open erasure
+
+The first version applied open erasures to the whole archive, and sought repeats only among the later keys. A tester got two wrong VERIFIEDs from that. A redaction made an altered late row equal its source,
+and a selected row could be there twice. Now erasures apply only to rows without a later key, and all keys are joined while any row is still to be erased.
+
 ## Picks 3 and 4
 
 A verdict names the runs of its source's key index, or of a top-up's later keys. A proof may then pick the rows with those keys, or all others. Scratch keeps the runs while an obligation
