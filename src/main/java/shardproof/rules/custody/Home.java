@@ -49,17 +49,8 @@ public record Home(
         return path.equals(other.path) && settings.equals(other.settings) && Objects.equals(place, other.place);
     }
 
-    /** Whether its top folder is the other's, or lies within it. */
-    public boolean liesIn(Home other) {
-        return folder().startsWith(other.folder())
-                && (place == null
-                        || other.place == null
-                        || !folder().equals(other.folder())
-                        || place.equals(other.place));
-    }
-
     /** Whether both have one top folder. A folder within it may be skipped, and be another archive. */
     public boolean hasFolderOf(Home other) {
-        return liesIn(other) && other.liesIn(this);
+        return folder().equals(other.folder()) && (place == null || other.place == null || place.equals(other.place));
     }
 }
