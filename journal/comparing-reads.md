@@ -44,6 +44,7 @@ grew quiet, which favours the new code's last run: DuckDB took up to a quarter l
 | `--help`, in wall seconds | 0.78, 0.75, 0.58 | 0.68, 0.70, 0.56 |
 
 **The main job gained nothing,** since a store's checksum already spared it the second read. Its goal of 1.25 times is missed, and was not attempted.
+The [figures at full size](../docs/performance.md) were taken later, without 0.6.0 beside them.
 
 ## What is left
 
