@@ -51,7 +51,7 @@ Three control nodes and eight workers ran 360,000 files, half of them in 20 sour
 With the bounds remembered, the first `certificate` still made 519 requests in 35 s, though against a mock that drew a HEAD for each file. A range goes to a worker that has not listed it, and a first listing leaves many tiny ranges. So a range that
 all workers had touched was cut at each of those, one piece after another. It is now cut into the fewest pieces, which run at once.
 
-Two savings have tests, but no timing. The ledger keeps what a source's footers showed, so `check` and `release` do not read them again after `certificate`. And a worker lists another job's remote archive in up to 64 ranges at once.
+Three savings have not been timed. A worker remembers its probes of S3 folders for a whole listing. The ledger keeps what a source's footers showed, so `check` and `release` do not read them again after `certificate`. And a worker lists another job's remote archive in up to 64 ranges at once.
 Gates still do not share that listing.
 
 ## How a gate lists less

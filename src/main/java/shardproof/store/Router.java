@@ -51,7 +51,7 @@ final class Router implements Store {
 
     @Override
     public Listing listing() {
-        Listing localListing = local.listing();
+        Map<Store, Listing> listings = new ConcurrentHashMap<>();
         return new Listing() {
             @Override
             public void visit(String folder, PathRange range, Predicate<StoredFile> visitor) throws IOException {
@@ -72,7 +72,7 @@ final class Router implements Store {
 
             private Listing listingOf(String folder) throws IOException {
                 Store store = storeOfFolder(folder);
-                return (Stores.isRemote(folder) || Stores.isDatabase(folder)) ? store.listing() : localListing;
+                return Stores.isDatabase(folder) ? store.listing() : listings.computeIfAbsent(store, Store::listing);
             }
         };
     }

@@ -48,7 +48,9 @@ class ChargesTest {
             long charged = 0;
             int tasks = 0;
             for (Deque<PathRange> ranges = new ArrayDeque<>(List.of(PathRange.ALL)); !ranges.isEmpty(); tasks++) {
-                var task = new ListingTask.ListFiles("pass", folder, ranges.remove(), List.of(), List.of(), 0);
+                // A worker remembers its probes for a whole listing, but in a large fleet it seldom gets a second range
+                // of one folder.
+                var task = new ListingTask.ListFiles("pass " + tasks, folder, ranges.remove(), List.of(), List.of(), 0);
                 var listed = (ListingResult.Listed) StepTimes.run(task, context);
                 ranges.addAll(listed.rest());
                 charged += model.of(task, listed).all();
