@@ -10,6 +10,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import shardproof.api.Reply;
 import shardproof.api.Request;
+import shardproof.common.KnownBug;
 import shardproof.common.Parallel;
 import shardproof.format.TestColumn;
 import shardproof.format.TestFile;
@@ -97,6 +98,19 @@ class ErasureUnderChangeTest extends OnErasures {
         assertThat(new Auditor(site).findings()).containsExactly("0 released-rows-differ");
         site.write("job.yaml", moved);
         passes(3);
+    }
+
+    @Test
+    @KnownBug("an open erasure reaches the next archive at its path until its own job is verified at the new one")
+    void soItDoesBeforeItsJobHasBeenVerifiedThere() throws Exception {
+        releaseAll();
+        erase(tenants(3));
+        site.move("archive", "moved");
+
+        releaseAnotherJobInto("archive/");
+        site.delete(archive(3));
+
+        assertThat(new Auditor(site).findings()).containsExactly("0 released-rows-differ");
     }
 
     @Test
