@@ -40,7 +40,7 @@ In a restored ledger every new job starts with blanks, so a trial that never ver
 The checker now holds each status against the gates and withdrawals before it, and four planted faults show that it notices. Two of its own rules were wrong:
 
 - It called a void needless if the job's own files had not changed. A list that lets archive rows go is also void when another archive loses rows that its advice counted on. The excuse is given only
-  to such a list, and only if another job's archive was written in its time.
+  to such a list, and only if another job's archive was written in its time. An independent reader showed that this excused 12 of 12 such voids, where 4 needed it. So the history must also give that cause.
 - It took any mark for a valid one before it cut off a node. A mark that lands after a wipe has no anchor, and the cluster then rightly waits. It now waits for anchored marks.
 
 Our first run with withdrawals reported a VERIFIED beside a deleted source file. That was the workload's fault: a new first certificate made it release a shard that it goes on to damage as unreleased.

@@ -86,7 +86,11 @@ def check(entries: list[Json]) -> list[Violation]:
         violations += _ledger_order(replies)
         deletions = [entry for entry in by_job[job["job"]] if entry["op"] == "delete-released"]
         violations += _work_done_once(job | {"deletions": deletions}, replies, writes, wipes, recoveries)
-        around = job | {"deletions": deletions, "elsewhere": _changes_elsewhere(job, entries)}
+        around = job | {
+            "deletions": deletions,
+            "elsewhere": _changes_elsewhere(job, entries),
+            "outdated": _voided_for_advice(replies),
+        }
         for shard in range(job["shards"]):
             violations += _shard(around, shard, replies, Timeline(job, writes, shard), recoveries)
     return violations
@@ -100,6 +104,14 @@ def _changes_elsewhere(job: Json, entries: list[Json]) -> list[Json]:
         if (entry["op"] == "careless write" or (entry["op"] == "write" and entry["job"] != job["job"]))
         and entry["path"].startswith("archive/")
     ]
+
+
+def _voided_for_advice(replies: list[Json]) -> set[tuple[int, int]]:
+    """The shard and generation of each void that a history puts down to another archive."""
+    events = (event for entry in replies if entry["op"] == "history" for event in entry["reply"]["events"])
+    return {
+        (e["shard"], e["generation"]) for e in events if e["what"] == "VOID" and "no longer proved elsewhere" in str(e)
+    }
 
 
 def sightings(replies: list[Json], shard: int) -> Iterator[Sighting]:
@@ -441,7 +453,11 @@ def _against_files(
         changes = (write for write in timeline.archive_writes if write["returned"] > max(upheld, fitting[0].start))
         if any(write["invoked"] < ended["returned"] for write in changes):
             return
-    if ended and _advice_outdated(job, shown, _began(first.generation, others), ended):
+    if (
+        ended
+        and _advice_outdated(job, shown, _began(first.generation, others), ended)
+        and (shard, first.generation) in job["outdated"]
+    ):
         return
     if ended and not any(
         spell.voids and fitting[0].start < spell.start < ended["returned"] and before.end > upheld

@@ -292,7 +292,7 @@ class S3FaultsTest {
     @ParameterizedTest
     @MethodSource("damagedPages")
     void damagedPageCostsNoFile(UnaryOperator<String> damage) throws IOException {
-        for (int turn = 1; turn <= 2; turn++) {
+        for (int turn = 1; turn <= 3; turn++) {
             proxy.apply(onRequest(turn, (request, s3) -> {
                 Answer page = s3.ask(request);
                 return page.withText(damage.apply(page.text()));
