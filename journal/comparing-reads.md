@@ -89,3 +89,8 @@ shardproof is behind.
 
 Polars was not run on two `wide` workloads, and failed on `whale` and `audit`. DuckDB listed six sound keys on `audit`, so its time does not count
 there; it was the fastest peer on a smaller `audit`, so that lead is uncertain. ClickHouse ran on `whale` with the floor.
+
+## Where nothing was gained
+
+`generate --rows 30000000 --workspaces 30000 --shards 150 --seed 2 --damage none` was verified from memory with `--state`, on 32 AMD EPYC cores. 0.6.0 and the code with all of these changes ran in turn, five times each.
+0.6.0 took 6.8, 6.6, 7.0, 7.1 and 6.9 s, and the new code 6.9, 6.9, 7.1, 7.0 and 6.9 s. Their CPU times were within 2%. We have not profiled it.
