@@ -38,8 +38,11 @@ public record Entry(
      */
     static final int ERASABLE = 7;
 
+    /** Since this format, records of custody and of listings have fields that an earlier version would pass over. */
+    static final int FOLLOWING = 8;
+
     /** Of what is written today, entries and snapshots alike. All earlier formats are read too. */
-    static final int VERSION = ERASABLE;
+    static final int VERSION = FOLLOWING;
 
     /** Small entries keep the log's heartbeats flowing. */
     public static final int PART_BYTES = Log.MAX_ENTRY_BYTES / 8;

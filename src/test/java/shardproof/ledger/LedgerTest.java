@@ -321,14 +321,14 @@ class LedgerTest {
     @Test
     void aLaterFormatIsRefused() {
         UnaryOperator<byte[]> later = json -> new String(json, UTF_8)
-                .replaceFirst("\"version\":7", "\"version\":8")
+                .replaceFirst("\"version\":" + Entry.VERSION, "\"version\":" + (Entry.VERSION + 1))
                 .getBytes(UTF_8);
 
         assertThatThrownBy(() -> ledger.apply(later.apply(ledger.recoveryEntry("cause"))))
                 .isInstanceOf(BadInputException.class)
-                .hasMessageContaining("format 8");
+                .hasMessageContaining("format " + (Entry.VERSION + 1));
         assertThatThrownBy(() -> ledger.restore(new ByteArrayInputStream(later.apply(snapshot(ledger)))))
-                .hasMessageContaining("format 8");
+                .hasMessageContaining("format " + (Entry.VERSION + 1));
     }
 
     private static Job job(List<Job.Source> sources, int cap) {
