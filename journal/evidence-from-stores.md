@@ -64,6 +64,8 @@ A model that had not written the rules found three more ways to a last copy.
   was such a gateway. The gate now also searches the files that other jobs have cleared, and a released verdict objects if its archive has moved and has twins among the files that are left.
   An archive that has not moved is exempt, because earlier releases must stand. The first version of that search took its files from the other kept jobs, once, and the tester got past it in three ways:
   swapped sides under one name, a retired and forgotten job, and two gates at once. It now takes every obligation, inside the gate's retry.
+  At first only the gate searched, so the second job's unreleased shard still showed VERIFIED. Its rows were indeed equal, but a covered file counts as no archive file, and `verify`
+  already refused the same archive on a local disk. A round now runs the gate's search once, on the manifests. A verdict that is older than the other job's obligation stands, and its gate refuses.
 - An overlay of the source counted as a local disk. With a relative `lowerdir` and other inode numbers, neither test of overlap sees it. It now needs `separate-copy`.
 - On SeaweedFS, the refusals themselves led to a loss: assume `visible-expiry`, then "remove the lifecycle rule", and the files keep their lifetime. Both texts now say so. To refuse a bucket that has had
   a rule was not brought back, since any harmless rule hides that sign again.

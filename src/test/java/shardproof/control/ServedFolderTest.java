@@ -59,6 +59,7 @@ class ServedFolderTest extends OnSite {
     private ThrowingCallable beforehand = () -> {};
     private String served = "source";
     private String assumed = "visible-expiry";
+    private @Nullable JobStatus verified;
 
     @Test
     void aNetworkMountShowsTheSameVersionsWhateverIsAssumed() throws IOException {
@@ -207,6 +208,7 @@ class ServedFolderTest extends OnSite {
 
         assertThat(release(BUCKET, timed(time -> time)))
                 .allSatisfy(code -> assertThat(code == Code.SIDES_OVERLAP).isNotEqualTo(copy));
+        assertThat(verdicts(requireNonNull(verified))).containsOnly(copy ? VERIFIED : REFUSED);
     }
 
     private void releaseAndTakeTheArchiveAsSource(String name, Place place) throws IOException {
@@ -258,6 +260,7 @@ class ServedFolderTest extends OnSite {
             site.use(service);
             assertThatCode(beforehand).doesNotThrowAnyException();
             JobStatus status = site.verify();
+            verified = status;
             assertThatCode(afterwards).doesNotThrowAnyException();
             return IntStream.range(0, Site.SHARDS)
                     .mapToObj(shard -> verdicts(status).get(shard) == VERIFIED

@@ -17,7 +17,8 @@ import shardproof.task.CustodyTask;
 record ClearedFileStep(Candidates candidates) {
     CompletableFuture<?> inspect(Collection<Obligation> obligations) {
         return Futures.each(ClearedFileRule.of(candidates.session.job, obligations), this::search)
-                .thenCompose(done -> new ClearedTwins(candidates).inspect(obligations));
+                .thenCompose(done -> new ClearedTwins(candidates.session).find(obligations, candidates.archiveNodes()))
+                .thenAccept(twin -> twin.ifPresent(candidates::objectToAll));
     }
 
     private CompletableFuture<Void> search(ClearedFileRule rule) {

@@ -7,9 +7,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import shardproof.common.Refusal;
 import shardproof.control.session.Futures;
 import shardproof.control.session.Session;
 import shardproof.control.session.TaskFailures;
@@ -21,19 +23,18 @@ import shardproof.rules.custody.AliasRule;
 import shardproof.rules.custody.Obligation;
 import shardproof.task.ProbeTask;
 
-/** Searches the candidates' archive for twins of the files that obligations cover, which a gateway may serve under any name. */
-final class ClearedTwins {
-    private final Candidates candidates;
+/** Searches a job's archive for twins of the files that obligations cover, which a gateway may serve under any name. */
+public final class ClearedTwins {
     private final Session session;
     private final AliasRule rule;
 
-    ClearedTwins(Candidates candidates) {
-        this.candidates = candidates;
-        session = candidates.session;
+    public ClearedTwins(Session session) {
+        this.session = session;
         rule = new AliasRule(session.job, new StoreRule(session.job, session.places::of));
     }
 
-    CompletableFuture<?> inspect(Collection<Obligation> obligations) {
+    /** Why the files of these nodes cannot count as an archive. */
+    public CompletableFuture<Optional<Refusal>> find(Collection<Obligation> obligations, List<String> archiveNodes) {
         Map<String, Set<Page>> pagesByJob = new TreeMap<>();
         for (Obligation owed : obligations) {
             JobState job = session.ledger.find(owed.job());
@@ -46,12 +47,15 @@ final class ClearedTwins {
                         .addAll(requireNonNull(cover.pages()));
             }
         }
-        return Futures.each(pagesByJob.entrySet(), each -> search(each.getKey(), List.copyOf(each.getValue())));
+        return Futures.each(
+                        pagesByJob.entrySet(),
+                        each -> search(each.getKey(), List.copyOf(each.getValue()), archiveNodes))
+                .thenApply(found -> found.stream().flatMap(Optional::stream).findFirst());
     }
 
     /** The shard's own verdict and gate answer for those files. */
     private boolean isPresentSource(Obligation owed, Job.Source export) {
-        if (!owed.job().equals(session.job.name()) || !candidates.isShard(owed.shard())) {
+        if (!owed.job().equals(session.job.name()) || owed.shard() < 0 || owed.shard() >= session.job.shardCount()) {
             return false;
         }
         Job.Source now = session.job.sources().get(owed.shard());
@@ -60,15 +64,14 @@ final class ClearedTwins {
     }
 
     /** {@link ClearedFileStep} judges a lost manifest. */
-    private CompletableFuture<Void> search(String job, List<Page> pages) {
-        var task = new ProbeTask.FindTwins(new TreeMap<>(Map.of(0, pages)), candidates.archiveNodes());
+    private CompletableFuture<Optional<Refusal>> search(String job, List<Page> pages, List<String> archiveNodes) {
+        var task = new ProbeTask.FindTwins(new TreeMap<>(Map.of(0, pages)), archiveNodes);
         String original = "a file that the job " + job + " has cleared for deletion";
         return TaskFailures.ifLost(
                 session.run(task)
-                        .thenAccept(found -> found.paths()
-                                .values()
-                                .forEach(twin ->
-                                        candidates.objectToAll(rule.stores().twinOf(original, twin)))),
-                Futures::done);
+                        .thenApply(found -> found.paths().values().stream()
+                                .findFirst()
+                                .map(twin -> rule.stores().twinOf(original, twin))),
+                () -> CompletableFuture.completedFuture(Optional.empty()));
     }
 }

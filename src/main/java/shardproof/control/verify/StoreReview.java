@@ -7,12 +7,15 @@ import com.google.common.collect.Maps;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Refusal;
+import shardproof.control.release.ClearedTwins;
+import shardproof.control.release.Owing;
 import shardproof.control.release.ServedSources;
 import shardproof.control.release.StoreEvidence;
 import shardproof.control.session.Session;
@@ -31,6 +34,7 @@ final class StoreReview {
     /** One search serves the round, and covers its MISMATCH shards too, since a refusal names all that the job will need. */
     private final Supplier<CompletableFuture<StoreEvidence>> ofUnreleased;
 
+    private final Supplier<CompletableFuture<Optional<Refusal>>> ofClearedFiles;
     private final Supplier<CompletableFuture<Map<Integer, Refusal>>> ofReleased;
 
     /** @param compared all of which have ended */
@@ -42,6 +46,13 @@ final class StoreReview {
         this.job = job;
         ofUnreleased = Suppliers.memoize(() ->
                 failures.watch(StoreEvidence.gather(session, bases(compared, shard -> !isReleased(shard)))));
+        ofClearedFiles = Suppliers.memoize(() -> failures.watch(new ClearedTwins(session)
+                .find(
+                        new Owing(session.ledger).all(),
+                        bases(compared, shard -> !isReleased(shard)).values().stream()
+                                .map(Decision.Basis::archiveNode)
+                                .distinct()
+                                .toList())));
         ofReleased = Suppliers.memoize(() -> new ServedSources(session, job)
                 .find(Maps.transformValues(bases(compared, this::isReleased), basis -> List.of(basis.archiveNode()))));
     }
@@ -53,7 +64,12 @@ final class StoreReview {
         }
         return isReleased(shard)
                 ? ofReleased.get().thenApply(found -> unless(found.get(shard), decision))
-                : ofUnreleased.get().thenApply(found -> unless(found.ofVerdict(shard), decision));
+                : ofUnreleased
+                        .get()
+                        .thenCombine(
+                                ofClearedFiles.get(),
+                                (found, cleared) ->
+                                        unless(found.ofVerdict(shard), unless(cleared.orElse(null), decision)));
     }
 
     private static Decision unless(@Nullable Refusal refusal, Decision decision) {
