@@ -19,7 +19,6 @@ import shardproof.common.Json;
 import shardproof.common.Refusal;
 import shardproof.control.erase.Erasing;
 import shardproof.control.export.JobExport;
-import shardproof.control.release.Forgetting;
 import shardproof.control.release.Statements;
 import shardproof.control.schedule.Scheduler;
 import shardproof.control.session.Alarms;
@@ -214,7 +213,7 @@ final class Coordinator implements Service {
         CompletableFuture<Optional<Act>> withdrawal =
                 state == null || state.temporary() || ledger.answerTo(name) != null
                         ? CompletableFuture.completedFuture(Optional.empty())
-                        : Forgetting.withdrawal(drivers.current(job).session, caller);
+                        : drivers.current(job).forgetting(caller).withdrawal();
         return withdrawal
                 .thenCompose(act -> intake.removals().remove(job, act.orElse(null), name))
                 .thenApply(removed -> new Reply.Done())

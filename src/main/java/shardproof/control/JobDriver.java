@@ -21,6 +21,7 @@ import shardproof.control.listing.Housekeeping;
 import shardproof.control.listing.ListingPass;
 import shardproof.control.listing.ListingSnapshot;
 import shardproof.control.places.PlaceCheck;
+import shardproof.control.release.Forgetting;
 import shardproof.control.release.ReleaseCheck;
 import shardproof.control.session.Futures;
 import shardproof.control.session.JobLog;
@@ -91,6 +92,10 @@ final class JobDriver {
             tidying = false;
             resume();
         });
+    }
+
+    Forgetting forgetting(Caller caller) {
+        return new Forgetting(session, detector, caller);
     }
 
     FullLists fullLists() {

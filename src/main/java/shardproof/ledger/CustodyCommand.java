@@ -28,6 +28,7 @@ public sealed interface CustodyCommand extends Command
      * @param moved about the obligations of any job
      * @param voids the verdicts whose lists of keys were made without regard to these obligations
      * @param cautions the ids of the jobs whose extra keys may be those of these obligations, in a copy of the archive
+     * @param keeps the ids of the jobs whose lists are to keep every archive row, since a copy could not be ruled out
      */
     @JsonTypeName("Owe")
     record Owe(
@@ -38,10 +39,12 @@ public sealed interface CustodyCommand extends Command
             @Nullable Act waiver,
             Proofs moved,
             List<Listed> voids,
-            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> cautions)
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> cautions,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> keeps)
             implements CustodyCommand, OfCustody {
         public Owe {
             cautions = List.copyOf(Objects.requireNonNullElse(cautions, List.of()));
+            keeps = List.copyOf(Objects.requireNonNullElse(keeps, List.of()));
         }
 
         public Owe(
@@ -52,7 +55,7 @@ public sealed interface CustodyCommand extends Command
                 @Nullable Act waiver,
                 Proofs moved,
                 List<Listed> voids) {
-            this(job, shards, fence, stamp, waiver, moved, voids, List.of());
+            this(job, shards, fence, stamp, waiver, moved, voids, List.of(), List.of());
         }
     }
 

@@ -156,6 +156,9 @@ final class CustodyLedger {
                     .filter(other -> command.cautions().contains(other.id()))
                     .forEach(other -> other.shards.advise(
                             Offender.Kind.EXTRA, AdviceRule.owesRows(command.job()), AdviceRule.KEEP_IN_A_COPY));
+            jobs.all().stream()
+                    .filter(other -> command.keeps().contains(other.id()))
+                    .forEach(other -> other.advice.notePossibleCopy(command.job()));
         }
         if (job.shards.countReleases() > releases) {
             jobs.voidArchivesInSourcesOf(job, command.stamp());

@@ -52,6 +52,13 @@ final class KeepAdvice {
         shards.advise(Offender.Kind.ALTERED, why, KEEP_ALTERED_ROWS);
     }
 
+    void notePossibleCopy(String otherJob) {
+        String why = "the job " + otherJob
+                + " has let a source go, and no manifest showed whether this archive is a copy of its own";
+        keepExtraRows(why);
+        keepOtherRows(why);
+    }
+
     void noteMovedRows() {
         if (shards.wasAnyVerified()) {
             lostVerdicts = "the shard rule has changed since a shard was VERIFIED";

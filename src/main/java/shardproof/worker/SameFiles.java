@@ -19,6 +19,8 @@ import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
 import shardproof.manifest.Changes;
 import shardproof.manifest.FileEntry;
 import shardproof.manifest.Node;
@@ -30,6 +32,7 @@ import shardproof.store.local.LocalVersion;
 import shardproof.task.CustodyResult;
 import shardproof.task.CustodyTask;
 import shardproof.task.CustodyTask.Recognize.By;
+import shardproof.task.Result;
 import shardproof.workstore.LostObjectException;
 
 /** Recognizes the files of other manifests. It holds a few words for each, of as many at a time as its budget allows. */
@@ -71,7 +74,7 @@ record SameFiles(TaskContext context, Manifests manifests) {
         }
     }
 
-    /** A folder that cannot be listed shows no file. */
+    /** An archive that cannot be listed shows no file. For a source the task fails, since nobody may be told that its files are gone. */
     CustodyResult.Recognized remains(CustodyTask.Remains task) throws IOException {
         Map<Page, Set<Integer>> shardsByPage = new LinkedHashMap<>();
         for (var node : task.shardsByNode().entrySet()) {
@@ -96,12 +99,16 @@ record SameFiles(TaskContext context, Manifests manifests) {
         return new CustodyResult.Recognized(List.of(), true);
     }
 
-    private void list(CustodyTask.Remains task, List<Page> pages, Batch earlier, BitSet found) {
+    private void list(CustodyTask.Remains task, List<Page> pages, Batch earlier, BitSet found) throws IOException {
         Function<StoredFile, Optional<Integer>> indexOf = file ->
                 Optional.of(earlier.indexOf(FileIdentities.listed(file))).filter(index -> index >= 0);
         try {
             Store store = context.store.withProfiles(task.profiles());
             if (!ProofRunner.isAt(store, task.folder(), task.places())) {
+                if (task.archive() == null) {
+                    throw new RefusalException(Result.Refused.of(new Refusal(
+                            Code.PLACE_DIFFERS, "the workers find " + task.folder() + " in another store")));
+                }
                 return;
             }
             if (task.archive() != null) {
@@ -116,6 +123,9 @@ record SameFiles(TaskContext context, Manifests manifests) {
                 return true;
             });
         } catch (IOException e) {
+            if (task.archive() == null) {
+                throw e;
+            }
             LoggerFactory.getLogger(SameFiles.class).debug("Another job's archive cannot be listed", e);
         }
     }

@@ -207,6 +207,52 @@ class ProtectedRowsTest extends OnSite {
         assertThat(code(site.verify(), 1)).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aListWhoseManifestIsLostOutlastsAnotherJobsGateAndSaysToKeepItsRows(boolean wiped) throws IOException {
+        String other =
+                Site.JOB.replace("notes", "other").replace("source/", "export/").replace("archive/", "cold/");
+        site.write("export/shard=1/only", Row.all(7));
+        site.write("cold/workspace=7/only", Row.altered(7));
+        List<String> keys = offenders(site.verifyAs(other), 1);
+        if (wiped) {
+            site.close();
+            site.delete("state/work");
+        }
+
+        site.verifyAs(Site.JOB);
+        site.certificate(1);
+
+        site.write("job.yaml", other);
+        JobStatus status = site.status();
+        assertThat(verdicts(status).get(1)).isEqualTo(MISMATCH);
+        assertThat(offenders(status, 1)).isNotEmpty().isEqualTo(keys);
+        assertThat(String.valueOf(reason(status, 1)).contains("keep")).isEqualTo(wiped);
+    }
+
+    @Test
+    void aTrialIsForgottenWithoutItsManifests() throws IOException {
+        site.verify();
+        site.certificate(0);
+        site.close();
+        site.delete("state/work");
+
+        site.call(new Request.Forget("notes"));
+
+        assertThatThrownBy(() -> site.call(new Request.Export("notes"))).isInstanceOf(BadInputException.class);
+    }
+
+    @Test
+    void aSourceThatCannotBeListedIsNotCalledGone() {
+        site.verify();
+        site.certificate(0);
+        site.store.always(Moment.BEFORE_LISTING, "/source/", () -> {
+            throw new IOException("access denied");
+        });
+
+        assertThatThrownBy(() -> site.call(new Request.Forget("notes"))).hasMessageContaining("access denied");
+    }
+
     @Test
     void afterAnErasureANewJobPassesAndTheOldOnesAuditFails() throws IOException {
         releaseAndDelete(1);

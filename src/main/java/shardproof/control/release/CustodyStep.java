@@ -156,7 +156,8 @@ final class CustodyStep {
                                             waiver(shards, stamp),
                                             Proofs.ofHomes(moved.join()).and(Proofs.ofHeirs(remainders.join())),
                                             voids,
-                                            cautions.join()))
+                                            cautions.join(),
+                                            lists.possibleCopies()))
                                     .thenApply(outcome -> outcome.effect() != Outcome.Effect.UNMET
                                             || fence.equals(session.ledger.fence()))
                             : completedFuture(false))

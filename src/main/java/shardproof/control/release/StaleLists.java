@@ -8,13 +8,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import shardproof.control.session.Futures;
 import shardproof.control.session.Session;
-import shardproof.control.session.TaskFailures;
+import shardproof.control.session.TaskFailedException;
 import shardproof.job.Locations;
 import shardproof.ledger.Command;
 import shardproof.ledger.JobState;
@@ -33,7 +35,8 @@ final class StaleLists {
     private final Candidates candidates;
     private final Session session;
     private final TableNames tables;
-    private final Map<List<String>, CompletableFuture<Boolean>> shared = new HashMap<>();
+    private final Map<List<?>, CompletableFuture<Boolean>> shared = new HashMap<>();
+    private final Set<String> possibleCopies = new TreeSet<>();
 
     StaleLists(Candidates candidates, TableNames tables) {
         this.tables = tables;
@@ -135,7 +138,14 @@ final class StaleLists {
         return offences != null && AdviceRule.listsArchiveRows(offences);
     }
 
-    /** If that cannot be told, it is taken to. */
+    /**
+     * The ids of the jobs for which {@link #find} could not tell, as after the loss of a manifest. A fault must not end a
+     * verdict, so their lists stand, with the advice to keep every row.
+     */
+    List<String> possibleCopies() {
+        return List.copyOf(possibleCopies);
+    }
+
     private CompletableFuture<Boolean> sharesArchive(JobState other, List<Integer> shards) {
         List<String> nodes = shards.stream()
                 .map(shard -> requireNonNull(other.shard(shard).standing()).archiveNode())
@@ -143,11 +153,14 @@ final class StaleLists {
                 .toList();
         String archive = Locations.topFolder(session.job.archivePath());
         return shared.computeIfAbsent(
-                nodes,
-                _ -> TaskFailures.ignore(
-                        Owing.overlapping(session, archive, List.of(List.of(other.home(null))))
-                                .thenCompose(folders -> folders.isEmpty() ? sharesFile(nodes) : completedFuture(true)),
-                        true));
+                List.of(other.context().id(), nodes),
+                _ -> Owing.overlapping(session, archive, List.of(List.of(other.home(null))))
+                        .thenCompose(folders -> folders.isEmpty() ? sharesFile(nodes) : completedFuture(true))
+                        .exceptionally(failure -> {
+                            TaskFailedException.of(failure);
+                            possibleCopies.add(other.context().id());
+                            return false;
+                        }));
     }
 
     private CompletableFuture<Boolean> sharesFile(List<String> nodes) {

@@ -6,24 +6,23 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.certificate.ActRecord;
 import shardproof.certificate.BadEvidenceException;
 import shardproof.certificate.Certificate;
 import shardproof.common.Code;
-import shardproof.common.Json;
 import shardproof.common.Refusal;
 import shardproof.common.Sha256;
+import shardproof.job.ShardSet;
 import shardproof.reconcile.Digest;
 import shardproof.row.Column;
 import shardproof.store.Place;
 import shardproof.store.Stores;
-import tools.jackson.databind.JsonNode;
 
 /** Which obligations an operator's act may end. */
 public final class ActRule {
@@ -61,38 +60,50 @@ public final class ActRule {
      * Why a job may not be forgotten; null if it may, and then its open obligations are withdrawn.
      *
      * @param open the job's open obligations
-     * @param whole whether every file that a certificate covers is still there
+     * @param doubts by id, why a certificate's source is not known to be all there
      */
-    public static @Nullable String forgetRefusal(List<Obligation> open, Predicate<Obligation> whole) {
+    public static @Nullable String forgetRefusal(List<Obligation> open, Map<String, String> doubts) {
         return open.stream()
                 .sorted(Comparator.comparing(Obligation::kind).reversed())
-                .filter(owed -> owed.kind() != Obligation.Kind.CERTIFICATE || !whole.test(owed))
+                .filter(owed -> owed.kind() != Obligation.Kind.CERTIFICATE || doubts.containsKey(owed.id()))
                 .findFirst()
                 .map(owed -> owed.isBlank()
-                        ? "shard " + owed.shard()
-                                + " may have been released, for all that this ledger knows. Restore its bundle, or `withdraw` the shard first if nothing of it was deleted"
+                        ? blanksRefusal(open)
                         : "the job is needed to audit " + ObligationText.describe(owed)
                                 + switch (owed.kind()) {
                                     case RELEASE -> ". If its rows are no longer needed, `retire` it first";
                                     case CHECK -> ". If nothing was deleted on it, `withdraw` it first";
                                     case CERTIFICATE ->
-                                        ", since not all certified source files are still there. If no row has gone with them, `withdraw` its certificates first";
+                                        ", since " + doubts.get(owed.id())
+                                                + ". If no row was deleted on them, `withdraw` its certificates first";
                                 })
                 .orElse(null);
     }
 
+    /** It names every such shard, so that one command ends them all. */
+    private static String blanksRefusal(List<Obligation> open) {
+        String shards = ShardSet.format(
+                open.stream().filter(Obligation::isBlank).map(Obligation::shard).toList());
+        return "this ledger may have lost a release of the job. Restore its bundle or verify it, or if nothing was deleted, run `withdraw --shards "
+                + shards + "` first";
+    }
+
     /**
-     * Whether a listing of a source's path at these places shows the very files of a certificate. A replica may still have
-     * files that are gone from their own store. Where a place is unknown, only a local file's version tells it from a copy.
+     * The places at which a listing of a source's path shows the very files of a certificate. A replica may still have files
+     * that are gone from their own store. If the certificate names no place, any will do for a local file, whose version tells
+     * it from a copy, and none for a remote one.
      */
-    public static boolean showsCertifiedFiles(List<Place> places, String path, String certificate) {
+    public static Optional<List<Place>> certifiedPlaces(String path, String certificate) {
         try {
-            JsonNode then = Certificate.parse(certificate).terms().path("sourceAt");
-            return (places.isEmpty() || then.isMissingNode())
-                    ? !Stores.isRemote(path)
-                    : then.equals(Json.MAPPER.valueToTree(places));
+            List<Place> places = Certificate.parse(certificate)
+                    .terms()
+                    .path("sourceAt")
+                    .valueStream()
+                    .map(name -> new Place(name.asString()))
+                    .toList();
+            return Optional.of(places).filter(_ -> !places.isEmpty() || !Stores.isRemote(path));
         } catch (BadEvidenceException e) {
-            return false;
+            return Optional.empty();
         }
     }
 

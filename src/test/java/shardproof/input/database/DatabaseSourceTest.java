@@ -108,6 +108,16 @@ class DatabaseSourceTest extends OnNotes {
         assertThat(refusal("--sql", "delete")).isEqualTo("certificate-void");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTrialIsForgottenUnlessACertifiedRowHasGone(boolean deleted) throws Exception {
+        describe("");
+        certify();
+        admin.execute("DELETE FROM notes WHERE id = 4 AND " + deleted);
+
+        run("forget", jobFile).expect(deleted ? 2 : 0);
+    }
+
     @Test
     void aCrashRepeatsNoScanAndAChangeBehindOneIsNoticed() throws Exception {
         describe("rowsPerSecond: 100");

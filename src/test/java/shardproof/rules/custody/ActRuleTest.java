@@ -7,6 +7,8 @@ import com.google.common.base.Strings;
 import com.google.common.io.Resources;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -56,7 +58,8 @@ class ActRuleTest {
             CERTIFICATE CHECK RELEASE | false | notes-release-0
             """)
     void whichJobIsForgotten(@Nullable String open, boolean filesAreThere, @Nullable String named) {
-        String refusal = ActRule.forgetRefusal(obligations(open), _ -> filesAreThere);
+        String refusal = ActRule.forgetRefusal(
+                obligations(open), filesAreThere ? Map.of() : Map.of("notes-certificate-0", "a file is gone"));
 
         if (named == null) {
             assertThat(refusal).isNull();
@@ -66,16 +69,9 @@ class ActRuleTest {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "s3://b/, amazon, amazon, true",
-        "s3://b/, amazon, https://replica.example, false",
-        "s3://b/, , https://replica.example, false",
-        "s3://b/, amazon, , false",
-        "/data/, , / (ext4), true",
-        "/data/, / (ext4), , true"
-    })
-    void onlyItsOwnStoreShowsThatACertificatesFilesAreThere(
-            String path, @Nullable String then, @Nullable String now, boolean shows) throws IOException {
+    @CsvSource({"s3://b/, amazon, true", "s3://b/, , false", "/data/, , true", "/data/, / (ext4), true"})
+    void onlyItsOwnStoreShowsThatACertificatesFilesAreThere(String path, @Nullable String then, boolean shows)
+            throws IOException {
         JsonNode envelope =
                 Json.MAPPER.readTree(Resources.toByteArray(Resources.getResource("format-5/certificate.json")));
         JsonNode statement = Json.MAPPER.readTree(envelope.get("payload").binaryValue());
@@ -83,9 +79,9 @@ class ActRuleTest {
             statement.withArray("/predicate/sourceAt").add(then);
         }
 
-        assertThat(ActRule.showsCertifiedFiles(
-                        Stream.ofNullable(now).map(Place::new).toList(), path, statement.toString()))
-                .isEqualTo(shows);
+        assertThat(ActRule.certifiedPlaces(path, statement.toString()))
+                .isEqualTo(Optional.of(Stream.ofNullable(then).map(Place::new).toList())
+                        .filter(_ -> shows));
     }
 
     @Test
