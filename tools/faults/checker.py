@@ -89,6 +89,7 @@ def check(entries: list[Json]) -> list[Violation]:
         around = job | {
             "deletions": deletions,
             "elsewhere": _changes_elsewhere(job, entries),
+            "withdrawals": [entry for entry in entries if entry["op"] == "withdraw"],
             "outdated": _voided_for_advice(replies),
         }
         for shard in range(job["shards"]):
@@ -457,6 +458,11 @@ def _against_files(
         ended
         and _advice_outdated(job, shown, _began(first.generation, others), ended)
         and (shard, first.generation) in job["outdated"]
+    ):
+        return
+    # The next run lists a shard anew if its advice names an obligation that has ended.
+    if ended and any(
+        act["id"] in shown.get("reason", "") and act["invoked"] < ended["returned"] for act in job["withdrawals"]
     ):
         return
     if ended and not any(

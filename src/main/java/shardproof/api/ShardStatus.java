@@ -161,6 +161,10 @@ public record ShardStatus(
         return withoutFindings().withVerdict(Verdict.REFUSED, null, null, refusal.code(), refusal.reason());
     }
 
+    public ShardStatus withReason(String other) {
+        return withVerdict(verdict, sourceRows, archiveRows, code, other);
+    }
+
     public ShardStatus withDamaged(List<DamagedTenant> found) {
         return new ShardStatus(
                 shard,

@@ -117,7 +117,7 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
         }
         JobState state = request.job() == null ? ledger.state(request.name()) : ledger.find(request.name());
         JobStatus status = ShardViews.ofJob(recorded(request, state));
-        return state == null ? status : ShardViews.withCustody(status, state);
+        return state == null ? status : ShardViews.withCustody(status, state, ledger.custodies());
     }
 
     /** The verdicts as the ledger has them. */

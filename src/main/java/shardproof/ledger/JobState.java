@@ -1,5 +1,6 @@
 package shardproof.ledger;
 
+import java.util.function.Predicate;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.ImmutableSortedSet;
 import java.util.Arrays;
@@ -162,13 +163,25 @@ public record JobState(
 
     /** Whether some rows were VERIFIED that no obligation has. An operator may have deleted their source on that alone. */
     public boolean hasVerifiedUnowedRows() {
-        Set<Digest> recorded = custody.obligations().stream()
-                .filter(owed -> owed.state() != Obligation.State.WITHDRAWN)
-                .flatMap(owed -> Stream.ofNullable(owed.digest()))
-                .collect(Collectors.toSet());
+        return hasVerifiedUnowedRows(Entry.VERSION);
+    }
+
+    /** To retire a release ends its VERIFIED. Any other outlasts the act, and so does one that came later. */
+    boolean hasVerifiedUnowedRows(int version) {
+        Set<Digest> owed = digests(each -> each.state() != Obligation.State.WITHDRAWN && each.state() != Obligation.State.RETIRED);
+        Set<Digest> givenUp = digests(each -> each.state() == Obligation.State.RETIRED
+                && (each.kind() == Obligation.Kind.RELEASE || version <= Entry.ERASABLE));
         return shards.stream()
                 .flatMap(state -> Stream.ofNullable(state.verified()))
-                .anyMatch(verified -> verified.rows() == null || !recorded.contains(verified.rows()));
+                .filter(verified -> verified.sinceRetired() || !givenUp.contains(verified.rows()))
+                .anyMatch(verified -> !owed.contains(verified.rows()));
+    }
+
+    private Set<Digest> digests(Predicate<Obligation> chosen) {
+        return custody.obligations().stream()
+                .filter(chosen)
+                .flatMap(owed -> Stream.ofNullable(owed.digest()))
+                .collect(Collectors.toSet());
     }
 
     /** Those under which the job reads rows now. */

@@ -120,17 +120,17 @@ final class Jobs {
     }
 
     /** A list of extra keys may have been made before another job's VERIFIED on what may be the same table. */
-    void adviseRelated(JobLedger own) {
+    void adviseRelated(JobLedger own, int version) {
         lasting().filter(other -> !other.equals(own)).forEach(other -> {
-            advise(own, other);
-            advise(other, own);
+            advise(own, other, version);
+            advise(other, own, version);
         });
     }
 
-    private static void advise(JobLedger listing, JobLedger verifying) {
+    private static void advise(JobLedger listing, JobLedger verifying, int version) {
         if (listing.shards.all().stream().anyMatch(InvalidationRule::listsExtraKeys)
                 && AdviceRule.isRelated(listing.job(), verifying.job())
-                && verifying.state().hasVerifiedUnowedRows()) {
+                && verifying.state().hasVerifiedUnowedRows(version)) {
             listing.advice.keepExtraRows(
                     "the job " + verifying.job().name() + " has verified what may be the same table");
         }

@@ -183,7 +183,7 @@ final class LedgerState {
         if (version < Entry.OBLIGED) {
             old.afterVerdicts(job, OldEntries.protectedRows(before), command.stamp(), version);
         } else if (!decided.isEmpty() && !job.isTemporary()) {
-            jobs.adviseRelated(job);
+            jobs.adviseRelated(job, version);
         }
         return Outcome.of(decided, command.decisions().size());
     }

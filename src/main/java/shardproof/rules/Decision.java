@@ -25,6 +25,7 @@ import shardproof.reconcile.Verdict;
  * @param statement what the certificate signs, if the verdict is VERIFIED
  * @param reader the last {@link #READER} whose rules the files have been held to
  * @param keepsRows whether the reason says to keep every archive row that the offences list
+ * @param keptFor the id of the obligation that the reason gives for that, if it gives one
  */
 public record Decision(
         int shard,
@@ -36,7 +37,8 @@ public record Decision(
         @Nullable Offences offences,
         @Nullable String statement,
         int reader,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepsRows) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepsRows,
+ @Nullable String keptFor) {
 
     /** Raise this whenever input that used to pass may now be refused. It was 0 up to 0.3.0, 1 in 0.4.0, 2 in 0.5.0, and 3 in 0.6.0. */
     public static final int READER = 4;
@@ -56,7 +58,7 @@ public record Decision(
             @Nullable Offences offences,
             @Nullable String statement,
             int reader) {
-        this(shard, generation, verdict, code, reason, basis, offences, statement, reader, false);
+        this(shard, generation, verdict, code, reason, basis, offences, statement, reader, false, null);
     }
 
     public static Decision refused(int shard, long generation, Refusal refusal) {
@@ -75,7 +77,7 @@ public record Decision(
                 offences,
                 statement,
                 reader,
-                keepsRows);
+                keepsRows, keptFor);
     }
 
     public boolean listsExtraKeys() {
@@ -92,7 +94,7 @@ public record Decision(
 
     /** The same verdict, as borne out by the given reader. */
     Decision confirmedBy(int other) {
-        return new Decision(shard, generation, verdict, code, reason, basis, offences, statement, other, keepsRows);
+        return new Decision(shard, generation, verdict, code, reason, basis, offences, statement, other, keepsRows, keptFor);
     }
 
     public Objection objection() {
@@ -109,8 +111,7 @@ public record Decision(
                 basis,
                 offences,
                 statement,
-                reader,
-                keepsRows);
+                reader, keepsRows, keptFor);
     }
 
     /** What stops the deletion of a released source whose shard is VERIFIED. Nothing does if there is no code. */

@@ -117,11 +117,16 @@ public final class Judge {
         public static final Drilled NOTHING = new Drilled(Digest.EMPTY, Digest.EMPTY, 0, 0);
     }
 
-    /** {@code kept} are the kinds of keys whose archive rows the reason says to keep. */
+    /**
+     * A verdict, with its reason.
+     *
+     * @param kept the kinds of keys for which the reason says to leave the archive as it is
+     * @param keptFor as in a {@link Decision}
+     */
     public record Ruling(
-            Verdict verdict, @Nullable Code code, @Nullable String reason, Set<Offender.Kind> kept) {
+            Verdict verdict, @Nullable Code code, @Nullable String reason, Set<Offender.Kind> kept, @Nullable String keptFor) {
         public Ruling(Verdict verdict, @Nullable Code code, @Nullable String reason) {
-            this(verdict, code, reason, Set.of());
+            this(verdict, code, reason, Set.of(), null);
         }
 
         /** As in a {@link Decision}. */

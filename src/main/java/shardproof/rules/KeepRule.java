@@ -11,7 +11,7 @@ import shardproof.reconcile.Offender;
 /**
  * Applies a report's advice to each key of a full list, by which operators delete rows.
  *
- * @param keptKinds by shard, the kinds of keys whose rows its {@link Judge.Ruling} says to keep
+ * @param keptKinds by shard, the kinds of keys that its {@link Judge.Ruling} says to leave alone
  * @param misplacedValues those that the ledger has recorded for the {@link MisplacedRule}
  */
 public record KeepRule(Map<Integer, Set<Offender.Kind>> keptKinds, Set<String> misplacedValues) {

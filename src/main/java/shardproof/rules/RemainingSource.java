@@ -8,12 +8,19 @@ import shardproof.rules.custody.AdviceRule;
  * The source of a released shard, of whose released files some are gone or overwritten, or may be. What is left of it
  * is no export of the shard unless it has at least the released number of rows, or is a top-up.
  *
+ * @param owedRows the fewest rows that can hold the release, after any erasures
+ * @param rows those that the source has now, later ones included
  * @param filesGone false if every released path is known to be still there
  * @param losses what became of the released files, in words
  */
-public record RemainingSource(int shard, long releasedRows, long rows, boolean filesGone, String losses) {
+public record RemainingSource(int shard, long releasedRows, long owedRows, long rows, boolean filesGone, String losses) {
+    /** For a release of which nothing was erased. */
+    public RemainingSource(int shard, long releasedRows, long rows, boolean filesGone, String losses) {
+        this(shard, releasedRows, releasedRows, rows, filesGone, losses);
+    }
+
     public RemainingSource noting(String finding) {
-        return new RemainingSource(shard, releasedRows, rows, filesGone, losses + "; " + finding);
+        return new RemainingSource(shard, releasedRows, owedRows, rows, filesGone, losses + "; " + finding);
     }
 
     /** Whether the shard is refused whatever the archive holds. */
@@ -25,16 +32,15 @@ public record RemainingSource(int shard, long releasedRows, long rows, boolean f
     Judge.Ruling review(Judge.Ruling ruling, Decision.Offences offences, long archiveRows) {
         String finding;
         if (lacksRows()) {
-            finding = "its source now holds " + rows + " of the " + releasedRows + " rows released";
+            finding = "its source now holds " + rows + " rows in all, fewer than the " + releasedRows + " rows released";
         } else if (ruling.verdict() == Verdict.MISMATCH && filesGone && (offences.truncated() || !offences.exact())) {
             finding = "its source differs from the archive in more keys than can be listed";
         } else {
             return ruling;
         }
-        String loss = archiveRows >= releasedRows
+        String loss = archiveRows >= owedRows
                 ? ""
-                : "the archive has LOST rows: it holds only " + archiveRows + " rows of the " + releasedRows
-                        + " released, and what is left of the source may be the only copy of the others."
+                : "the archive has LOST rows: it holds only " + archiveRows + " rows in all, but owes " + owedRows + ", and what is left of the source may be the only copy of the others."
                         + " Put back the archive files that were removed or rewritten. Also, ";
         return new Judge.Ruling(
                 Verdict.REFUSED,

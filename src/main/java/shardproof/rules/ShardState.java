@@ -49,11 +49,13 @@ public record ShardState(
      *
      * @param rows the digest of its rows; null if an earlier VERIFIED had other rows, which its files may lack
      * @param earlierEndings how many of the shard's obligations had been answered for by acts that did not know these rows
+     * @param sinceRetired whether it came after the same rows had been retired
      */
     public record Verified(
             String manifest,
             @Nullable Digest rows,
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) int earlierEndings) {}
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) int earlierEndings,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean sinceRetired) {}
 
     public static ShardState initial(long generation) {
         return new ShardState(generation, null, null, null, null, null, List.of(), null);
@@ -179,12 +181,12 @@ public record ShardState(
 
     /** Remembers a VERIFIED on these rows, which are null if they are not known. */
     public ShardState withVerified(String manifest, @Nullable Digest rows) {
-        return withVerified(manifest, rows, 0);
+        return withVerified(manifest, rows, 0, false);
     }
 
-    public ShardState withVerified(String manifest, @Nullable Digest rows, int earlierEndings) {
+    public ShardState withVerified(String manifest, @Nullable Digest rows, int earlierEndings, boolean sinceRetired) {
         var last = new Verified(
-                manifest, verified == null || Objects.equals(verified.rows(), rows) ? rows : null, earlierEndings);
+                manifest, verified == null || Objects.equals(verified.rows(), rows) ? rows : null, earlierEndings, sinceRetired);
         return new ShardState(
                 generation, sourceFiles, archiveFiles, dataFiles, decision, raisedBecause, releases, last);
     }

@@ -146,6 +146,24 @@ class AllOffendersTest {
                 .containsExactlyInAnyOrder("extra true 29999", "duplicate true 1", "missing false 1000");
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, missing", "true, altered"})
+    void keysThatMayHaveBeenErasedAreMarked(boolean redacts, String kind) throws Exception {
+        write(ALL, ALL);
+        site.run("verify", site.job(), "--shards", "0-1", "--release").expect(0);
+        List<Object> erase = new ArrayList<>(List.of("erase", site.job(), "--reason", "asked", "--before", "id=100"));
+        erase.addAll(redacts ? List.of("--set", "body=gone") : List.of());
+        site.run(erase.toArray()).expect(0);
+        site.write("arc/a.parquet", "SELECT tenant, id, if(id < 100, 'gone', body) AS body FROM (" + ROWS + ") WHERE id >= 100 OR " + redacts);
+        site.run("audit", site.job()).expect(0);
+        site.write("src/shard=0/a.parquet", ROWS + " WHERE i % 2 = 0 ORDER BY i DESC");
+        site.run("verify", site.job()).expect(1);
+
+        list().expect(0);
+
+        assertThat(query("SELECT _kind, _keep, count(*) FROM keys GROUP BY ALL")).containsExactly(kind + " true 50");
+    }
+
     @Test
     void aReleasedKeyBeyondTheCapRefusesTheList() throws Exception {
         String few = "SELECT 0 AS tenant, -1 AS id, 'a' AS body UNION ALL SELECT 1, -1, 'b'";

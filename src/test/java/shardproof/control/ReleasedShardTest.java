@@ -96,7 +96,7 @@ class ReleasedShardTest extends OnSite {
         site.write(LATE, List.of(Row.of(1, 4)));
 
         assertThat(site.check(1, certificate).refusal()).contains("void", LATE + " was added");
-        assertRefused("of the 6 rows released", LATE + " was added");
+        assertRefused("the 6 rows released", LATE + " was added");
 
         site.delete(LATE);
         assertThat(site.verify().shards())
@@ -112,7 +112,7 @@ class ReleasedShardTest extends OnSite {
         site.write("archive/workspace=1/late", List.of(Row.of(1, 4)));
         site.delete(archive(4));
 
-        assertRefused("holds 4 of the 6 rows released");
+        assertRefused("holds 4 rows in all, fewer than the 6");
     }
 
     @Test
@@ -160,10 +160,10 @@ class ReleasedShardTest extends OnSite {
     @Test
     void aFileOverwrittenWithFewerRowsIsRefusedUntilTheyAreBack() throws IOException {
         site.write(source(1), Row.range(1, 1, 2));
-        assertRefused("holds 5 of the 6 rows released", "were overwritten", source(1) + " was changed");
+        assertRefused("holds 5 rows in all, fewer than the 6", "were overwritten", source(1) + " was changed");
 
         site.write(archive(1), Row.range(1, 1, 2));
-        assertRefused("holds 5 of the 6 rows released");
+        assertRefused("holds 5 rows in all, fewer than the 6");
 
         site.write(source(1), Row.all(1));
         site.write(archive(1), Row.all(1));
@@ -387,7 +387,7 @@ class ReleasedShardTest extends OnSite {
         JobStatus status = site.verify();
         assertThat(verdicts(status)).containsExactly(VERIFIED, REFUSED, VERIFIED);
         assertThat(reason(status, 1))
-                .contains("holds 3 of the 6 rows released", "manifest is lost", "unless an audit has just passed");
+                .contains("holds 3 rows in all, fewer than the 6", "manifest is lost", "unless an audit has just passed");
         assertThat(status.shards().get(1).offenders()).isNullOrEmpty();
 
         site.delete(source(1));

@@ -141,11 +141,11 @@ class ShardStateTest {
     void aShardThatWasVerifiedOnTwoSetsOfRowsRemembersThat() {
         ShardState twice = pending().withVerified("first", ROWS).withVerified("second", ROWS);
 
-        assertThat(twice.verified()).isEqualTo(new ShardState.Verified("second", ROWS, 0));
+        assertThat(twice.verified()).isEqualTo(new ShardState.Verified("second", ROWS, 0, false));
         assertThat(twice.withVerified("third", FILES)
                         .withVerified("fourth", FILES)
                         .verified())
-                .isEqualTo(new ShardState.Verified("fourth", null, 0));
+                .isEqualTo(new ShardState.Verified("fourth", null, 0, false));
     }
 
     @Test

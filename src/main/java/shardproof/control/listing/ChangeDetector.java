@@ -367,16 +367,20 @@ public final class ChangeDetector {
         Digest listed = listing.digest(shard);
         ShardState state = listing.state().shard(shard);
         ReleasedShard released = ReleasedShard.of(session, listing, shard);
-        if (released != null) {
-            return released.arrivals().thenApply(arrivals -> {
-                note(shard, arrivals, causes);
-                return InvalidationRule.sourceFiles(state, listed, !arrivals.isEmpty());
-            });
-        }
         Decision.Basis standing = state.standing();
-        return standing == null || listed.equals(state.sourceFiles())
-                ? CompletableFuture.completedFuture(listed)
-                : explain(standing.manifest(), listing, shard, causes).thenApply(explained -> listed);
+        CompletableFuture<List<String>> arrived = released == null ? CompletableFuture.completedFuture(List.of()) : released.arrivals();
+        return arrived.thenCompose(arrivals -> {
+            Digest counted = InvalidationRule.sourceFiles(state, listed, !arrivals.isEmpty());
+            if (counted.equals(state.sourceFiles())) {
+                return CompletableFuture.completedFuture(counted);
+            }
+            // A later verdict may cover files that have arrived since the release.
+            if (standing != null && !state.sourceIsReleased()) {
+                return explain(standing.manifest(), listing, shard, causes).thenApply(explained -> counted);
+            }
+            note(shard, arrivals, causes);
+            return CompletableFuture.completedFuture(counted);
+        });
     }
 
     private CompletableFuture<Void> explainArchive(ListingSnapshot listing, Digest files, Map<Integer, String> causes) {

@@ -1,5 +1,7 @@
 package shardproof.control.release;
 
+import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.AdviceRule;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -17,13 +19,23 @@ import shardproof.rules.custody.Scopes;
 
 /**
  * Voids the standing lists of keys whose advice no longer holds. A list may have been safe only because owed rows lay in
- * another archive, which can go, or move into this one, while none of the list's own files changes.
+ * another archive, which can go, or move into this one, while none of the list's own files changes. Or it may keep
+ * rows for an obligation that an act has ended since.
  *
  * @param before the job as it was when its run began
  */
 public record ListReview(Session session, JobState before, String caller) {
     /** Voids those of the shards' lists that have stood since before the run, and completes with whether there were any. */
     public CompletableFuture<Boolean> voidOwn(List<Integer> shards) {
+        JobState now = session.state();
+        List<Custody> custodies = session.ledger.custodies();
+        List<Integer> ended = shards.stream().filter(shard -> AdviceRule.namesEnded(now.shard(shard), custodies)).toList();
+        return invalidate(now, ended, "the obligation for which it kept rows has ended")
+                .thenCompose(done -> voidUnsafe(shards))
+                .thenApply(voided -> voided || !ended.isEmpty());
+    }
+
+    private CompletableFuture<Boolean> voidUnsafe(List<Integer> shards) {
         JobState now = session.state();
         List<Integer> standing = shards.stream()
                 .filter(shard -> mayLackAdvice(now, shard)

@@ -1,5 +1,9 @@
 package shardproof.control.release;
 
+import shardproof.reconcile.Digest;
+import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.Custody;
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -163,10 +167,19 @@ public final class ReleasedShard {
                                 .map(_ -> new Losses(true, "its last release was a top-up")))
                         .map(lost -> new RemainingSource(
                                 shard,
-                                released.shardRows().count(),
+                                released.shardRows().count(), owedRows(),
                                 source.sum(ScanResult.Scanned::rows),
                                 lost.filesGone(),
                                 lost.words())));
+    }
+
+    private long owedRows() {
+        Custody custody = listing.state().custody();
+        return Stream.ofNullable(custody.recorded(shard, Obligation.Kind.RELEASE, Objects.requireNonNull(state.release()).certificate()))
+                .flatMap(owed -> custody.lineage(owed).stream())
+                .flatMap(record -> Stream.ofNullable(record.digest()))
+                .mapToLong(Digest::count)
+                .reduce(released.shardRows().count(), Math::min);
     }
 
     private CompletableFuture<@Nullable Losses> losses(ScanStage.Scans source) {

@@ -1,5 +1,7 @@
 package shardproof.control.service;
 
+import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.AdviceRule;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -46,11 +48,13 @@ public final class ShardViews {
     }
 
     /** Adds what a job owes, and what its audits have found. */
-    public static JobStatus withCustody(JobStatus status, JobState job) {
+    public static JobStatus withCustody(JobStatus status, JobState job, List<Custody> custodies) {
         return status.withShards(status.shards().stream()
                         .map(shard ->
                                 shard.withObligations(obligations(job.custody().of(shard.shard()))))
-                        .toList())
+ .map(shard -> shard.verdict() == Verdict.MISMATCH && AdviceRule.namesEnded(job.shard(shard.shard()), custodies)
+   ? shard.withReason(shard.reason() + ". That obligation has ended since, so verify again for today's advice") : shard)
+ .toList())
                 .withAudits(
                         job.auditedAt(),
                         job.audits().isEmpty() ? null : summary(job.audits().getLast()));

@@ -58,6 +58,7 @@ final class RepairAdvice {
     private final TableNames tables;
     private final Map<Obligation, List<Home>> open;
     private final Supplier<ListMultimap<Integer, Obligation>> byShard = Suppliers.memoize(this::byShard);
+    private final Supplier<Boolean> erased = Suppliers.memoize(this::hasErasures);
     private final Map<String, CompletableFuture<Set<String>>> homesInSources = new HashMap<>();
     private @Nullable CompletableFuture<Map<Obligation, Safety>> atHomes;
 
@@ -77,15 +78,19 @@ final class RepairAdvice {
             return completedFuture(ruling);
         }
         return byObligations(found, archive, offences)
-                .thenApply(advised -> hasErasures() ? AdviceRule.afterErasure(advised, offences) : advised);
+                .thenApply(advised -> erased.get() ? AdviceRule.afterErasure(advised, offences) : advised);
     }
 
-    /** An erasure by any job that shares the archive counts. */
+    /** An erasure counts if its job shares the archive, or if what that job owes has moved there. */
     private boolean hasErasures() {
-        return session.ledger.states().stream()
-                .filter(each -> Locations.overlap(each.home(null).folder(), folder()))
-                .flatMap(each -> each.custody().acts().stream())
-                .anyMatch(act -> act.type() == Act.Type.ERASE);
+        return Stream.concat(
+                        session.ledger.states().stream()
+                                .filter(each -> Locations.overlap(each.home(null).folder(), folder()))
+                                .map(JobState::custody),
+                        session.ledger.custodies().stream()
+                                .filter(custody -> custody.obligations().stream()
+                                        .anyMatch(owed -> Locations.overlap(owed.home().folder(), folder()))))
+                .anyMatch(AdviceRule::hasErased);
     }
 
     private CompletableFuture<Judge.Ruling> byObligations(

@@ -1,5 +1,9 @@
 package shardproof.rules.custody;
 
+import shardproof.rules.ShardState;
+import java.util.stream.Stream;
+import com.google.common.collect.Sets;
+import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -32,6 +36,9 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> ta
     /** The kinds of keys that may have a row in the archive. */
     public static final Set<Offender.Kind> IN_THE_ARCHIVE =
             Set.copyOf(EnumSet.complementOf(EnumSet.of(Offender.Kind.MISSING)));
+
+    /** The kinds of keys whose repair copies a source row. */
+    private static final Set<Offender.Kind> COPIED = Sets.immutableEnumSet(Offender.Kind.MISSING, Offender.Kind.ALTERED);
 
     public static final String ERASED =
             "rows of this archive have been erased on purpose, so check that a missing or altered key is none of them before you copy its row";
@@ -123,7 +130,8 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> ta
             return new Judge.Ruling(Verdict.REFUSED, Code.RELEASED_ROWS_AT_RISK, refusal(released));
         }
         List<String> advice = new ArrayList<>();
-        String why = endangersRows(offences) ? whyKeep() : null;
+        Near unsafe = endangersRows(offences) ? first(Near::isUnsafe) : null;
+        String why = endangersRows(offences) ? whyKeep(unsafe) : null;
         if (why != null) {
             advice.add(why
                     + ": an extra row, an altered row or a duplicate in the archive may be the only copy, so keep it");
@@ -140,20 +148,36 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> ta
                 why != null ? IN_THE_ARCHIVE : advice.isEmpty() ? Set.of() : Set.of(Offender.Kind.EXTRA);
         advice.addAll(underRange(offences));
         return new Judge.Ruling(
-                Verdict.MISMATCH, null, advice.isEmpty() ? null : String.join(". Also, ", advice), kept);
+                Verdict.MISMATCH, null, advice.isEmpty() ? null : String.join(". Also, ", advice), kept, unsafe == null ? null : unsafe.obligation().id());
     }
 
     /** A source may still have rows that were erased in the archive, and copying them there would undo the erasure. */
     public static Judge.Ruling afterErasure(Judge.Ruling ruling, Decision.Offences offences) {
-        boolean concerned =
-                !offences.exact() || offences.has(Offender.Kind.MISSING) || offences.has(Offender.Kind.ALTERED);
+        boolean concerned = !offences.exact() || COPIED.stream().anyMatch(offences::has);
         return ruling.verdict() == Verdict.MISMATCH && concerned
                 ? new Judge.Ruling(
                         Verdict.MISMATCH,
                         ruling.code(),
                         ruling.reason() == null ? ERASED : ruling.reason() + ". Also, " + ERASED,
-                        ruling.kept())
+                        Sets.union(ruling.kept(), COPIED).immutableCopy(), ruling.keptFor())
                 : ruling;
+    }
+
+    /** Whether it has had an erasure that was not withdrawn. Only those are moved to the evidence. */
+    public static boolean hasErased(Custody custody) {
+        Set<String> withdrawn = custody.acts().stream()
+                .filter(act -> act.type() == Act.Type.WITHDRAW)
+                .flatMap(act -> act.obligations().stream())
+                .collect(Collectors.toSet());
+        return !custody.actVolumes().isEmpty()
+                || custody.acts().stream().anyMatch(act -> act.type() == Act.Type.ERASE && !withdrawn.contains(act.id()));
+    }
+
+    /** Whether a list stands that says to keep rows for an obligation which is no longer open. */
+    public static boolean namesEnded(ShardState state, List<Custody> custodies) {
+        String id = state.verdict() == Verdict.MISMATCH ? requireNonNull(state.decision()).keptFor() : null;
+        return id != null
+                && custodies.stream().flatMap(custody -> Stream.ofNullable(custody.find(id))).noneMatch(Obligation::isOpen);
     }
 
     /** The reason for {@link #KEEP_IN_A_COPY}. */
@@ -195,8 +219,7 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> ta
                 .collect(Collectors.toSet());
     }
 
-    private @Nullable String whyKeep() {
-        Near unsafe = first(Near::isUnsafe);
+    private @Nullable String whyKeep(@Nullable Near unsafe) {
         if (unsafe != null) {
             return "the rows of " + ObligationText.describe(unsafe.obligation()) + " are not proved anywhere else";
         }
