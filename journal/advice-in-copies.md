@@ -27,3 +27,11 @@ which its operator can answer at once. A list that already stands gains it from 
 
 Some of the 21 were faults of the model. It demanded a refusal for a byte copy of any archive that a release had ever had, though the rule speaks of the present home, and of files that the work store can still name.
 Those lists said to keep their keys. The model now asks the ledger for the home.
+
+## Advice after acts
+
+| Fault | Options | Chosen |
+|---|---|---|
+| Retired rows that were VERIFIED again were plain `extra`. | Let no retirement count, so that such a job would never give another a plain list. Or count one only if it ends the VERIFIED, as that of a release does, and none follows. | The second. The ledger notes whether a VERIFIED came after its rows' retirement. |
+| `offenders --all` let a repair copy erased rows back. | Mark exactly the selected keys, which needs the selector for good, though it names the people who asked to be forgotten. Mark only the shards that the act names, which misses selected rows that no obligation had. Add a column, which existing scripts would ignore. Or set `_keep` on every `missing` and `altered` key. | The last. Its price is that the operator must filter those keys by their own record of erasures. |
+| A list named an obligation that had ended. | Void it in the act's entry, which misses a list in flight, and leaves a shard without a verdict although no file changed. Or have the next run list it anew. | The second. A decision stores the id that it names, and `status` says when that has ended. |

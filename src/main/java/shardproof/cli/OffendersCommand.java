@@ -200,8 +200,8 @@ final class OffendersCommand extends JobCommand {
                             "Shard " + shard.shard() + ": ",
                             shard.reason() == null ? "" : "; " + shard.reason())));
         }
-        remark("Keys written to " + out + ": " + Text.count(keys) + ". Keys with _keep, which a repair must leave alone: "
-                + Text.count(list.keptKeys()) + ".");
+        remark("Keys written to " + out + ": " + Text.count(keys)
+                + ". Keys with _keep, which a repair must leave alone: " + Text.count(list.keptKeys()) + ".");
     }
 
     private void printTotals(ShardStatus shard) {

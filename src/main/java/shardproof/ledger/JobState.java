@@ -1,6 +1,5 @@
 package shardproof.ledger;
 
-import java.util.function.Predicate;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.ImmutableSortedSet;
 import java.util.Arrays;
@@ -14,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -168,7 +168,8 @@ public record JobState(
 
     /** To retire a release ends its VERIFIED. Any other outlasts the act, and so does one that came later. */
     boolean hasVerifiedUnowedRows(int version) {
-        Set<Digest> owed = digests(each -> each.state() != Obligation.State.WITHDRAWN && each.state() != Obligation.State.RETIRED);
+        Set<Digest> owed =
+                digests(each -> each.state() != Obligation.State.WITHDRAWN && each.state() != Obligation.State.RETIRED);
         Set<Digest> givenUp = digests(each -> each.state() == Obligation.State.RETIRED
                 && (each.kind() == Obligation.Kind.RELEASE || version <= Entry.ERASABLE));
         return shards.stream()

@@ -140,8 +140,11 @@ final class Verdicts {
                             version >= Entry.ERASABLE
                                     ? VanishedSourceRule.earlierEndings(obligations, basis.rows())
                                     : 0,
- version > Entry.ERASABLE && obligations.stream().anyMatch(owed -> owed.state() == Obligation.State.RETIRED && basis.source().rows().equals(owed.digest())))
- : state;
+                            version > Entry.ERASABLE
+                                    && obligations.stream()
+                                            .anyMatch(owed -> owed.state() == Obligation.State.RETIRED
+                                                    && basis.source().rows().equals(owed.digest())))
+                    : state;
         }
         shards.set(shard, state);
         log(shard, decision.verdict().name(), decision.reason(), stamp);

@@ -38,7 +38,7 @@ public record Decision(
         @Nullable String statement,
         int reader,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepsRows,
- @Nullable String keptFor) {
+        @Nullable String keptFor) {
 
     /** Raise this whenever input that used to pass may now be refused. It was 0 up to 0.3.0, 1 in 0.4.0, 2 in 0.5.0, and 3 in 0.6.0. */
     public static final int READER = 4;
@@ -77,7 +77,8 @@ public record Decision(
                 offences,
                 statement,
                 reader,
-                keepsRows, keptFor);
+                keepsRows,
+                keptFor);
     }
 
     public boolean listsExtraKeys() {
@@ -94,7 +95,8 @@ public record Decision(
 
     /** The same verdict, as borne out by the given reader. */
     Decision confirmedBy(int other) {
-        return new Decision(shard, generation, verdict, code, reason, basis, offences, statement, other, keepsRows, keptFor);
+        return new Decision(
+                shard, generation, verdict, code, reason, basis, offences, statement, other, keepsRows, keptFor);
     }
 
     public Objection objection() {
@@ -111,7 +113,9 @@ public record Decision(
                 basis,
                 offences,
                 statement,
-                reader, keepsRows, keptFor);
+                reader,
+                keepsRows,
+                keptFor);
     }
 
     /** What stops the deletion of a released source whose shard is VERIFIED. Nothing does if there is no code. */

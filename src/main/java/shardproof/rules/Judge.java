@@ -124,7 +124,11 @@ public final class Judge {
      * @param keptFor as in a {@link Decision}
      */
     public record Ruling(
-            Verdict verdict, @Nullable Code code, @Nullable String reason, Set<Offender.Kind> kept, @Nullable String keptFor) {
+            Verdict verdict,
+            @Nullable Code code,
+            @Nullable String reason,
+            Set<Offender.Kind> kept,
+            @Nullable String keptFor) {
         public Ruling(Verdict verdict, @Nullable Code code, @Nullable String reason) {
             this(verdict, code, reason, Set.of(), null);
         }

@@ -13,7 +13,8 @@ import shardproof.rules.custody.AdviceRule;
  * @param filesGone false if every released path is known to be still there
  * @param losses what became of the released files, in words
  */
-public record RemainingSource(int shard, long releasedRows, long owedRows, long rows, boolean filesGone, String losses) {
+public record RemainingSource(
+        int shard, long releasedRows, long owedRows, long rows, boolean filesGone, String losses) {
     /** For a release of which nothing was erased. */
     public RemainingSource(int shard, long releasedRows, long rows, boolean filesGone, String losses) {
         this(shard, releasedRows, releasedRows, rows, filesGone, losses);
@@ -32,7 +33,8 @@ public record RemainingSource(int shard, long releasedRows, long owedRows, long 
     Judge.Ruling review(Judge.Ruling ruling, Decision.Offences offences, long archiveRows) {
         String finding;
         if (lacksRows()) {
-            finding = "its source now holds " + rows + " rows in all, fewer than the " + releasedRows + " rows released";
+            finding =
+                    "its source now holds " + rows + " rows in all, fewer than the " + releasedRows + " rows released";
         } else if (ruling.verdict() == Verdict.MISMATCH && filesGone && (offences.truncated() || !offences.exact())) {
             finding = "its source differs from the archive in more keys than can be listed";
         } else {
@@ -40,7 +42,8 @@ public record RemainingSource(int shard, long releasedRows, long owedRows, long 
         }
         String loss = archiveRows >= owedRows
                 ? ""
-                : "the archive has LOST rows: it holds only " + archiveRows + " rows in all, but owes " + owedRows + ", and what is left of the source may be the only copy of the others."
+                : "the archive has LOST rows: it holds only " + archiveRows + " rows in all, but owes " + owedRows
+                        + ", and what is left of the source may be the only copy of the others."
                         + " Put back the archive files that were removed or rewritten. Also, ";
         return new Judge.Ruling(
                 Verdict.REFUSED,

@@ -186,7 +186,10 @@ public record ShardState(
 
     public ShardState withVerified(String manifest, @Nullable Digest rows, int earlierEndings, boolean sinceRetired) {
         var last = new Verified(
-                manifest, verified == null || Objects.equals(verified.rows(), rows) ? rows : null, earlierEndings, sinceRetired);
+                manifest,
+                verified == null || Objects.equals(verified.rows(), rows) ? rows : null,
+                earlierEndings,
+                sinceRetired);
         return new ShardState(
                 generation, sourceFiles, archiveFiles, dataFiles, decision, raisedBecause, releases, last);
     }

@@ -154,14 +154,18 @@ class AllOffendersTest {
         List<Object> erase = new ArrayList<>(List.of("erase", site.job(), "--reason", "asked", "--before", "id=100"));
         erase.addAll(redacts ? List.of("--set", "body=gone") : List.of());
         site.run(erase.toArray()).expect(0);
-        site.write("arc/a.parquet", "SELECT tenant, id, if(id < 100, 'gone', body) AS body FROM (" + ROWS + ") WHERE id >= 100 OR " + redacts);
+        site.write(
+                "arc/a.parquet",
+                "SELECT tenant, id, if(id < 100, 'gone', body) AS body FROM (" + ROWS + ") WHERE id >= 100 OR "
+                        + redacts);
         site.run("audit", site.job()).expect(0);
         site.write("src/shard=0/a.parquet", ROWS + " WHERE i % 2 = 0 ORDER BY i DESC");
         site.run("verify", site.job()).expect(1);
 
         list().expect(0);
 
-        assertThat(query("SELECT _kind, _keep, count(*) FROM keys GROUP BY ALL")).containsExactly(kind + " true 50");
+        assertThat(query("SELECT _kind, _keep, count(*) FROM keys GROUP BY ALL"))
+                .containsExactly(kind + " true 50");
     }
 
     @Test

@@ -90,7 +90,8 @@ class SafeAdviceTest {
         assertThat(shard.path("code").asString()).isEqualTo("released-rows-at-risk");
         assertThat(shard.path("reason").asString())
                 .containsIgnoringCase("delete no more")
-                .contains(archiveLosesRows ? "holds only 2 rows in all, but owes 3" : "unless an audit has just passed");
+                .contains(
+                        archiveLosesRows ? "holds only 2 rows in all, but owes 3" : "unless an audit has just passed");
         site.run("audit", site.job()).expect(archiveLosesRows ? 1 : 0);
     }
 

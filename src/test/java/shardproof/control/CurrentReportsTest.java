@@ -15,13 +15,15 @@ import shardproof.reconcile.Verdict;
 
 /** What a report says stays true after acts and top-ups. */
 class CurrentReportsTest extends OnErasures {
-    private static final String OTHER = Site.JOB.replace("name: notes", "name: other").replace("source/", "export/");
+    private static final String OTHER =
+            Site.JOB.replace("name: notes", "name: other").replace("source/", "export/");
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void retiredRowsAreToBeKeptIfTheirVerdictOutlastsTheActOrFollowsIt(boolean released) throws Exception {
         site.verify();
-        assertThat((released ? site.release(0, null) : site.check(0, null)).code()).isNull();
+        assertThat((released ? site.release(0, null) : site.check(0, null)).code())
+                .isNull();
         SiteActs.retire(site, "notes", 0);
         site.verify();
         site.write("export/shard=0/part", Row.all(0));

@@ -387,7 +387,8 @@ class ReleasedShardTest extends OnSite {
         JobStatus status = site.verify();
         assertThat(verdicts(status)).containsExactly(VERIFIED, REFUSED, VERIFIED);
         assertThat(reason(status, 1))
-                .contains("holds 3 rows in all, fewer than the 6", "manifest is lost", "unless an audit has just passed");
+                .contains(
+                        "holds 3 rows in all, fewer than the 6", "manifest is lost", "unless an audit has just passed");
         assertThat(status.shards().get(1).offenders()).isNullOrEmpty();
 
         site.delete(source(1));

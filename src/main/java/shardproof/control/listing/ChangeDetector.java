@@ -368,7 +368,8 @@ public final class ChangeDetector {
         ShardState state = listing.state().shard(shard);
         ReleasedShard released = ReleasedShard.of(session, listing, shard);
         Decision.Basis standing = state.standing();
-        CompletableFuture<List<String>> arrived = released == null ? CompletableFuture.completedFuture(List.of()) : released.arrivals();
+        CompletableFuture<List<String>> arrived =
+                released == null ? CompletableFuture.completedFuture(List.of()) : released.arrivals();
         return arrived.thenCompose(arrivals -> {
             Digest counted = InvalidationRule.sourceFiles(state, listed, !arrivals.isEmpty());
             if (counted.equals(state.sourceFiles())) {

@@ -1,7 +1,5 @@
 package shardproof.control.release;
 
-import shardproof.rules.custody.Custody;
-import shardproof.rules.custody.AdviceRule;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -13,6 +11,8 @@ import shardproof.control.session.Session;
 import shardproof.ledger.JobState;
 import shardproof.ledger.VerdictCommand;
 import shardproof.reconcile.Verdict;
+import shardproof.rules.custody.AdviceRule;
+import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.Scopes;
@@ -29,7 +29,9 @@ public record ListReview(Session session, JobState before, String caller) {
     public CompletableFuture<Boolean> voidOwn(List<Integer> shards) {
         JobState now = session.state();
         List<Custody> custodies = session.ledger.custodies();
-        List<Integer> ended = shards.stream().filter(shard -> AdviceRule.namesEnded(now.shard(shard), custodies)).toList();
+        List<Integer> ended = shards.stream()
+                .filter(shard -> AdviceRule.namesEnded(now.shard(shard), custodies))
+                .toList();
         return invalidate(now, ended, "the obligation for which it kept rows has ended")
                 .thenCompose(done -> voidUnsafe(shards))
                 .thenApply(voided -> voided || !ended.isEmpty());

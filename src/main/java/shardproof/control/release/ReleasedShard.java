@@ -1,15 +1,12 @@
 package shardproof.control.release;
 
-import shardproof.reconcile.Digest;
-import shardproof.rules.custody.Obligation;
-import shardproof.rules.custody.Custody;
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
@@ -22,12 +19,15 @@ import shardproof.control.verify.ScanStage;
 import shardproof.job.Job;
 import shardproof.job.Layout;
 import shardproof.manifest.Page;
+import shardproof.reconcile.Digest;
 import shardproof.rules.Decision;
 import shardproof.rules.EditRule;
 import shardproof.rules.Release;
 import shardproof.rules.RemainingSource;
 import shardproof.rules.ShardState;
 import shardproof.rules.SnapshotLabel;
+import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.Obligation;
 import shardproof.store.StoredFile;
 import shardproof.task.CustodyResult;
 import shardproof.task.ManifestResult;
@@ -167,7 +167,8 @@ public final class ReleasedShard {
                                 .map(_ -> new Losses(true, "its last release was a top-up")))
                         .map(lost -> new RemainingSource(
                                 shard,
-                                released.shardRows().count(), owedRows(),
+                                released.shardRows().count(),
+                                owedRows(),
                                 source.sum(ScanResult.Scanned::rows),
                                 lost.filesGone(),
                                 lost.words())));
@@ -175,7 +176,10 @@ public final class ReleasedShard {
 
     private long owedRows() {
         Custody custody = listing.state().custody();
-        return Stream.ofNullable(custody.recorded(shard, Obligation.Kind.RELEASE, Objects.requireNonNull(state.release()).certificate()))
+        return Stream.ofNullable(custody.recorded(
+                        shard,
+                        Obligation.Kind.RELEASE,
+                        Objects.requireNonNull(state.release()).certificate()))
                 .flatMap(owed -> custody.lineage(owed).stream())
                 .flatMap(record -> Stream.ofNullable(record.digest()))
                 .mapToLong(Digest::count)

@@ -1,7 +1,5 @@
 package shardproof.control.service;
 
-import shardproof.rules.custody.Custody;
-import shardproof.rules.custody.AdviceRule;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +15,9 @@ import shardproof.rules.Decision;
 import shardproof.rules.ShardState;
 import shardproof.rules.TopUp;
 import shardproof.rules.Trail;
+import shardproof.rules.custody.AdviceRule;
 import shardproof.rules.custody.AuditReport;
+import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Obligation;
 
 /** Shows a shard's state as its status. */
@@ -52,9 +52,12 @@ public final class ShardViews {
         return status.withShards(status.shards().stream()
                         .map(shard ->
                                 shard.withObligations(obligations(job.custody().of(shard.shard()))))
- .map(shard -> shard.verdict() == Verdict.MISMATCH && AdviceRule.namesEnded(job.shard(shard.shard()), custodies)
-   ? shard.withReason(shard.reason() + ". That obligation has ended since, so verify again for today's advice") : shard)
- .toList())
+                        .map(shard -> shard.verdict() == Verdict.MISMATCH
+                                        && AdviceRule.namesEnded(job.shard(shard.shard()), custodies)
+                                ? shard.withReason(shard.reason()
+                                        + ". That obligation has ended since, so verify again for today's advice")
+                                : shard)
+                        .toList())
                 .withAudits(
                         job.auditedAt(),
                         job.audits().isEmpty() ? null : summary(job.audits().getLast()));

@@ -58,7 +58,8 @@ record Decisions(Session session, JobState job) {
                                 session, shard, generation, found.basis(), restsOnErasure(found), found.tableSnapshot())
                         : null,
                 Decision.READER,
-                ruling.keepsRows(), ruling.keptFor());
+                ruling.keepsRows(),
+                ruling.keptFor());
     }
 
     private static boolean restsOnErasure(ShardComparison found) {

@@ -36,7 +36,6 @@ import shardproof.rules.Decision;
 import shardproof.rules.Judge;
 import shardproof.rules.RemainingSource;
 import shardproof.rules.ShardState;
-import shardproof.rules.custody.Act;
 import shardproof.rules.custody.AdviceRule;
 import shardproof.rules.custody.AdviceRule.Near;
 import shardproof.rules.custody.AdviceRule.Safety;
@@ -85,11 +84,13 @@ final class RepairAdvice {
     private boolean hasErasures() {
         return Stream.concat(
                         session.ledger.states().stream()
-                                .filter(each -> Locations.overlap(each.home(null).folder(), folder()))
+                                .filter(each ->
+                                        Locations.overlap(each.home(null).folder(), folder()))
                                 .map(JobState::custody),
                         session.ledger.custodies().stream()
                                 .filter(custody -> custody.obligations().stream()
-                                        .anyMatch(owed -> Locations.overlap(owed.home().folder(), folder()))))
+                                        .anyMatch(owed ->
+                                                Locations.overlap(owed.home().folder(), folder()))))
                 .anyMatch(AdviceRule::hasErased);
     }
 

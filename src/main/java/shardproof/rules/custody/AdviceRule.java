@@ -1,9 +1,8 @@
 package shardproof.rules.custody;
 
-import shardproof.rules.ShardState;
-import java.util.stream.Stream;
-import com.google.common.collect.Sets;
 import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.job.Job;
@@ -21,6 +21,7 @@ import shardproof.reconcile.Verdict;
 import shardproof.row.Column;
 import shardproof.rules.Decision;
 import shardproof.rules.Judge;
+import shardproof.rules.ShardState;
 import shardproof.rules.Terms;
 
 /**
@@ -38,7 +39,8 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> ta
             Set.copyOf(EnumSet.complementOf(EnumSet.of(Offender.Kind.MISSING)));
 
     /** The kinds of keys whose repair copies a source row. */
-    private static final Set<Offender.Kind> COPIED = Sets.immutableEnumSet(Offender.Kind.MISSING, Offender.Kind.ALTERED);
+    private static final Set<Offender.Kind> COPIED =
+            Sets.immutableEnumSet(Offender.Kind.MISSING, Offender.Kind.ALTERED);
 
     public static final String ERASED =
             "rows of this archive have been erased on purpose, so check that a missing or altered key is none of them before you copy its row";
@@ -148,7 +150,11 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> ta
                 why != null ? IN_THE_ARCHIVE : advice.isEmpty() ? Set.of() : Set.of(Offender.Kind.EXTRA);
         advice.addAll(underRange(offences));
         return new Judge.Ruling(
-                Verdict.MISMATCH, null, advice.isEmpty() ? null : String.join(". Also, ", advice), kept, unsafe == null ? null : unsafe.obligation().id());
+                Verdict.MISMATCH,
+                null,
+                advice.isEmpty() ? null : String.join(". Also, ", advice),
+                kept,
+                unsafe == null ? null : unsafe.obligation().id());
     }
 
     /** A source may still have rows that were erased in the archive, and copying them there would undo the erasure. */
@@ -159,7 +165,8 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> ta
                         Verdict.MISMATCH,
                         ruling.code(),
                         ruling.reason() == null ? ERASED : ruling.reason() + ". Also, " + ERASED,
-                        Sets.union(ruling.kept(), COPIED).immutableCopy(), ruling.keptFor())
+                        Sets.union(ruling.kept(), COPIED).immutableCopy(),
+                        ruling.keptFor())
                 : ruling;
     }
 
@@ -170,14 +177,19 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> ta
                 .flatMap(act -> act.obligations().stream())
                 .collect(Collectors.toSet());
         return !custody.actVolumes().isEmpty()
-                || custody.acts().stream().anyMatch(act -> act.type() == Act.Type.ERASE && !withdrawn.contains(act.id()));
+                || custody.acts().stream()
+                        .anyMatch(act -> act.type() == Act.Type.ERASE && !withdrawn.contains(act.id()));
     }
 
     /** Whether a list stands that says to keep rows for an obligation which is no longer open. */
     public static boolean namesEnded(ShardState state, List<Custody> custodies) {
-        String id = state.verdict() == Verdict.MISMATCH ? requireNonNull(state.decision()).keptFor() : null;
+        String id = state.verdict() == Verdict.MISMATCH
+                ? requireNonNull(state.decision()).keptFor()
+                : null;
         return id != null
-                && custodies.stream().flatMap(custody -> Stream.ofNullable(custody.find(id))).noneMatch(Obligation::isOpen);
+                && custodies.stream()
+                        .flatMap(custody -> Stream.ofNullable(custody.find(id)))
+                        .noneMatch(Obligation::isOpen);
     }
 
     /** The reason for {@link #KEEP_IN_A_COPY}. */
