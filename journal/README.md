@@ -15,6 +15,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [How long owed rows are kept](owed-lifetimes.md)
 - [Proving obligations](proving-obligations.md)
 - [Erasures](erasures.md)
+- [What `erase --gone` may give up](accepting-losses.md)
 - [Counts license no DELETE](counts-license-no-delete.md)
 - [A released source that changes](released-shards.md) is **replaced in part** by [proving-obligations.md](proving-obligations.md).
 - [Telling released files from late ones after a wipe](released-rosters.md)

@@ -142,7 +142,7 @@ One failure was the last fault above, and in two the model missed a promise that
 
 | Seed | What happens |
 |---|---|
-| -6022 | After the count of shards has changed, `erase --gone --shards 0` accepts an older check's shard 0, with a tenant that is now in another shard. There the loss still failed the audit. |
+| -6022 | After the count of shards has changed, `erase --gone --shards 0` accepts an older check's shard 0, with a tenant that is now in another shard. There the loss still failed the audit. [It has since been fixed](accepting-losses.md). |
 | -2325 | Retired rows that were VERIFIED again are plain `extra` in another job. |
 | -3444 | After a restore, released keys in a byte copy with other columns are listed to be kept, and not refused. |
 | -2021, -9845 | `erase` refuses an archive that does not fit the edited job, although an audit has just passed. |

@@ -52,6 +52,11 @@ final class EraseCommand extends ActCommand {
                     "Accept what has happened already: take the tenants in --match, or the --shards, as they are now.")
     private boolean gone;
 
+    @Option(
+            names = "--despite-source",
+            description = "With --gone, give up lost rows although the source may still have them.")
+    private boolean despiteSource;
+
     @Option(names = "--shards", paramLabel = "SET", description = "With --gone, these whole shards, such as 0-9,12.")
     private @Nullable String shards;
 
@@ -73,7 +78,8 @@ final class EraseCommand extends ActCommand {
                 gone,
                 shards == null ? List.of() : ShardSet.parse(shards, Job.MAX_SHARDS),
                 dryRun,
-                Map.of());
+                Map.of(),
+                despiteSource);
         request.check();
         return request;
     }

@@ -24,10 +24,11 @@ public sealed interface ShardRule permits ShardRule.Computed, MapRule {
     static ShardRule of(Job job, byte @Nullable [] map) {
         if (map == null) {
             JobRules.require(job.mapSha256() == null, "the job's shard map is missing");
-            return job.shardScheme().rule(job.typeOf(job.shardColumn()), job.shardCount());
+        } else {
+            JobRules.require(
+                    Sha256.hex(map).equals(job.mapSha256()), "the shard map is not the one that the job names");
         }
-        JobRules.require(Sha256.hex(map).equals(job.mapSha256()), "the shard map is not the one that the job names");
-        return new MapRule(map, job.typeOf(job.shardColumn()), job.shardCount());
+        return new Spec(job.shardCount(), job.shardScheme(), map).rule(job.typeOf(job.shardColumn()));
     }
 
     /**
@@ -40,7 +41,11 @@ public sealed interface ShardRule permits ShardRule.Computed, MapRule {
 
     /** All that defines a rule on a given column. {@code map} is null unless the rule is a map. */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    record Spec(int shardCount, ShardScheme scheme, byte @Nullable [] map) {}
+    record Spec(int shardCount, ShardScheme scheme, byte @Nullable [] map) {
+        public ShardRule rule(ColumnType type) {
+            return map == null ? scheme.rule(type, shardCount) : new MapRule(map, type, shardCount);
+        }
+    }
 
     /**
      * A value that only the later rule places is in neither set, so from one map to another, no {@code losing} shard

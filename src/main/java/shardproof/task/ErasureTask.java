@@ -28,10 +28,11 @@ public sealed interface ErasureTask<R extends Result> extends ProofTask<R> {
     /**
      * Finds the tally that differs from the archive in the fewest tenants. The last one wins a tie.
      *
+     * @param archive one for each shard that may hold the tallies' tenants
      * @param accepted as text, the tenants that are taken as they are now
      */
     @JsonTypeName("compare-tallies")
-    record CompareTallies(Addends archive, List<String> tallies, List<String> accepted)
+    record CompareTallies(List<Addends> archive, List<String> tallies, List<String> accepted)
             implements ErasureTask<ClosestTally> {}
 
     /**

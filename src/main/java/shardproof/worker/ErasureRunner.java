@@ -2,6 +2,7 @@ package shardproof.worker;
 
 import com.google.common.collect.Lists;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
@@ -101,9 +102,13 @@ record ErasureRunner(TaskContext context, TaskStores stores, InputReader reader)
     }
 
     private ClosestTally compare(ErasureTask.CompareTallies task) throws IOException {
-        Tally now = tally(task.archive());
-        if (now == null) {
-            return ClosestTally.NONE;
+        var now = new Tally();
+        for (ErasureTask.Addends shard : task.archive()) {
+            Tally part = tally(shard);
+            if (part == null || now.tenants() + part.tenants() > Tally.MAX_TENANTS) {
+                return ClosestTally.NONE;
+            }
+            now.add(ByteBuffer.wrap(part.bytes()), false);
         }
         ColumnType type = context.job.typeOf(context.job.shardColumn());
         String closest = null;
@@ -123,7 +128,8 @@ record ErasureRunner(TaskContext context, TaskStores stores, InputReader reader)
         }
         Tally owed = accepting(stores.evidence().get(closest), task, type, now);
         if (!task.accepted().isEmpty()) {
-            return new ClosestTally(closest, null, owed.total(), store(owed, task.archive()));
+            return new ClosestTally(
+                    closest, null, owed.total(), store(owed, task.archive().getFirst()));
         }
         List<DamagedTenant> damaged = owed.differingFrom(now).stream()
                 .limit(MOST_NAMED)
@@ -137,7 +143,7 @@ record ErasureRunner(TaskContext context, TaskStores stores, InputReader reader)
     }
 
     private static Tally accepting(byte[] stored, ErasureTask.CompareTallies task, ColumnType type, Tally now) {
-        Tally tally = Tally.open(stored, keyOf(task.archive()));
+        Tally tally = Tally.open(stored, keyOf(task.archive().getFirst()));
         for (String text : task.accepted()) {
             byte[] tenant = Values.parse(type, text);
             tally.add(tenant, now.of(tenant).minus(tally.of(tenant)));

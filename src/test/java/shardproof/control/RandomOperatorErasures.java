@@ -11,6 +11,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.ShardStatus;
@@ -79,12 +81,7 @@ record RandomOperatorErasures(
     /** Loses a tenant's row, and accepts that for the tenant or its shard. Sometimes the archive has other damage too. */
     String acceptGone(RandomOperatorJob job, int pick) {
         int misreads = files.misreads();
-        boolean sound = isAudited(job)
-                && pick % 3 != 0
-                // A tenant is accepted in the shard that it has now.
-                && custody.model().open(job.name()).stream()
-                        .allMatch(promise -> promise.rows().stream()
-                                .allMatch(content -> job.shardOf(content.row()) == promise.shard()));
+        boolean sound = isAudited(job) && pick % 3 != 0;
         List<Row> rows = custody.model().open(job.name()).stream()
                 .flatMap(promise -> promise.rows().stream())
                 .map(Content::row)
@@ -100,17 +97,22 @@ record RandomOperatorErasures(
         }
         Choice tenant = choice(0, (int) lost.workspace(), List.of());
         int shard = job.shardOf(lost);
-        Reply.Acted acted = pick / 3 % 4 == 0
-                ? null
-                : announce(
-                        job,
-                        new Request.Erase(job.job(), "lost", tenant.selection(), true, List.of(), false, Map.of()),
-                        tenant.selects());
+        Reply.Acted acted = pick / 3 % 4 == 0 ? null : gone(job, tenant.selection(), List.of(), tenant.selects());
         if (acted == null || acted.code() == Code.TALLY_NEEDED) {
-            acted = announce(
-                    job,
-                    new Request.Erase(job.job(), "lost", null, true, List.of(shard), false, Map.of()),
-                    row -> job.shardOf(row) == shard);
+            acted = gone(job, null, List.of(shard), row -> job.shardOf(row) == shard);
+            // An obligation from before an edit of the shard rule needs its own shard, and all that may have its
+            // tenants.
+            if (acted.code() == Code.TALLY_NEEDED
+                    || custody.model().open(job.name()).stream()
+                            .anyMatch(promise -> promise.shard() != shard
+                                    && promise.rows().stream().anyMatch(content -> lost.sameKey(content.row())))) {
+                List<Integer> all = Stream.concat(
+                                job.job().shards().stream(),
+                                custody.model().open(job.name()).stream().map(Promise::shard))
+                        .distinct()
+                        .toList();
+                acted = gone(job, null, all, _ -> true);
+            }
         }
         List<ShardStatus> audited = operator.audit(job);
         require(
@@ -120,6 +122,12 @@ record RandomOperatorErasures(
                 acted.refusal(),
                 audited);
         return acted.act() == null ? "no loss accepted, " + acted.code() : "loss accepted";
+    }
+
+    private Reply.Acted gone(
+            RandomOperatorJob job, @Nullable Selection tenants, List<Integer> shards, Predicate<Row> selects) {
+        return announce(
+                job, new Request.Erase(job.job(), "lost", tenants, true, shards, false, Map.of(), true), selects);
     }
 
     /** A job's audit says nothing of open erasures, or of what other jobs owe or cover in its archive. */

@@ -2,42 +2,46 @@ package shardproof.control.erase;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
-import com.google.common.collect.Sets;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import shardproof.control.proof.ArchiveProofs;
 import shardproof.control.proof.ErasedRows;
 import shardproof.control.proof.ScannedArchive;
 import shardproof.control.session.Futures;
-import shardproof.job.ShardRule;
+import shardproof.control.session.Session;
 import shardproof.ledger.JobState;
 import shardproof.reconcile.Digest;
-import shardproof.row.ColumnType;
-import shardproof.row.Values;
 import shardproof.rules.Decision;
 import shardproof.rules.Placing;
+import shardproof.rules.Terms;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.ErasureRule;
+import shardproof.rules.custody.GoneRule;
 import shardproof.rules.custody.Heir;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.OwedRows;
 import shardproof.rules.custody.ProofRule;
 import shardproof.rules.custody.Provable;
 import shardproof.rules.custody.Remainder;
-import shardproof.task.ClosestTally;
 import shardproof.task.ErasureTask;
 import shardproof.task.SelectedSums;
+import shardproof.workstore.EvidenceStore;
 
 /** The work of {@code erase --gone}: it takes some tenants or shards of one job as they are now. */
 final class Acceptance {
@@ -47,11 +51,16 @@ final class Acceptance {
     private final JobState job;
     private final ErasedRows rows;
     private final Tallies tallies;
+    private final MovedTenants moved;
     private final Map<List<?>, Heir> remainders = new LinkedHashMap<>();
     /** By shard, the most rows that one record has lost. */
     private final Map<Integer, Long> missing = new HashMap<>();
 
-    Acceptance(ScannedArchive scanned, Subtraction total) {
+    /** The named tenants that some terms give to a shard, and the tallies under those terms with their records. */
+    private record Named(int shard, Terms terms, List<String> tenants, Map<String, Provable> tallies) {}
+
+    private Acceptance(ScannedArchive scanned, Subtraction total, MovedTenants moved) {
+        this.moved = moved;
         this.scanned = scanned;
         this.total = total;
         custody = scanned.open().custody();
@@ -60,33 +69,80 @@ final class Acceptance {
         tallies = new Tallies(scanned);
     }
 
+    static CompletableFuture<Acceptance> of(ScannedArchive scanned, Subtraction total) {
+        Session session = scanned.session();
+        var evidence = new EvidenceStore(session.environment.store(), session.environment.workFolder());
+        return session.offLoop(
+                        () -> new MovedTenants(session.job, scanned.open().custody(), evidence))
+                .thenApply(moved -> new Acceptance(scanned, total, moved));
+    }
+
     CompletableFuture<Void> ofShards(List<Integer> shards) {
-        return accept(shards, (failed, pending) -> Futures.each(failed, owed -> takeScope(owed, pending)));
+        Set<Integer> named = Set.copyOf(shards);
+        return accept(
+                shards,
+                (failed, pending) -> Futures.each(
+                        failed,
+                        owed -> named.containsAll(moved.shardsOf(owed)) ? takeScope(owed, pending) : refuse(owed)));
     }
 
     /** All other tenants stay owed as the closest tally has them. */
     CompletableFuture<Void> ofTenants(List<String> tenants) {
-        ColumnType type = job.job().typeOf(job.job().shardColumn());
         return scanned.session()
-                .offLoop(() -> {
-                    ShardRule rule = scanned.rule();
-                    return Multimaps.index(tenants, tenant -> {
-                        byte[] value = Values.parse(type, tenant);
-                        return rule.shardOf(value, 0, value.length);
-                    });
-                })
-                .thenCompose(byShard -> accept(
-                        byShard.keySet().asList(),
-                        (failed, pending) -> tallies.ofArchive(
-                                        failed.stream()
-                                                .map(Obligation::shard)
-                                                .distinct()
-                                                .toList(),
-                                        pending)
-                                .thenCompose(now -> Futures.each(
-                                        failed,
-                                        owed -> takeTenants(
-                                                owed, now.get(owed.shard()), byShard.get(owed.shard()), pending)))));
+                .offLoop(() -> namedIn(tenants))
+                .thenCompose(named ->
+                        accept(named.values().stream().map(Named::shard).toList(), (failed, pending) -> {
+                            List<Obligation> concerned = failed.stream()
+                                    .filter(owed -> named.containsKey(owed.id()))
+                                    .toList();
+                            return tallies.ofArchive(
+                                            concerned.stream()
+                                                    .flatMap(owed -> presentShardsOf(owed).stream())
+                                                    .distinct()
+                                                    .toList(),
+                                            pending)
+                                    .thenCompose(now -> Futures.each(
+                                            concerned,
+                                            owed -> takeTenants(
+                                                    owed, now, requireNonNull(named.get(owed.id())), pending)));
+                        }));
+    }
+
+    /** By the id of each open obligation whose scope has any of the tenants. */
+    private Map<String, Named> namedIn(List<String> tenants) {
+        ListMultimap<Integer, String> byShard = Multimaps.index(tenants, moved::shardOf);
+        Map<String, Named> named = new LinkedHashMap<>();
+        for (Obligation owed : custody.open()) {
+            Map<String, Provable> known = tallies.among(custody.lineage(owed));
+            if (moved.stays(owed)) {
+                named.put(owed.id(), new Named(owed.shard(), job.terms(), byShard.get(owed.shard()), known));
+            } else {
+                Provable latest = requireNonNull(Iterables.getLast(known.values(), owed));
+                Placing placing = latest.terms().placing();
+                named.put(
+                        owed.id(),
+                        new Named(
+                                owed.shard(),
+                                job.terms().withPlacing(placing),
+                                moved.inScopeOf(latest, tenants),
+                                Maps.filterValues(
+                                        known,
+                                        each -> moved.knowsRuleOf(each)
+                                                && Objects.equals(
+                                                        placing, each.terms().placing()))));
+            }
+        }
+        return Maps.filterValues(named, each -> !each.tenants().isEmpty());
+    }
+
+    private List<Integer> presentShardsOf(Obligation owed) {
+        return List.copyOf(moved.shardsOf(owed).headSet(job.job().shardCount()));
+    }
+
+    private CompletableFuture<Void> refuse(Obligation owed) {
+        SortedSet<Integer> shards = moved.shardsOf(owed);
+        total.refusals.add(shards.size() == 1 ? ErasureRule.withoutTally(owed) : GoneRule.spansShards(owed, shards));
+        return Futures.done();
     }
 
     private CompletableFuture<Void> accept(
@@ -101,12 +157,17 @@ final class Acceptance {
                                 found.values().stream()
                                         .flatMap(each -> failed(each.rows()))
                                         .toList(),
-                                pending)))
-                .thenRun(() -> {
-                    total.reduce(custody, List.copyOf(remainders.values()), _ -> true);
-                    total.rows =
-                            missing.values().stream().mapToLong(Long::longValue).sum();
-                });
+                                pending))
+                        .thenRun(() -> conclude(found.values())));
+    }
+
+    private void conclude(Collection<ArchiveProofs.Found> found) {
+        total.reduce(custody, List.copyOf(remainders.values()), _ -> true);
+        total.rows = missing.values().stream().mapToLong(Long::longValue).sum();
+        found.stream()
+                .flatMap(each -> each.rows().unproved().stream())
+                .filter(owed -> total.obligations.contains(owed.id()))
+                .forEach(owed -> total.losing.addAll(presentShardsOf(owed)));
     }
 
     /** Surplus rows fail no obligation, and go to the shard's last release. */
@@ -127,13 +188,16 @@ final class Acceptance {
                 .map(Provable::id)
                 .collect(Collectors.toSet());
         int shard = owed.shard();
-        // No edit takes a tenant from a released shard, but a certificate's may lie in a shard that is not named.
-        boolean inShard = owed.kind() == Obligation.Kind.RELEASE
-                || Placing.of(job.job()).equals(owed.terms().placing());
-        if (shard < job.job().shardCount() && inShard && ProofRule.compares(job.job(), owed)) {
+        if (shard < job.job().shardCount() && moved.stays(owed) && ProofRule.compares(job.job(), owed)) {
             return scanned.rowsOf(shard, pending)
-                    .thenAccept(now ->
-                            add(present(shard, now, pending.changeOf(shard).by(), of), lineage.getLast()));
+                    .thenAccept(now -> add(
+                            remainder(
+                                    shard,
+                                    job.terms(),
+                                    now,
+                                    pending.changeOf(shard).by(),
+                                    of),
+                            lineage.getLast()));
         }
         return rows.inScopeOf(owed)
                 .thenAccept(now -> add(
@@ -147,21 +211,33 @@ final class Acceptance {
     }
 
     private CompletableFuture<Void> takeTenants(
-            Obligation owed, ErasureTask.@Nullable Addends now, List<String> tenants, SelectedSums pending) {
-        Map<String, Provable> known = tallies.among(custody.lineage(owed));
-        return (now == null ? completedFuture(ClosestTally.NONE) : tallies.closest(now, known.keySet(), tenants))
-                .thenAccept(found -> {
-                    Provable closest = known.get(found.closest());
+            Obligation owed, Map<Integer, ErasureTask.Addends> now, Named named, SelectedSums pending) {
+        List<Integer> shards = presentShardsOf(owed);
+        if (shards.isEmpty() || !now.keySet().containsAll(shards)) {
+            return refuse(owed);
+        }
+        return tallies.closest(
+                        shards.stream()
+                                .map(shard -> requireNonNull(now.get(shard)))
+                                .toList(),
+                        named.tallies().keySet(),
+                        named.tenants())
+                .thenCompose(found -> {
+                    Provable closest = named.tallies().get(found.closest());
                     if (closest == null) {
-                        total.refusals.add(ErasureRule.withoutTally(owed));
-                    } else if (!found.rows().equals(closest.digest())) {
-                        Set<String> erasures = Sets.union(
-                                Remainder.of(closest).erasures(),
-                                pending.changeOf(owed.shard()).by());
-                        Heir remainder = present(owed.shard(), found.rows(), erasures, twinsOf(closest));
+                        return refuse(owed);
+                    }
+                    if (!found.rows().equals(closest.digest())) {
+                        Set<String> erasures =
+                                new HashSet<>(Remainder.of(closest).erasures());
+                        shards.forEach(
+                                shard -> erasures.addAll(pending.changeOf(shard).by()));
+                        Heir remainder =
+                                remainder(owed.shard(), named.terms(), found.rows(), erasures, twinsOf(closest));
                         add(remainder, closest);
                         total.tallies.put(remainder.rowsId(), requireNonNull(found.accepted()));
                     }
+                    return Futures.done();
                 });
     }
 
@@ -176,12 +252,11 @@ final class Acceptance {
                 .collect(Collectors.toSet());
     }
 
-    /** A remainder under the job's present terms. */
-    private Heir present(int shard, Digest digest, Set<String> erasures, Set<String> of) {
+    private Heir remainder(int shard, Terms terms, Digest digest, Set<String> erasures, Set<String> of) {
         return new Heir(
                 scanned.session().environment.randomId(),
                 shard,
-                job.terms(),
+                terms,
                 job.context().hashKey(),
                 digest,
                 Decision.READER,

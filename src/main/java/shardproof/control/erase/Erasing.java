@@ -120,12 +120,19 @@ public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns
     private CompletableFuture<Void> accept(Caller caller, Request.Erase request, Subtraction total) {
         Selection selection = request.selection();
         return look(request.job().name(), caller, !request.dryRun(), scanned -> {
-            total.fence = scanned.fence();
-            var acceptance = new Acceptance(scanned, total);
-            return selection == null
-                    ? acceptance.ofShards(request.shards())
-                    : acceptance.ofTenants(Lists.transform(selection.lines(), List::getFirst));
-        });
+                    total.fence = scanned.fence();
+                    return Acceptance.of(scanned, total)
+                            .thenCompose(acceptance -> selection == null
+                                    ? acceptance.ofShards(request.shards())
+                                    : acceptance.ofTenants(Lists.transform(selection.lines(), List::getFirst)));
+                })
+                .thenCompose(done -> request.despiteSource() || total.losing.isEmpty() || !total.refusals.isEmpty()
+                        ? Futures.done()
+                        : turns.take(
+                                        request.job().name(),
+                                        (session, detector) -> new SourceRemains(session, detector, request.job())
+                                                .refusals(total.losing, caller.name()))
+                                .thenAccept(total.refusals::addAll));
     }
 
     private CompletableFuture<StoredSelector> announce(

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import shardproof.common.Refusal;
@@ -23,6 +24,9 @@ final class Subtraction {
 
     final List<Refusal> refusals = new ArrayList<>();
     long rows;
+
+    /** The shards in which {@code --gone} accepts a loss. */
+    final Set<Integer> losing = new TreeSet<>();
     /** Whether any selected row is not yet as the erasure leaves it. */
     boolean anyLeft;
     /** {@link Fence#obligations} from before the first job was looked at. */

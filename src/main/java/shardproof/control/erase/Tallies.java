@@ -142,6 +142,11 @@ record Tallies(ScannedArchive scanned) {
     }
 
     CompletableFuture<ClosestTally> closest(ErasureTask.Addends archive, Set<String> tallies, List<String> accepted) {
+        return closest(List.of(archive), tallies, accepted);
+    }
+
+    CompletableFuture<ClosestTally> closest(
+            List<ErasureTask.Addends> archive, Set<String> tallies, List<String> accepted) {
         return run(new ErasureTask.CompareTallies(archive, List.copyOf(tallies), accepted));
     }
 

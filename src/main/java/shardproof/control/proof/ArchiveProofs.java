@@ -26,6 +26,7 @@ import shardproof.rules.Decision;
 import shardproof.rules.Placing;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.ErasureRule;
+import shardproof.rules.custody.GoneRule;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.OpenErasures;
@@ -192,6 +193,7 @@ public final class ArchiveProofs {
                                     && whole.pick() != null
                                     && !whole.pick().erased().isEmpty()));
                 })
+                .thenApply(this::withRepairAdvice)
                 .thenApply(rows -> new Found(
                         rows,
                         nodes,
@@ -251,6 +253,16 @@ public final class ArchiveProofs {
                                 .thenApply(found -> String.join("; ", found.firstFew())),
                         unknown))
                 .thenApply(rows::withChangedFiles);
+    }
+
+    private OwedRows withRepairAdvice(OwedRows rows) {
+        int shard = rows.shard();
+        return rows.lostRelease() == null
+                        || rows.changedFiles().isEmpty()
+                        || shard >= job.job().shardCount()
+                ? rows
+                : rows.withChangedFiles(rows.changedFiles()
+                        + GoneRule.repairAdvice(job.job().sources().get(shard), job.shard(shard)));
     }
 
     /** The same bytes at the same paths are the same rows, however the job reads them now. */

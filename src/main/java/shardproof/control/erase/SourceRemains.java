@@ -1,0 +1,88 @@
+package shardproof.control.erase;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.base.Suppliers;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
+import shardproof.control.database.LicensedRows;
+import shardproof.control.database.TableRead;
+import shardproof.control.listing.ChangeDetector;
+import shardproof.control.listing.ListingSnapshot;
+import shardproof.control.session.Futures;
+import shardproof.control.session.Session;
+import shardproof.job.Job;
+import shardproof.job.SourceDatabase;
+import shardproof.rules.ShardState;
+import shardproof.rules.custody.GoneRule;
+import shardproof.task.DatabaseResult;
+import shardproof.task.DatabaseTask;
+import shardproof.workstore.EvidenceStore;
+
+/**
+ * Looks afresh at the sources of shards that have lost rows. It reads no row, so any file or row counts as a possible copy.
+ *
+ * @param asked the caller's job, which may name a database that the kept one does not
+ */
+record SourceRemains(Session session, ChangeDetector detector, Job asked) {
+
+    /** Empty if nothing is left of these shards' sources. */
+    CompletableFuture<List<Refusal>> refusals(Set<Integer> shards, String caller) {
+        Supplier<CompletableFuture<ListingSnapshot>> listing = Suppliers.memoize(
+                () -> detector.listAndRecord(List.of(), new ChangeDetector.Scope(true, false, shards), caller));
+        return Futures.each(
+                        shards,
+                        shard -> files(shard, listing)
+                                .thenCombine(table(shard), (files, table) -> files.or(() -> table)))
+                .thenApply(found -> found.stream().flatMap(Optional::stream).toList());
+    }
+
+    private CompletableFuture<Optional<Refusal>> files(
+            int shard, Supplier<CompletableFuture<ListingSnapshot>> listing) {
+        return session.job.sources().get(shard).path() == null
+                ? completedFuture(Optional.empty())
+                : judge(
+                        shard,
+                        "files",
+                        listing.get()
+                                .thenApply(listed -> requireNonNullElse(
+                                        listed.state().shard(shard).dataFiles(), 0L)));
+    }
+
+    private CompletableFuture<Optional<Refusal>> table(int shard) {
+        Optional<SourceDatabase> database = Stream.of(asked, session.job)
+                .filter(job -> shard < job.shardCount())
+                .flatMap(job -> Stream.ofNullable(job.sources().get(shard).database()))
+                .findFirst();
+        return database.isPresent()
+                ? judge(shard, "rows in its table", rows(shard, database.get()))
+                : completedFuture(Optional.of(GoneRule.sourceUnseen(shard, "the job file does not name its database"))
+                        .filter(_ -> GoneRule.hadTable(session.state().shard(shard))));
+    }
+
+    /** The released slices tell a table that was dropped from one that has only left the search path. */
+    private CompletableFuture<Long> rows(int shard, SourceDatabase database) {
+        var evidence = new EvidenceStore(session.environment.store(), session.environment.workFolder());
+        var table = new TableRead(session, new DatabaseTask.CountTable(database, shard, null), "count", () -> {});
+        ShardState state = session.state().shard(shard);
+        return session.offLoop(() -> LicensedRows.of(state, evidence))
+                .thenCompose(licensed -> table.count(
+                        licensed.isEmpty() ? null : licensed.getLast().slices().content()))
+                .thenApply(DatabaseResult.TableCount::rows);
+    }
+
+    private static CompletableFuture<Optional<Refusal>> judge(int shard, String what, CompletableFuture<Long> count) {
+        return count.thenApply(
+                        left -> Optional.of(GoneRule.sourceRemains(shard, what)).filter(_ -> left > 0))
+                .exceptionally(failure -> Optional.of(TableRead.refusalOf(failure))
+                        .filter(cause -> cause.code() != Code.SOURCE_ABSENT)
+                        .map(cause -> GoneRule.sourceUnseen(shard, cause.reason())));
+    }
+}
