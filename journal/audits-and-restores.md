@@ -40,6 +40,17 @@ accepted, and stays unsigned. The imported id is replaced, since it names a fold
 We first compared a release's columns with those that its certificate states. We narrowed that to the key and the range: an optional column
 that is added between a verdict and its release could make an honest job impossible to bundle, and wrong columns fail the digest anyway.
 
+## Sources that a bundle watches
+
+A ledger remembers each shard's last VERIFIED, so its audit notices a source that has gone without an obligation. A bundle had no verdicts. Its audit called such a shard `retired` if an older release had been, and
+passed over a shard that its own ledger had just called `unaccounted`.
+
+| Option | Why it lost, or won |
+|---|---|
+| A blank for each such shard | It fails while the source is still in place. |
+| Listing every source that the ledger would list | An auditor who has only the archive would fail each bundle of a job that is released in waves. |
+| **Listing the sources of retired shards that were verified again, and those that the ledger had already missed** | The bundle names each with its last manifest, under its signature. Any other shard is reported as not covered. |
+
 ## Versions of a certificate
 
 The readable terms only add fields, and 0.3.0's manual has auditors test for `…:v1`. A range narrows the claim, though, and an old script must not take it for

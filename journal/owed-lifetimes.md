@@ -24,9 +24,14 @@ on Amazon without a matching rule, and otherwise one HEAD for each file with owe
 
 ## Whose day counts
 
-An audit holds the archive to the job's present `keptUntil`, so an operator can accept a new lifecycle rule by editing it. We first made other jobs respect the later of the recorded day and the
-present one. A tester then adopted a retention policy as the audit advises, and every later monthly job was refused for good, since no act shortens a lifetime. So the present day counts, for as long as the
-job names that archive. Editing it is the operator's word on that job's own rows, which its certificates and signed audits state.
+| Option | What happened |
+|---|---|
+| The later of the recorded day and the job's present one, with no way out | A tester adopted a retention policy as the audit advised, and every later monthly job was refused for good. |
+| The job's present day | One edit of a job file, with no reason and no record, made an audit pass an archive that would expire years before the day in its certificates. |
+| A full `retire` as the way out | It stops the audits of rows that are still owed for years. |
+| **The later of the two days, and an act that shortens the recorded one** | `retire --kept-until` leaves the obligations open. The day lies in the act, so a restore's union needs no new rule: the earliest day counts. |
+
+An audit holds all files of a shard to the longest of its open obligations, since the store is asked by shard. That can refuse a top-up's short-lived file beside older ones that last. It never passes too much.
 
 ## What else the tester found
 
@@ -34,4 +39,8 @@ job names that archive. Editing it is the operator's word on that job's own rows
   the old path. The path now counts, and a renamed file is read.
 - A home on a `tmpfs` counted as lasting.
 
-`certificate` still does not ask when its own archive expires. It permits no deletion by the manual, and `check` and `release` do ask.
+## What a certificate asks
+
+`certificate` first asked nothing about its own archive's expiry, although it records an obligation that the next audit would fail. Now a date that the store gives stops it, and so does a `keptUntil` that has passed.
+It still needs no *evidence* that there is no date: neither the assumption `visible-expiry`, nor the right to read the rules, nor a synced disk. Only `check` and `release` need that, as they always have, so a trial on any
+store still gets its certificates. It asks once where they ask three times, as with its listing.

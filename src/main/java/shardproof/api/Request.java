@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.lang.reflect.ParameterizedType;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -184,18 +185,27 @@ public sealed interface Request<R> {
         }
     }
 
-    /** Ends any obligations. Their source files stay covered. */
+    /**
+     * Ends any obligations. Their source files stay covered.
+     *
+     * @param keptUntil leaves the obligations open, and lets a store delete their rows from this day on
+     */
     @Route("/v1/retire")
     record Retire(
             @Nullable String name,
             @JsonInclude(NON_EMPTY) List<Integer> shards,
             @JsonInclude(NON_EMPTY) List<String> ids,
             String reason,
-            boolean dryRun)
+            boolean dryRun,
+            @Nullable LocalDate keptUntil)
             implements Ending {
         public Retire {
             shards = requireNonNullElse(shards, List.of());
             ids = requireNonNullElse(ids, List.of());
+        }
+
+        public Retire(@Nullable String name, List<Integer> shards, List<String> ids, String reason, boolean dryRun) {
+            this(name, shards, ids, reason, dryRun, null);
         }
     }
 
@@ -299,8 +309,8 @@ public sealed interface Request<R> {
      *
      * @param job may be null if only one job is kept
      * @param release record the release of each shard that passes
-     * @param certificateOnly only fetch certificates: nobody asks whether the archive will last, so the answer permits no
-     *     deletion
+     * @param certificateOnly only fetch certificates: they need no evidence that the archive will last, so the answer permits
+     *     no deletion
      * @param places as in {@link Verify}
      * @param waive why the caller gives up whatever the job does not compare, even if an obligation owes it
      * @param sql with {@code release}, the script to write for each shard's table. The receipt names it for a {@link ManifestNode}.

@@ -1,6 +1,8 @@
 package shardproof.certificate;
 
+import java.time.LocalDate;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An operator's decision that reduces what the archive owes.
@@ -11,6 +13,7 @@ import java.util.List;
  * @param obligations the ids of those that it ends, or that a waiver puts at risk
  * @param columns their columns, or those of them that a waiver gives up
  * @param rows how many rows they owe
+ * @param keptUntil for a retirement that ends no obligation, the day until which their rows are still owed
  */
 public record ActRecord(
         String id,
@@ -21,12 +24,31 @@ public record ActRecord(
         String reason,
         List<String> obligations,
         List<String> columns,
-        long rows) {
+        long rows,
+        @Nullable LocalDate keptUntil) {
     private static final Statement<ActRecord> STATEMENT = new Statement<>("act", ActRecord.class);
 
     public ActRecord {
         obligations = List.copyOf(obligations);
         columns = List.copyOf(columns);
+    }
+
+    /** One that names no day. */
+    public ActRecord(
+            String id,
+            String job,
+            String by,
+            String at,
+            String act,
+            String reason,
+            List<String> obligations,
+            List<String> columns,
+            long rows) {
+        this(id, job, by, at, act, reason, obligations, columns, rows, null);
+    }
+
+    public ActRecord withKeptUntil(LocalDate day) {
+        return new ActRecord(id, job, by, at, act, reason, obligations, columns, rows, day);
     }
 
     /** The text that is signed. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -29,6 +30,7 @@ import shardproof.log.Log;
 import shardproof.rules.custody.Act;
 import shardproof.rules.custody.ActRule;
 import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.Lifetime;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.ObligationText;
 
@@ -52,7 +54,10 @@ record Acts(Environment environment, Ledger ledger, Log log, Erasing erasing, Re
             return withdrawErasures(caller, request, name);
         }
         Act.Type type = request instanceof Request.Retire ? Act.Type.RETIRE : Act.Type.WITHDRAW;
-        ActRule.Ending ending = ActRule.end(type, chosen(request));
+        LocalDate day = request instanceof Request.Retire retire ? retire.keptUntil() : null;
+        ActRule.Ending ending = day == null
+                ? ActRule.end(type, chosen(request))
+                : new Lifetime(day).shorten(chosen(request), ledger.custodies());
         if (ending.refusal() != null) {
             return completedFuture(Reply.Acted.refused(ending.refusal()));
         }
@@ -60,7 +65,11 @@ record Acts(Environment environment, Ledger ledger, Log log, Erasing erasing, Re
         String job = ending.ended().getFirst().job();
         Act act = ActRule.ending(
                 new ActRule.Decree(id, type, job, stamp.by(), stamp.at(), request.reason()), ending.ended());
-        return commit(caller, request, name, act);
+        return commit(
+                caller,
+                request,
+                name,
+                day == null ? act : act.stating(Statements.record(act).withKeptUntil(day)));
     }
 
     /** Records an erasure. Its {@code name} is as for {@link #end}. */

@@ -3,6 +3,7 @@ package shardproof.control;
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.util.Base64;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -114,7 +115,10 @@ record Intake(
                                                     export.releases(),
                                                     request.temporary(),
                                                     environment.stamp(caller.name()),
-                                                    export.owed()),
+                                                    // A restore gives those shards blanks instead.
+                                                    request.temporary()
+                                                            ? export.owed()
+                                                            : export.owed().watching(List.of())),
                                             name)))
                     .thenCompose(restored -> removals()
                             .sweep(job.name(), before != null && !before.runs().isEmpty()))

@@ -38,10 +38,12 @@ import shardproof.common.TemporaryFolder;
 import shardproof.control.export.JobExport;
 import shardproof.job.ShardSet;
 import shardproof.manifest.Node;
+import shardproof.manifest.Page;
 import shardproof.rules.Release;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.Provable;
+import shardproof.rules.custody.VanishedSourceRule;
 
 /** A ZIP file that holds an {@link EvidenceFolder} of a job's releases, and their {@link SealedExport}. */
 public final class Bundle implements AutoCloseable {
@@ -255,6 +257,13 @@ public final class Bundle implements AutoCloseable {
                 if (map != null && !map.equals(export.job().mapSha256()) && earlierMaps.add(map)) {
                     target.copyIfKept(map);
                 }
+            }
+        }
+        for (VanishedSourceRule.Watched source : custody.watched()) {
+            Optional<byte[]> manifest =
+                    source.manifest() == null ? Optional.empty() : target.copyIfKept(source.manifest());
+            for (Page page : manifest.map(Node::parse).map(Node::pages).orElse(List.of())) {
+                target.copyIfKept(page.sha256());
             }
         }
         for (Custody.Counted counted : custody.tallies()) {

@@ -27,7 +27,7 @@ final class History {
     /** Older events of a shard give way. Releases and acts do not count, and always stay. */
     static final int MAX_EVENTS_PER_SHARD = 100;
 
-    private static final Set<String> LASTING = Set.of(Ledger.RELEASED, "WITHDRAWN", "RETIRED", "WAIVED");
+    private static final Set<String> LASTING = Set.of(Ledger.RELEASED, "WITHDRAWN", "RETIRED", "SHORTENED", "WAIVED");
     private static final int MAX_CAUSE_LENGTH = 4000;
 
     private final NavigableMap<Integer, Event> events = new TreeMap<>();
@@ -130,7 +130,7 @@ final class History {
     private static String whatOf(Act act) {
         return switch (act.type()) {
             case WITHDRAW -> "WITHDRAWN";
-            case RETIRE -> "RETIRED";
+            case RETIRE -> act.keptUntil() == null ? "RETIRED" : "SHORTENED";
             case WAIVE -> "WAIVED";
             case ERASE -> "ERASED";
         };

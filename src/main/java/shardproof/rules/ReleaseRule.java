@@ -39,7 +39,6 @@ public final class ReleaseRule {
      * @param unread why a file of a live archive could not be read
      * @param objections what speaks against the folders themselves, such as being the same on both sides
      * @param liveRows the database's own count, if the caller gave one
-     * @param storage null if the caller only fetches the certificate
      */
     public record Facts(
             int shard,
@@ -51,7 +50,7 @@ public final class ReleaseRule {
             @Nullable Refusal unread,
             List<Refusal> objections,
             @Nullable Long liveRows,
-            @Nullable Storage storage) {}
+            Storage storage) {}
 
     /**
      * Whether the archive will last.
@@ -103,7 +102,7 @@ public final class ReleaseRule {
             return new Refusal(
                     Code.ROW_COUNT, "the database has " + facts.liveRows() + " rows, but the export has " + exported);
         }
-        return facts.storage() == null ? null : storageRefusal(facts.storage());
+        return storageRefusal(facts.storage());
     }
 
     /** The part of the rule that needs only the ledger. */

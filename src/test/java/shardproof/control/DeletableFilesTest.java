@@ -13,11 +13,14 @@ import static shardproof.reconcile.Verdict.VERIFIED;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.JobStatus;
+import shardproof.api.Request;
 import shardproof.api.ShardStatus;
 import shardproof.common.Code;
 
@@ -169,6 +172,9 @@ class DeletableFilesTest extends OnSite {
         assertThat(site.status().note()).contains(archive(4));
 
         site.verifyAs(Site.JOB.replace("source:", "  keptUntil: 2091-01-02\nsource:"));
+        assertThat(site.release(1, null).code()).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+        site.call(new Request.Retire(
+                "notes", List.of(1), List.of(), "a new policy", false, LocalDate.parse("2091-01-01")));
         assertThat(site.release(1, null).code()).isEqualTo(Code.ARCHIVE_EXPIRES);
         site.verifyAs(Site.JOB.replace("source:", "  keptUntil: 2091-01-01\nsource:"));
         assertThat(site.deletable(1)).hasSize(2);

@@ -6,13 +6,17 @@ import static shardproof.control.Site.verdicts;
 import static shardproof.reconcile.Verdict.VERIFIED;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.JobStatus;
+import shardproof.api.Request;
+import shardproof.common.Code;
 import shardproof.control.WatchedStore.Moment;
 import shardproof.store.FileChangedException;
 import shardproof.store.UnknownExpiryException;
@@ -39,12 +43,61 @@ class ExpiringArchiveTest extends OnSite {
 
     @ParameterizedTest
     @CsvSource({"2090-06-02,archive-expires", "2090-06-01,VERIFIED", "2001-01-01,VERIFIED"})
-    void theJobFileSaysHowLongTheArchiveMustLast(String keptUntil, String finding) throws Exception {
+    void onlyAnActShortensHowLongTheArchiveMustLast(String keptUntil, String finding) throws Exception {
         releaseWith("");
+        expire(archive(4));
+        site.write("job.yaml", withArchive("  keptUntil: " + keptUntil + "\n"));
+        assertThat(auditor().findings()).contains("1 archive-expires");
+        site.verify();
+        Path edited = auditor().bundle();
+        assertThat(auditor().findings()).contains("1 archive-expires");
+
+        var shorten =
+                new Request.Retire("notes", List.of(1), List.of(), "a new policy", false, LocalDate.parse(keptUntil));
+        assertThat(site.call(shorten).act().keptUntil()).isEqualTo(keptUntil);
+
+        assertThat(site.call(shorten).code()).isEqualTo(Code.NOTHING_OWED);
+        assertThat(auditor().findings()).contains("1 " + finding);
+        Path shortened = auditor().bundle();
+        site.close();
+        site.delete("state");
+        auditor().restore(edited);
+        assertThat(auditor().findings()).contains("1 archive-expires");
+        auditor().restore(shortened);
+        auditor().restore(edited);
+        assertThat(auditor().findings()).contains("1 " + finding);
+        site.delete(archive(4));
+        assertThat(auditor().findings()).contains("1 released-rows-differ");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2090-06-02,archive-expires", "2090-06-01,VERIFIED", "2001-01-01,VERIFIED"})
+    void aJobFileCanAskForLongerThanWasPromised(String keptUntil, String finding) throws Exception {
+        releaseWith("  keptUntil: 2080-01-01\n");
         expire(archive(4));
         site.write("job.yaml", withArchive("  keptUntil: " + keptUntil + "\n"));
 
         assertThat(auditor().findings()).contains("1 " + finding);
+    }
+
+    @Test
+    void aKnownDateStopsACertificateButSilenceOnlyACheck() throws Exception {
+        site.verify();
+        expire(archive(4));
+        site.store.always(Moment.BEFORE_STATUS, archive(2), () -> {
+            throw new UnknownExpiryException("the rules may not be read");
+        });
+
+        assertThat(site.fetch(1).code()).isEqualTo(Code.ARCHIVE_EXPIRES);
+        assertThat(site.status().shards().get(1).obligations()).isEmpty();
+        assertThat(site.fetch(2).code()).isNull();
+        assertThat(site.check(2, null).code()).isEqualTo(Code.ARCHIVE_EXPIRES);
+
+        site.store.behave();
+        site.verifyAs(withArchive("  keptUntil: 2001-01-01\n"));
+        assertThat(site.fetch(0).code()).isEqualTo(Code.ARCHIVE_EXPIRES);
+        site.verifyAs(withArchive("  keptUntil: 2090-06-01\n"));
+        assertThat(site.fetch(1).code()).isNull();
     }
 
     @Test

@@ -7,6 +7,7 @@ import static shardproof.control.Site.verdicts;
 
 import java.io.IOException;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -63,11 +64,16 @@ class OwedLifetimeTest extends OnSite {
 
     @ParameterizedTest
     @CsvSource({"2090-01-01,2095-01-01,true", "2095-01-01,2090-01-01,false", ",2090-01-01,false"})
-    void theDayThatTheFirstJobGivesNowCounts(@Nullable String then, String now, boolean refused) throws IOException {
+    void anEditLengthensADebtButOnlyAnActShortensIt(@Nullable String then, String now, boolean refused)
+            throws IOException {
         releaseFirstJob(then);
         site.verifyAs(firstJob(now));
         site.store.expiries.put(site.path(archive(4)).toString(), EXPIRY);
         verifyLossyCopy();
+        assertThat(site.release(0, null).code()).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+
+        site.call(
+                new Request.Retire("notes", List.of(0, 1, 2), List.of(), "a new policy", false, LocalDate.parse(now)));
 
         assertThat(site.release(0, null).code()).isEqualTo(refused ? Code.RELEASED_ROWS_AT_RISK : null);
     }

@@ -10,6 +10,7 @@ import static shardproof.reconcile.Verdict.VERIFIED;
 
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -174,11 +175,32 @@ class ProofsTest extends OnSite {
         SiteActs.retire(site, "notes", 2);
         site.writeBoth(2, otherRows ? Row.range(2, 11, 12) : Row.all(2).reversed());
         assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
+        Path before = auditor().bundle();
+        assertThat(auditor().findings(before)).endsWith("2 retired");
+        site.writeBoth(2, Row.range(2, 13, 14));
+        assertThat(auditor().findings(before)).endsWith(otherRows ? "2 unaccounted" : "2 retired");
         site.delete("source");
         site.delete(archive(2));
 
-        assertThat(auditor().findings()).endsWith(otherRows ? "2 unaccounted" : "2 retired");
+        assertThat(List.of(
+                        auditor().findings(before),
+                        auditor().findings(auditor().bundle()),
+                        auditor().findings()))
+                .allSatisfy(found -> assertThat(found).endsWith(otherRows ? "2 unaccounted" : "2 retired"));
         assertThat(Auditor.findings(site.verify())).endsWith(otherRows ? "2 source-absent" : "2 retired");
+    }
+
+    @Test
+    void aBundleKnowsOfTheSourcesThatItsLedgerHadMissed() throws Exception {
+        site.verify();
+        site.release(0, null);
+        Path before = auditor().bundle();
+        site.delete("source");
+
+        assertThat(auditor().findings(before)).containsExactly("0 VERIFIED");
+        assertThat(auditor().findings()).containsExactly("0 VERIFIED", "1 unaccounted", "2 unaccounted");
+        assertThat(auditor().findings(auditor().bundle()))
+                .containsExactly("0 VERIFIED", "1 unaccounted", "2 unaccounted");
     }
 
     @Test

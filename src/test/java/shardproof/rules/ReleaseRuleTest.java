@@ -54,8 +54,6 @@ class ReleaseRuleTest {
     @Test
     void soundFactsPass() {
         assertThat(refusal()).isNull();
-        storage = null;
-        assertThat(refusal()).isNull();
     }
 
     @Test

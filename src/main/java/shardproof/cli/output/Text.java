@@ -48,7 +48,7 @@ public final class Text {
     /** Such as {@code retire by ann, for 2 obligations with 6 rows, in the job notes}. */
     public static String act(ActRecord act) {
         int obligations = act.obligations().size();
-        return "%s by %s, for %s obligation%s %s %s rows, in the job %s"
+        return "%s by %s, for %s obligation%s %s %s rows, in the job %s%s"
                 .formatted(
                         act.act(),
                         act.by(),
@@ -56,6 +56,7 @@ public final class Text {
                         obligations == 1 ? "" : "s",
                         act.act().equals("erase") ? "and" : "with",
                         count(act.rows()),
-                        act.job());
+                        act.job(),
+                        act.keptUntil() == null ? "" : ", which stay owed until " + act.keptUntil());
     }
 }

@@ -39,6 +39,7 @@ import shardproof.rules.custody.AuditReport;
 import shardproof.rules.custody.AuditReport.Finding;
 import shardproof.rules.custody.AuditRule;
 import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.Lifetime;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.Proofs;
 import shardproof.store.Place;
@@ -221,7 +222,10 @@ public final class AuditStage {
         return AuditRule.decide(
                 last.rows(shard),
                 new AuditRule.Facts(
-                        unaccounted, last.expiring(shard), session.job.keptUntil(), objection(shard, last)));
+                        unaccounted,
+                        last.expiring(shard),
+                        Lifetime.audited(session.job, custody, shard).until(),
+                        objection(shard, last)));
     }
 
     /** A released shard's own verdict also knows what is wrong with the source files that are left. */

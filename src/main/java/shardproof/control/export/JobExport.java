@@ -19,6 +19,7 @@ import shardproof.certificate.SigningKey;
 import shardproof.common.Json;
 import shardproof.common.Refusal;
 import shardproof.common.Sha256;
+import shardproof.control.audit.VanishedSources;
 import shardproof.control.service.Certificates;
 import shardproof.job.Job;
 import shardproof.ledger.Deployment;
@@ -53,10 +54,10 @@ public record JobExport(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Permit> certified,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Refusal> unaccounted) {
     /**
-     * Format 1 has only each shard's last release, and no envelopes. Format 3 added {@link Release#certifiedSince}. Format 6 signs the job too. A
+     * Format 1 has only each shard's last release, and no envelopes. Format 3 added {@link Release#certifiedSince}. Format 6 signs the job too. Format 7 names watched sources. A
      * later version that adds anything by which an audit could fail must write a higher number.
      */
-    private static final int VERSION = 6;
+    private static final int VERSION = 7;
 
     private static final int FIRST_WITH_CUSTODY = 5;
 
@@ -86,7 +87,8 @@ public record JobExport(
                                             key.sign(release.receipt()))))
                             .toList());
         }
-        var custody = SignedCustody.of(state.custody(), state.context(), deployment.id(), at, key);
+        Custody owed = state.custody().watching(new VanishedSources(state).forBundle());
+        var custody = SignedCustody.of(owed, state.context(), deployment.id(), at, key);
         return new JobExport(VERSION, state.context(), map, releases, custody, Map.of(), Map.of());
     }
 

@@ -102,7 +102,7 @@ public final class HomeProofs {
     private CompletableFuture<Map<String, String>> doubts(Home home, Map<Obligation, HomeExpiry.Held> found) {
         return new HomeExpiry(session, home).doubts(found, obligation -> {
             JobState owner = jobs.get(obligation.job());
-            return Lifetime.owed(obligation, owner == null ? null : owner.job());
+            return Lifetime.owed(obligation, owner == null ? null : owner.job(), custodies);
         });
     }
 

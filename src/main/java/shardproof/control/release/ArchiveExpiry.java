@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.control.listing.Findings;
 import shardproof.control.proof.ExpiryDates;
@@ -24,27 +25,38 @@ import shardproof.task.Result;
  */
 public record ArchiveExpiry(Session session, String caller) {
     /**
-     * For each of the shards that has one, the file of {@code basis}'s archive that expires first. It fails unless the store
-     * has answered for every file.
+     * For each of the shards that has one, the file of {@code basis}'s archive that expires first.
+     *
+     * @param needsEvidence whether it also fails on a store that answers, but does not show its lifetimes
      */
-    public CompletableFuture<Map<Integer, ReleaseRule.Expiring>> ask(Decision.Basis basis, List<Integer> shards) {
-        return ask(basis.archiveNode(), basis.archivePages(), shards, true).thenApply(dates -> {
-            if (!dates.untold().isEmpty()) {
-                throw new TaskFailedException(dates.untold().getFirst());
-            }
-            return dates.first();
-        });
+    public CompletableFuture<Map<Integer, ReleaseRule.Expiring>> ask(
+            Decision.Basis basis, List<Integer> shards, boolean needsEvidence) {
+        int times = needsEvidence ? session.places.timesToAsk() : 1;
+        return ask(basis.archiveNode(), basis.archivePages(), shards, needsEvidence, times)
+                .thenApply(dates -> {
+                    for (Result.Trouble trouble : dates.untold()) {
+                        if (needsEvidence || !showsNoLifetimes(trouble)) {
+                            throw new TaskFailedException(trouble);
+                        }
+                    }
+                    return dates.first();
+                });
     }
 
     /** All that the store tells of any node's files. No deletion follows, so the folders around the two sides may be closed. */
     public CompletableFuture<ExpiryDates> askAlone(String node, int pages, List<Integer> shards) {
-        return ask(node, pages, shards, false);
+        return ask(node, pages, shards, false, session.places.timesToAsk());
     }
 
-    private CompletableFuture<ExpiryDates> ask(String node, int pages, List<Integer> shards, boolean looksAround) {
+    private static boolean showsNoLifetimes(Result.Trouble trouble) {
+        return trouble instanceof Result.Refused refused
+                && refused.refusals().stream().allMatch(each -> each.code() == Code.ARCHIVE_EXPIRES);
+    }
+
+    private CompletableFuture<ExpiryDates> ask(
+            String node, int pages, List<Integer> shards, boolean looksAround, int times) {
         var question = new ProbeTask.Expiry(node, shards, 0, ManifestInspector.parts(pages), looksAround);
-        return ExpiryDates.ask(session, question, session.places.timesToAsk())
-                .thenCompose(dates -> requirePresent(dates, shards));
+        return ExpiryDates.ask(session, question, times).thenCompose(dates -> requirePresent(dates, shards));
     }
 
     /** No listing will ever void the verdict for a file that is listed but gone. Its scan goes first, or the next run would pass on it again. */

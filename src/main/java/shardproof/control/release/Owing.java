@@ -65,7 +65,7 @@ public final class Owing {
     }
 
     Lifetime lifetime(Obligation owed) {
-        return Lifetime.owed(owed, jobs.get(owed.job()));
+        return Lifetime.owed(owed, jobs.get(owed.job()), custodies);
     }
 
     /** The ids of an obligation and its heirs. */

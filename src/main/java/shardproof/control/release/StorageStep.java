@@ -14,7 +14,10 @@ import shardproof.control.session.Session;
 import shardproof.rules.ReleaseRule;
 import shardproof.task.ProbeTask;
 
-/** Finds whether the archive will last: it makes a local one durable, and asks a store what it means to delete. */
+/**
+ * Finds whether the archive will last: it makes a local one durable, and asks a store what it means to delete. A date that the
+ * store gives stops a certificate too, but only a check or a release needs evidence that there is none.
+ */
 final class StorageStep {
     private final Candidates candidates;
     private final Session session;
@@ -27,7 +30,7 @@ final class StorageStep {
     }
 
     CompletableFuture<?> inspect() {
-        if (candidates.shards().isEmpty() || candidates.request.certificateOnly()) {
+        if (candidates.shards().isEmpty()) {
             return Futures.done();
         }
         Map<String, List<Integer>> byNode = candidates.shards().stream()
@@ -38,21 +41,21 @@ final class StorageStep {
                 Futures.each(byNode.values(), shards -> candidates.objectIfFailed(shards, askExpiry(shards))));
     }
 
-    /** Null if the caller only fetches certificates. */
-    ReleaseRule.@Nullable Storage facts(int shard) {
+    ReleaseRule.Storage facts(int shard) {
         LocalDate today = LocalDate.ofInstant(session.environment.clock().instant(), ZoneOffset.UTC);
-        return candidates.request.certificateOnly()
-                ? null
-                : new ReleaseRule.Storage(fuseMount, expiring.get(shard), session.job.keptUntil(), today);
+        return new ReleaseRule.Storage(fuseMount, expiring.get(shard), session.job.keptUntil(), today);
     }
 
     private CompletableFuture<?> makeDurable() {
-        return session.run(new ProbeTask.Identify(List.of(), true)).thenAccept(found -> fuseMount = found.fuseMount());
+        return candidates.request.certificateOnly()
+                ? Futures.done()
+                : session.run(new ProbeTask.Identify(List.of(), true))
+                        .thenAccept(found -> fuseMount = found.fuseMount());
     }
 
     private CompletableFuture<?> askExpiry(List<Integer> shards) {
         return new ArchiveExpiry(session, candidates.caller)
-                .ask(candidates.basis(shards.getFirst()), shards)
+                .ask(candidates.basis(shards.getFirst()), shards, !candidates.request.certificateOnly())
                 .thenAccept(expiring::putAll);
     }
 }

@@ -1,8 +1,11 @@
 package shardproof.rules.custody;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import shardproof.certificate.ActRecord;
 
 /**
  * An operator's decision that the archive owes less.
@@ -10,6 +13,7 @@ import java.util.Objects;
  * @param obligations the ids of those that it concerns. A withdrawal may name open erasures instead.
  * @param verdicts for a waiver, the SHA-256 of each certificate's statement for which it holds
  * @param statement what the service signs
+ * @param keptUntil for a retirement that ends no obligation, the day until which their rows are still owed
  */
 public record Act(
         String id,
@@ -20,7 +24,8 @@ public record Act(
         String reason,
         List<String> obligations,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> verdicts,
-        String statement) {
+        String statement,
+        @Nullable LocalDate keptUntil) {
 
     public Act {
         Objects.requireNonNull(id);
@@ -29,11 +34,30 @@ public record Act(
         verdicts = List.copyOf(Objects.requireNonNullElse(verdicts, List.of()));
     }
 
+    /** One that names no day. */
+    public Act(
+            String id,
+            Type type,
+            String job,
+            String by,
+            String at,
+            String reason,
+            List<String> obligations,
+            List<String> verdicts,
+            String statement) {
+        this(id, type, job, by, at, reason, obligations, verdicts, statement, null);
+    }
+
+    /** The same act with the day and the statement of this record. */
+    public Act stating(ActRecord record) {
+        return new Act(id, type, job, by, at, reason, obligations, verdicts, record.statement(), record.keptUntil());
+    }
+
     /** What the operator has decided. */
     public enum Type {
         /** Nothing was or will be deleted on these certificates or checks. */
         WITHDRAW,
-        /** The rows need not survive, though their sources may be gone. */
+        /** The rows need not survive, at all or past a day, though their sources may be gone. */
         RETIRE,
         /** What the job does not compare is given up. */
         WAIVE,

@@ -49,6 +49,7 @@ public final class AuditRule {
      *
      * @param unaccounted why rows may be owed of which the ledger has no digest
      * @param expiring the file with owed rows that the store will delete first
+     * @param keptUntil the first day on which the store may delete owed rows
      * @param objection why the archive is unfit to keep, or its source to delete, although the rows could be compared
      */
     public record Facts(
@@ -201,8 +202,9 @@ public final class AuditRule {
                 ? null
                 : new Refusal(
                         Code.ARCHIVE_EXPIRES,
-                        first.path() + ": holds owed rows, and the store will delete it on " + first.day()
-                                + "; accept that day with archive.keptUntil, or copy the archive to a bucket without that lifecycle rule. Removing the rule does not save the files on every store: SeaweedFS keeps their lifetime");
+                        first.path() + ": holds rows that are owed " + new Lifetime(keptUntil)
+                                + ", and the store will delete it on " + first.day()
+                                + "; accept that day with both archive.keptUntil and `retire --kept-until`, or copy the archive to a bucket without that lifecycle rule. Removing the rule does not save the files on every store: SeaweedFS keeps their lifetime");
     }
 
     private static Finding finding(OwedRows rows, Verdict verdict, @Nullable Refusal cause) {

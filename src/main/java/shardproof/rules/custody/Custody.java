@@ -12,6 +12,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -44,6 +45,7 @@ public final class Custody {
     private final ImmutableListMultimap<Integer, Obligation> byShard;
     private final ImmutableListMultimap<String, Heir> heirsOf;
     private final ImmutableSet<String> waived;
+    private final ImmutableListMultimap<String, LocalDate> shortenings;
     private final ImmutableMap<String, Counted> tallies;
 
     /**
@@ -53,6 +55,7 @@ public final class Custody {
      * @param erasures only the open ones
      * @param tallies oldest first
      * @param actVolumes the names in the evidence of the last volumes of acts that have left the ledger
+     * @param watched only in a bundle, and in the temporary jobs that audit it
      */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     public record Stored(
@@ -62,7 +65,8 @@ public final class Custody {
             List<Release> shelvedReleases,
             List<Erasure> erasures,
             List<Counted> tallies,
-            List<String> actVolumes) {
+            List<String> actVolumes,
+            List<VanishedSourceRule.Watched> watched) {
         public Stored {
             obligations = List.copyOf(Objects.requireNonNullElse(obligations, List.of()));
             heirs = List.copyOf(Objects.requireNonNullElse(heirs, List.of()));
@@ -71,27 +75,33 @@ public final class Custody {
             erasures = List.copyOf(Objects.requireNonNullElse(erasures, List.of()));
             tallies = List.copyOf(Objects.requireNonNullElse(tallies, List.of()));
             actVolumes = List.copyOf(Objects.requireNonNullElse(actVolumes, List.of()));
+            watched = List.copyOf(Objects.requireNonNullElse(watched, List.of()));
         }
 
         /** One without erasures or tallies. */
         public Stored(List<Obligation> obligations, List<Heir> heirs, List<Act> acts, List<Release> shelvedReleases) {
-            this(obligations, heirs, acts, shelvedReleases, List.of(), List.of(), List.of());
+            this(obligations, heirs, acts, shelvedReleases, List.of(), List.of(), List.of(), List.of());
         }
 
         Stored with(List<Obligation> otherObligations, List<Heir> otherHeirs) {
-            return new Stored(otherObligations, otherHeirs, acts, shelvedReleases, erasures, tallies, actVolumes);
+            return new Stored(
+                    otherObligations, otherHeirs, acts, shelvedReleases, erasures, tallies, actVolumes, watched);
         }
 
         Stored withErasures(List<Erasure> others) {
-            return new Stored(obligations, heirs, acts, shelvedReleases, others, tallies, actVolumes);
+            return new Stored(obligations, heirs, acts, shelvedReleases, others, tallies, actVolumes, watched);
         }
 
         Stored withTallies(List<Counted> others) {
-            return new Stored(obligations, heirs, acts, shelvedReleases, erasures, others, actVolumes);
+            return new Stored(obligations, heirs, acts, shelvedReleases, erasures, others, actVolumes, watched);
         }
 
         Stored withActs(List<Act> others, List<String> volumes) {
-            return new Stored(obligations, heirs, others, shelvedReleases, erasures, tallies, volumes);
+            return new Stored(obligations, heirs, others, shelvedReleases, erasures, tallies, volumes, watched);
+        }
+
+        Stored withWatched(List<VanishedSourceRule.Watched> others) {
+            return new Stored(obligations, heirs, acts, shelvedReleases, erasures, tallies, actVolumes, others);
         }
     }
 
@@ -109,6 +119,12 @@ public final class Custody {
         heirsOf = heirs.build();
         tallies = Maps.uniqueIndex(stored.tallies, Counted::rows);
         waived = ActRule.waived(stored.acts, this::find);
+        var days = ImmutableListMultimap.<String, LocalDate>builder();
+        for (Act act : stored.acts) {
+            Optional.ofNullable(act.keptUntil())
+                    .ifPresent(day -> act.obligations().forEach(id -> days.put(id, day)));
+        }
+        shortenings = days.build();
     }
 
     /** Records of one id are united. */
@@ -176,6 +192,20 @@ public final class Custody {
 
     public List<String> actVolumes() {
         return stored.actVolumes;
+    }
+
+    /** The sources that the audit of a bundle has to see. A kept job knows them from its verdicts instead. */
+    public List<VanishedSourceRule.Watched> watched() {
+        return stored.watched;
+    }
+
+    public Custody watching(List<VanishedSourceRule.Watched> sources) {
+        return new Custody(stored.withWatched(sources));
+    }
+
+    /** The days to which acts have shortened the obligation's {@link Lifetime}. */
+    List<LocalDate> shortenings(Obligation obligation) {
+        return shortenings.get(obligation.id());
     }
 
     public @Nullable Obligation find(String id) {
@@ -296,7 +326,8 @@ public final class Custody {
                 united(stored.shelvedReleases, other.shelvedReleases(), Release::certificate, (own, _) -> own),
                 united(stored.erasures, other.erasures(), Erasure::id, (own, _) -> own),
                 united(other.tallies(), stored.tallies, Counted::rows, (_, own) -> own),
-                united(stored.actVolumes, other.actVolumes(), name -> name, (own, _) -> own)));
+                united(stored.actVolumes, other.actVolumes(), name -> name, (own, _) -> own),
+                united(stored.watched, other.watched(), each -> String.valueOf(each.shard()), (own, _) -> own)));
         for (Erasure erasure : all.erasures()) {
             String id = erasure.id();
             if (all.acts().stream()
@@ -357,7 +388,7 @@ public final class Custody {
                 ? each
                 : switch (act.type()) {
                     case WITHDRAW -> each.with(State.WITHDRAWN);
-                    case RETIRE -> each.with(State.RETIRED);
+                    case RETIRE -> act.keptUntil() == null ? each.with(State.RETIRED) : each;
                     case WAIVE, ERASE -> each;
                 });
         for (Erasure erasure :

@@ -89,7 +89,7 @@ public record LastCopyRule(Job job, SideSettings side, SourceTraits traits, Set<
             return new Refusal(
                     Code.RELEASED_ROWS_AT_RISK,
                     ("the source may hold the last lasting copy of the rows of %s, which are owed %s: %s. %s, or `retire`"
-                                    + " rows that are no longer needed; --waive REASON gives up what this job does not keep")
+                                    + " rows that are no longer needed, or not for so long (--kept-until); --waive REASON gives up what this job does not keep")
                             .formatted(
                                     ObligationText.describe(obligation),
                                     owed.lifetime(),

@@ -24,6 +24,13 @@ public final class VanishedSourceRule {
     }
 
     /**
+     * A source that {@link #mustBeSeen}, as a bundle names it.
+     *
+     * @param manifest that of its last VERIFIED, if that {@link #hadRows}
+     */
+    public record Watched(int shard, @Nullable String manifest) {}
+
+    /**
      * Whether an audit of all shards has to see the shard's source.
      *
      * @param obligations all that the shard has had. An open one is tested itself.
