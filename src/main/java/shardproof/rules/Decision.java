@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.common.Shared;
+import shardproof.format.ReaderVersion;
 import shardproof.job.Job;
 import shardproof.manifest.Page;
 import shardproof.reconcile.Digest;
@@ -40,8 +41,7 @@ public record Decision(
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepsRows,
         @Nullable String keptFor) {
 
-    /** Raise this whenever input that used to pass may now be refused. It was 0 up to 0.3.0, 1 in 0.4.0, 2 in 0.5.0, and 3 in 0.6.0. */
-    public static final int READER = 4;
+    public static final int READER = ReaderVersion.CURRENT;
 
     public Decision {
         code = code == null && verdict == Verdict.REFUSED ? Code.UNSPECIFIED : code;

@@ -6,6 +6,7 @@ import java.util.Base64;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Json;
+import shardproof.format.ReaderVersion;
 import shardproof.job.Job;
 import shardproof.row.Column;
 import shardproof.scan.RowScanner;
@@ -20,7 +21,7 @@ import shardproof.scan.RowScanner;
  */
 public record JobContext(String id, Job job, String hashKey, List<String> slots, boolean formerMeanings) {
     /** Differs between any two builds that could give a kept task different results. */
-    public static final String RESULTS = Json.sha256("tasks 5", RowScanner.ALGORITHMS);
+    public static final String RESULTS = Json.sha256("tasks 5", ReaderVersion.CURRENT, RowScanner.ALGORITHMS);
 
     /** Differs between any two builds of which one could not work for the other. */
     public static final String SOFTWARE = Json.sha256("protocol 10", RESULTS);
