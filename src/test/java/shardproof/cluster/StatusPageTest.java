@@ -1,4 +1,5 @@
 package shardproof.cluster;
+import org.openqa.selenium.By;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.cluster.SampleJob.MARKUP;
@@ -196,7 +197,7 @@ class StatusPageTest {
     @Test
     void theGridIsOneTabStopWithArrowKeys() {
         visit(0, "");
-        browser.find("#log-out").sendKeys(Keys.TAB);
+        browser.driver.findElements(By.cssSelector("#legend a")).getLast().sendKeys(Keys.TAB);
         for (Keys key : new Keys[] {Keys.ARROW_DOWN, Keys.ARROW_RIGHT, Keys.ARROW_RIGHT, Keys.ARROW_LEFT, Keys.ENTER}) {
             browser.driver.switchTo().activeElement().sendKeys(key);
         }

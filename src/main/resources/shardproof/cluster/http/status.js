@@ -8,6 +8,7 @@ const MAX_ROWS = 1000;
 const MAX_CAUSES = 5;
 const MAX_NAMED_SHARDS = 20;
 const MAX_FILES_OF_A_KEY = 8;
+const UNREMARKABLE = ["VERIFIED", "released", "ever-released", "PENDING"];
 const WAITING = "Waiting for an answer";
 
 // The kinds of cell. Each has a mark beside its colour, for those who cannot tell the colours apart.
@@ -227,17 +228,36 @@ function showFindings(shards) {
     causes.length > MAX_CAUSES && quiet(`The first ${MAX_CAUSES} of ${count(causes.length)} causes. Each shard gives its own.`));
 }
 
+function shardLinks(job, shards) {
+  const more = shards.length - MAX_NAMED_SHARDS;
+  return element("span", { className: "links" },
+    shards.length === 1 ? "Shard" : "Shards",
+    shards.slice(0, MAX_NAMED_SHARDS).map(({ shard }) => element("a", { href: link(job, shard) }, shard)),
+    more > 0 && element("span", {}, `and ${count(more)} more`));
+}
+
+/** Many browsers hide a scroll bar until it is used. */
+function showGridPosition() {
+  const grid = byId("grid");
+  const cells = [...grid.children];
+  const seen = cells.filter(({ offsetTop, offsetHeight }) =>
+    offsetTop + offsetHeight / 2 > grid.scrollTop && offsetTop + offsetHeight / 2 < grid.scrollTop + grid.clientHeight);
+  fill("grid-position", seen.length > 0 && seen.length < cells.length
+    && `Shards ${seen[0].textContent} to ${seen.at(-1).textContent} of ${count(cells.length)}. Scroll the grid for the others.`);
+}
+
 /** Cells are changed in place, so that a refresh takes neither the focus nor a click away. */
 function showGrid({ job, shards, doubt }) {
   if (!hasChanged("grid", job, shards, doubt)) return;
   showFindings(shards);
   const kinds = shards.map((shard) => kindsOf(shard, doubt));
   fill("legend", Object.entries(KINDS).map(([kind, { advice }]) => {
-    const members = kinds.filter((own) => own.includes(kind));
+    const members = shards.filter((_, index) => kinds[index].includes(kind));
+    const standOut = !UNREMARKABLE.includes(kind) || (kind === "PENDING" && members.length <= MAX_NAMED_SHARDS);
     return members.length > 0 && element("li", {},
       element("span", {}, badge(kind)),
       element("span", { className: "count", id: `count-${kind}` }, count(members.length)),
-      element("span", { className: "quiet" }, advice));
+      element("span", { className: "quiet" }, advice, standOut && shardLinks(job, members)));
   }));
   const cells = byId("grid").children;
   if (cells.length !== shards.length) {
@@ -250,6 +270,7 @@ function showGrid({ job, shards, doubt }) {
     Object.assign(cells[index], { className: kinds[index].join(" "), title: label, ariaLabel: label });
     cells[index].dataset.mark = kinds[index].map((kind) => KINDS[kind].mark).join(" ");
   });
+  showGridPosition();
 }
 
 /** The grid is one stop for the Tab key, at the cell that was last chosen or focused. */
@@ -281,13 +302,14 @@ function markChosenCell() {
   if (cell !== document.activeElement) grid.scrollTop = cell.offsetTop - grid.clientHeight / 2;
 }
 
-function offender({ kind, key, sourceFiles, archiveFiles, archiveCopy, columns, misplacedIn }) {
+function offender({ kind, key, sourceFiles, archiveFiles, archiveCopy, columns, misplacedIn }, keyColumns) {
+  const values = Object.entries(key).toSorted(([a], [b]) => keyColumns.indexOf(a) - keyColumns.indexOf(b));
   const files = (side, names) => [
     names.map((name) => code(`${side}: ${name}`)),
     names.length >= MAX_FILES_OF_A_KEY && `More ${side} files may hold it.`,
   ];
   return [kind, [
-    code(Object.entries(key).map(([column, value]) => `${column}=${JSON.stringify(value)}`).join(" ")),
+    code(values.map(([column, value]) => `${column}=${JSON.stringify(value)}`).join(" ")),
     mustStay({ kind, sourceFiles, archiveCopy, misplacedIn })
       ? alarm(COPIES[archiveCopy] ?? "no copy in the archive is known: keep this row")
       : misplacedIn === "archive"
@@ -300,7 +322,7 @@ function offender({ kind, key, sourceFiles, archiveFiles, archiveCopy, columns, 
 }
 
 /** A voided list is not shown: what voided it may have made a repair by it unsafe. */
-function offenders(shard) {
+function offenders(shard, keyColumns) {
   if (shard.verdict !== "MISMATCH") return [];
   const keys = shard.offenders ?? [];
   const sums = totals([shard]);
@@ -308,8 +330,10 @@ function offenders(shard) {
   return [
     unarchived > 0 && alarm(`Misplaced source rows without an equal copy in the archive: ${count(unarchived)}. Keep them.`),
     (sums || keys.length > 0) && element("h3", {}, `Offending keys: ${sums || count(keys.length)}`),
-    keys.length > 0 && table(["Kind", "Key, and the files that hold it"], keys, offender),
-    shard.truncated && quiet(`More keys offend than the ${count(keys.length)} that the job's offenderCap allows to list.`),
+    keys.length > 0 && table(["Kind", "Key, and the files that hold it"], keys, (key) => offender(key, keyColumns)),
+    keys.length > MAX_ROWS && quiet(code(`shardproof offenders JOB --shard ${shard.shard}`), " prints this whole list."),
+    shard.truncated && quiet(`More keys offend than the ${count(keys.length)} that the job's offenderCap allows to list. `,
+      code("shardproof offenders JOB --all --out DIR"), " writes them all."),
   ];
 }
 
@@ -330,7 +354,7 @@ function certificate(job, shard, envelope) {
   ];
 }
 
-function showShard({ name, doubt, shard, events, envelope }) {
+function showShard({ name, doubt, shard, keyColumns, events, envelope }) {
   const kinds = kindsOf(shard, doubt);
   fill("shard",
     element("h2", {}, `Shard ${shard.shard}`, badge(kinds[0]), kinds[1] && !hasLostRelease(shard) && badge(kinds[1])),
@@ -350,15 +374,17 @@ function showShard({ name, doubt, shard, events, envelope }) {
       "Archive rows": shard.archiveRows?.toLocaleString("en-US"),
       Manifest: shard.manifest && code(shard.manifest),
     })),
-    offenders(shard),
+    offenders(shard, keyColumns),
     element("h3", {}, "Obligations"),
     shard.obligations.length === 0
       ? quiet("None: no source of this shard has been cleared for deletion.")
       : element("div", { id: "obligations" }, table(["Kind", "Rows", "State", "Id, and the archive that last held its rows"], shard.obligations,
         (owed) => [owed.kind, owed.rows === undefined ? "not known" : count(owed.rows), owed.state, [code(owed.id), code(owed.home)]])),
     element("h3", {}, "History"),
-    events.length === 0 ? quiet("Nothing yet.") : table(["When", "What, who asked, and why"], events.toReversed(),
-      (event) => [time(event.at), [`${event.what} (${event.by})`, code(event.cause ?? "")]]),
+    events.length === 0 ? quiet("Nothing yet.") : element("div", { id: "history" },
+      table(["When", "What, who asked, and why"], events.toReversed(),
+        (event) => [time(event.at), [`${event.what} (${event.by})`, code(event.cause ?? "")]])),
+    events.length > MAX_ROWS && quiet(code("shardproof history"), " prints them all."),
     element("h3", {}, "Certificate"),
     certificate(name, shard, envelope));
 }
@@ -383,10 +409,12 @@ async function readShard({ job: name, shards, doubt }, number) {
     ask("status", { name, shards: [number], offenders: true }),
     summary.verdict === "VERIFIED" ? ask("documents", { name, shard: number, current: true }) : {},
   ]);
+  // JSON's objects have no order, so only the job knows that of a key's columns.
+  const keyColumns = Object.keys(shard.offenders?.[0]?.key ?? {}).length > 1 ? (await ask("job", { name })).job.key : [];
   return () => {
     const isNewChoice = !shown.has("shard");
     hasChanged("shard", ...identity);
-    showShard({ name, doubt, shard, events, envelope: documents.certificate });
+    showShard({ name, doubt, shard, keyColumns, events, envelope: documents.certificate });
     const { top } = byId("shard").getBoundingClientRect();
     if (isNewChoice && (top < 0 || top > innerHeight / 2)) byId("shard").scrollIntoView();
   };
@@ -394,7 +422,7 @@ async function readShard({ job: name, shards, doubt }, number) {
 
 /** Takes everything of the last job off the page. */
 function clearJob(heading) {
-  for (const id of ["figures", "notes", "findings", "legend", "grid"]) fill(id);
+  for (const id of ["figures", "notes", "findings", "legend", "grid", "grid-position"]) fill(id);
   for (const part of ["notes", "grid", "shard"]) shown.delete(part);
   for (const id of ["bar", "shards", "shard"]) byId(id).hidden = true;
   fill("phase", heading);
@@ -489,6 +517,7 @@ function choose(address) {
 
 window.onhashchange = followChoice;
 byId("job").onchange = () => choose(link(byId("job").value));
+byId("grid").onscroll = window.onresize = showGridPosition;
 byId("grid").onkeydown = moveInGrid;
 byId("grid").addEventListener("focusin", (event) => makeTabStop(event.target));
 byId("log-out").onclick = () => {
