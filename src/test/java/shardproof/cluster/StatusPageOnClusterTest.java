@@ -105,7 +105,11 @@ class StatusPageOnClusterTest {
         write("archive/space=7321/a.parquet", 7321, 1);
         define("", "offenderCap: 1");
         Path job = folder.resolve("job.yaml");
-        Files.writeString(job, Files.readString(job).replace("count: 2", "count: 10000").replace("[space, " + name + "]", "[" + name + ", space]"));
+        Files.writeString(
+                job,
+                Files.readString(job)
+                        .replace("count: 2", "count: 10000")
+                        .replace("[space, " + name + "]", "[" + name + ", space]"));
         run("verify", "--shards=0,1,7321").expect(1);
         browser.newTab(390, 800);
         browser.driver.get(cluster.leader().url() + "/#job=" + name);
@@ -118,7 +122,9 @@ class StatusPageOnClusterTest {
         browser.find("#legend a").click();
         browser.awaitText("#shard h2", "Shard 7321");
         browser.awaitText("#grid-position", "Shards 72");
-        assertThat(browser.find("#shard td code").getText()).startsWith(name + "=").endsWith("space=\"7321\"");
+        assertThat(browser.find("#shard td code").getText())
+                .startsWith(name + "=")
+                .endsWith("space=\"7321\"");
         assertThat(browser.find("#shard").getText()).contains("offenders JOB --all");
         assertThat(browser.find("#history td:last-child").getRect().width).isGreaterThan(280);
         browser.keepPicture("one-mismatch");

@@ -1,5 +1,4 @@
 package shardproof.cluster;
-import org.openqa.selenium.By;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.cluster.SampleJob.MARKUP;
@@ -15,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import shardproof.api.Role;
 import shardproof.api.UnavailableException;

@@ -48,6 +48,7 @@ import shardproof.manifest.FileEntry;
 import shardproof.manifest.Manifest;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
+import shardproof.rules.Decision;
 import shardproof.rules.custody.Act;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Obligation;
@@ -171,7 +172,9 @@ class StoredFormatsTest {
         Ledger ledger = new Ledger();
         LocalLog.read(state.resolve("ledger"), ledger);
 
-        assertThat(ledger.state("notes").shards()).allMatch(shard -> shard.needsReview() == (format < 6));
+        assertThat(ledger.state("notes").shards())
+                .allMatch(shard ->
+                        shard.needsReview() == (format < 8 || shard.decision().reader() < Decision.READER));
     }
 
     @Test

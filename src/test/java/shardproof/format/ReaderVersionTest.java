@@ -37,8 +37,9 @@ class ReaderVersionTest {
         }
 
         assertThat(ReaderVersion.CURRENT + " " + Json.sha256(messages).substring(0, 12))
-                .as("The reader's messages have changed. If it may now refuse, or read otherwise, what it passed before,"
-                        + " raise ReaderVersion.CURRENT. In either case, then update REVIEWED")
+                .as(
+                        "The reader's messages have changed. If it may now refuse, or read otherwise, what it passed before,"
+                                + " raise ReaderVersion.CURRENT. In either case, then update REVIEWED")
                 .isEqualTo(REVIEWED);
     }
 }
