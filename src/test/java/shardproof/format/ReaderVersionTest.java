@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.SortedSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -23,7 +23,7 @@ class ReaderVersionTest {
 
     @Test
     void theReadersMessagesAreThoseThatItsVersionWasChosenFor() throws IOException {
-        SortedSet<String> messages = new TreeSet<>();
+        Set<String> messages = new TreeSet<>();
         for (String folder : List.of("format", "row")) {
             try (Stream<Path> files = Files.walk(Path.of("src/main/java/shardproof", folder))) {
                 for (Path file : files.filter(Files::isRegularFile).toList()) {
