@@ -18,9 +18,20 @@ A partition is also published through its parent, under whose name alone `pg_pub
 The release asks before it reads, since the answer changes the script, and a second read can take hours. The script asks again before and after each `DELETE`.
 Foreign keys, triggers and rules are tested only by the script, so that an operator need disable them only while it runs.
 
+## Slots on standbys
+
+Since version 16 a standby can have logical slots. In `DecodingSlotsTest` one receives the script's deletions while the primary's `pg_replication_slots` is empty.
+
+| Evidence on the primary | Why it does not rule out such a slot |
+|---|---|
+| A physical slot's `catalog_xmin` is NULL. | It is set only by `hot_standby_feedback`, which a standby or a cascaded one may lack. |
+| There is no physical slot, and `pg_stat_replication` is empty. | A standby may be disconnected, or replay archived WAL. |
+| **`wal_level` is not `logical`, or the version is older.** | This does rule it out, and any role may ask. |
+
+Otherwise the evidence cannot be had, so the operator must allow `standby-slots`. Allowing each visible standby by name would guard no more, since a slot can be added to an allowed one, and most are called `walreceiver`.
+
 ## Still not guarded
 
-- The primary does not show the slots of a standby. Publications cover those that use `pgoutput`.
 - Large objects that an `oid` column names are not compared. The script does not unlink them, and refuses the trigger that would.
 - A checksum includes the types' OIDs. A script that was made on a logical replica therefore fails on the primary if the table has an enum or a domain. It deletes nothing then.
 - One row must fit the heap about three times. One that does not is refused as `file-stops-workers`, without its key.

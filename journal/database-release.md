@@ -48,10 +48,24 @@ Pauses lie between slices, so with a million rows in each, a rate would not slow
 From the release archive, three control nodes and three workers released 3 million rows at 150,000 a second. A worker was killed after 8 s, and the leader after 12 s.
 The command took 24.6 s, where the rate alone needs 19. It counted 20 finished tasks for 20 slices, and counted and cut the table twice. 350 samples of `pg_stat_activity` never showed more than one connection.
 
+## A writable replica
+
+`read_only` is only a habit of MySQL's replicas, so a release without a script now asks for the server's channels. That needs one more right than the design's SELECT, and the refusal prints the `GRANT`.
+
+| Evidence | Outcome |
+|---|---|
+| `gtid_executed` has another server's id. | It needs no right, but is true of every promoted primary, and is empty without GTIDs. |
+| The channel reports no lag. | A replica that has lost its connection unnoticed reports that too. |
+| `performance_schema`'s replication tables | They can be switched off, and MariaDB's are by default. |
+| **`SHOW REPLICA STATUS` is empty.** | Chosen. MariaDB needs `SHOW ALL SLAVES STATUS` for named channels, and since 10.5.9 `REPLICATION CLIENT` does not allow that. |
+
+The active server of a circular pair is refused too until its channel is reset, since nothing shows which of the two takes the writes. Galera and group replication have no such channel,
+but can make a read wait for all earlier writes, so every read asks for that. MySQL took that setting from a user with no further right, but no running group or Galera cluster was tried. A copy that no channel feeds, such as a restored backup, looks like a primary, so the receipt names the server that it read.
+
 ## What a fresh test found
 
 - **A lossy exporter still passed.** It had typed the text `00501` as a decimal, and the reader parsed the database's text as it parses a file's. A file's text may be an exporter's spelling of a number,
   but a text column's spelling is its value. Such text must now be the one spelling of what it parses to. Asking whether the export stores text would not do, since the archive may still hold the number.
 - **A table that was merely out of sight counted as dropped,** after its user had lost the schema. A repeat now asks again under the qualified name, and without a script it licenses only the rows that it has just read.
-- **A stopped replica licensed an unguarded deletion.** The design relies on the script for replicas, so a release without one refuses a read-only server, and a table that has a subscription. A writable replica of MySQL still looks like a primary.
+- **A stopped replica licensed an unguarded deletion.** The design relies on the script for replicas, so a release without one refuses a read-only server, and a table that has a subscription.
 - The advice for a released row that the application had deleted led in a circle. The next advice, to put the row back, would have overwritten the only copy of an update, so it now says to save that first. A rule for any subset of the released rows would need a hash for each row, or a join with the archive.

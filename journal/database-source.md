@@ -17,6 +17,8 @@ A scan and a drill-down must reproduce the survey's checksum. The price is that 
 - **Bounds are kept,** or one late row would move all later ones. They are cut anew if the definition changes, the table was empty, or a slice outgrows four million rows.
 - **Released slices are listed as gone** while the table has no others. No survey follows the script, so an audit would otherwise try to scan deleted rows.
   For the same reason, a released table that can no longer be read must end the run. Left to the listing, it would look empty, and its late rows would go unseen.
+- **The gate knows the table by its bare name** (`TableIdentity`). The survey has its schema too, but an export's job has no survey, and a restored database may have another name.
+  Taking two tables for one costs only a proof, while the opposite could lose a column.
 - **A lost survey voids nothing.** The listing makes a new one if a verdict needs it.
 - A release's one read is both its survey and the comparison that licenses the deletion.
 
@@ -31,4 +33,3 @@ The first rule now lies in `TableRead`, which every path uses. The second remain
 - A first `verify` reads the table three times, where the proof needs two. The first survey could store the scan, but a scan's id is the hash of a version that only the read gives.
 - Each slice is a chunk, so a job of 100 billion rows has 100,000 of them in the leader. Only tables of a few million rows were tried.
 - Under a rate, a drill-down books each slice that it may read, and so takes as long as a whole read.
-- The gate does not yet know such a source by its table's name. It proves other obligations at their homes where that name would have spared it.

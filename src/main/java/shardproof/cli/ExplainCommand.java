@@ -27,7 +27,6 @@ import shardproof.row.ColumnType;
 import shardproof.row.Encoding;
 import shardproof.row.InvalidValueException;
 import shardproof.row.Values;
-import shardproof.store.Stores;
 
 @Command(
         description = {
@@ -71,9 +70,7 @@ final class ExplainCommand extends JobCommand {
         for (Listed listed : found) {
             Offender offender = listed.offender();
             say("Shard " + listed.shard() + ": " + offender.kind().label() + ". " + meaning(offender.kind()));
-            if (offender.archiveCopy() != null
-                    || (offender.kind() == Offender.Kind.ALTERED
-                            && job.sources().get(listed.shard()).readsDatabase())) {
+            if (offender.archiveCopy() != null) {
                 say("At the verdict: " + StatusReport.detail(offender) + ".");
             }
             if (listed.advice() != null) {
@@ -113,20 +110,18 @@ final class ExplainCommand extends JobCommand {
 
     private void explain(Job job, int shard, Offender offender, RowCopy.Found found) {
         List<RowCopy> copies = found.shown();
-        boolean inDatabase = offender.sourceFiles().stream().anyMatch(Stores::isDatabase);
-        if (inDatabase) {
-            say("The source's row lies in the database, which this command does not read. Look the key up there.");
-        }
         if (copies.isEmpty()) {
-            if (!inDatabase || !offender.archiveFiles().isEmpty()) {
-                say("Its files no longer hold the key. Run verify.");
-            }
+            say("Its files no longer hold the key. Run verify.");
             return;
         }
         var places = new Table("><><", "COPY", "SIDE", "ROW", "FILE");
         for (int index = 0; index < copies.size(); index++) {
             RowCopy copy = copies.get(index);
-            places.add(String.valueOf(index + 1), copy.side(), String.valueOf(copy.row()), copy.file());
+            places.add(
+                    String.valueOf(index + 1),
+                    copy.side(),
+                    copy.row() == 0 ? "" : String.valueOf(copy.row()),
+                    copy.file());
         }
         places.print(out());
         if (found.omitted() > 0) {

@@ -46,8 +46,9 @@ final class ReleaseCommand extends GateCommand {
     @Option(
             names = "--sql-allow",
             paramLabel = "NAME",
-            description = "A publication, replication slot or event trigger that the script may set off, because it"
-                    + " cannot reach the archive. Can be repeated.")
+            description =
+                    "A publication, replication slot or event trigger that the script may set off, because it"
+                            + " cannot reach the archive. The name standby-slots stands for all slots on standbys. Can be repeated.")
     private List<String> allowed = new ArrayList<>();
 
     @Override

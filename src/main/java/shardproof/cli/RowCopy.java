@@ -10,8 +10,11 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import shardproof.format.FileContent;
@@ -23,10 +26,13 @@ import shardproof.input.Input;
 import shardproof.input.RowSource;
 import shardproof.input.Split;
 import shardproof.input.archive.ArchiveTable;
+import shardproof.input.database.Database;
+import shardproof.input.database.KeyLookup;
 import shardproof.input.folder.FolderInput;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.job.Layout;
+import shardproof.job.SourceDatabase;
 import shardproof.reconcile.Offender;
 import shardproof.store.PathRange;
 import shardproof.store.Store;
@@ -36,7 +42,7 @@ import shardproof.store.Stores;
 /**
  * One occurrence of a key in a file.
  *
- * @param row from 1
+ * @param row from 1; 0 in a database's table, whose rows have no order
  * @param values each column's canonical encoding, in the job's order
  */
 record RowCopy(String side, String file, long row, List<byte[]> values) {
@@ -62,6 +68,7 @@ record RowCopy(String side, String file, long row, List<byte[]> values) {
         var layout = new Layout(job);
         List<RowCopy> copies = new ArrayList<>();
         ListMultimap<String, Long> outside = LinkedListMultimap.create();
+        Set<String> tables = new HashSet<>();
         var omitted = new AtomicLong();
         try (Store stores = Stores.open();
                 var reader = new ParquetReader(job.columns())) {
@@ -75,6 +82,9 @@ record RowCopy(String side, String file, long row, List<byte[]> values) {
                                     .contains(split.file().path())));
             for (String path : Iterables.concat(offender.sourceFiles(), offender.archiveFiles())) {
                 if (Stores.isDatabase(path)) {
+                    if (tables.add(Layout.folderOf(path))) {
+                        copies.addAll(inTable(job, layout.ownerOf(new StoredFile(path, 0, "", true)), offender.key()));
+                    }
                     continue;
                 }
                 boolean ofTable = table != null && path.startsWith(layout.archiveRoot());
@@ -114,6 +124,22 @@ record RowCopy(String side, String file, long row, List<byte[]> values) {
             }
         }
         return new Found(copies, omitted.get(), outside);
+    }
+
+    private static List<RowCopy> inTable(Job job, int shard, Map<String, String> key) throws IOException {
+        SourceDatabase source = requireNonNull(job.sources().get(shard).database());
+        var rows = new KeyRows(job, key);
+        List<RowCopy> copies = new ArrayList<>();
+        try (var database = Database.of(source)) {
+            KeyLookup.read(database, source.table(), key, job.columns(), ReadOptions.of(job, shard), rows, batch -> {
+                for (int row = 0; row < batch.size(); row++) {
+                    copies.add(new RowCopy("source", source.path(), 0, rows.values(batch, row)));
+                }
+            });
+        } catch (FileFault fault) {
+            throw new IOException(source.path() + ": " + fault.getMessage(), fault);
+        }
+        return copies;
     }
 
     /** Whether the row differs in a column in which all the copies agree. */

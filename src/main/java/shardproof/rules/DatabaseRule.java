@@ -10,7 +10,6 @@ import shardproof.common.Json;
 import shardproof.common.Refusal;
 import shardproof.input.database.DatabaseTable;
 import shardproof.input.database.ReleasedSlices;
-import shardproof.input.database.ServerPosition;
 import shardproof.input.database.TableContent;
 import shardproof.reconcile.Digest;
 
@@ -22,6 +21,7 @@ import shardproof.reconcile.Digest;
  * @param certified the digest of the certificate's source rows, which for a top-up are the later rows
  * @param repeated what the last release of these very rows has licensed, if it compared a table
  * @param earlier what the shard's other open releases have licensed. A VERIFIED has proved those rows in the archive.
+ * @param begun whether any release has licensed rows of the table, even if the work store has lost their slices
  * @param released the digests of all its open releases. The source may still have their rows when the table no longer does.
  */
 public record DatabaseRule(
@@ -29,16 +29,15 @@ public record DatabaseRule(
         Digest certified,
         @Nullable ReleasedSlices repeated,
         List<ReleasedSlices> earlier,
+        boolean begun,
         List<Digest> released) {
 
-    /** Null if a read of this server may license a deletion that no script guards. */
-    public static @Nullable Refusal unguardedRefusal(ServerPosition server, boolean subscribed) {
-        return (server.readOnly() || subscribed)
-                ? new Refusal(
-                        Code.DATABASE_UNSUPPORTED,
-                        "the server is read-only or subscribes to the table, so it may be a replica that lacks some writes. Name the primary, or on PostgreSQL use --sql, whose script tests the rows there.")
-                : null;
-    }
+    /** For a table that is no longer as its released slices were, or whose slices are lost. */
+    public static final String FINISH_THE_DELETION =
+            "Remove no row from the table by hand. Archive any late rows, and if the deletion is unfinished, verify an export of them alone."
+                    + " If a released row was changed, save its new values, since the archive lacks them. Put back the archive's copy"
+                    + " of that row, and of any that was deleted apart from its slice. Once an audit has passed,"
+                    + " the saved script can finish the deletion, even if it is now named .stale";
 
     /** Null unless the count alone shows that the table differs, which spares the server a read. */
     public @Nullable Refusal countRefusal(DatabaseTable table, long rows) {
@@ -131,10 +130,9 @@ public record DatabaseRule(
         return new Refusal(
                 Code.DATABASE_DIFFERS,
                 finding
-                        + (repeated == null
+                        + (!begun
                                 ? ". To find the keys, export the shard again with an exporter that keeps every value exactly, and run verify."
-                                : ". If no released row has been deleted yet, export the shard again, and run verify. Otherwise export only the later rows."
-                                        + " If a released row was changed, save its new values elsewhere first, since the archive lacks them."
-                                        + " Then put back the archive's copy of each row that was changed, or deleted apart from its slice."));
+                                : ". If no released row has been deleted yet, export the shard again, and run verify. "
+                                        + FINISH_THE_DELETION));
     }
 }

@@ -14,14 +14,14 @@ import shardproof.rules.custody.AdviceRule;
  * @param losses what became of the released files, in words
  */
 public record RemainingSource(
-        int shard, long releasedRows, long owedRows, long rows, boolean filesGone, String losses) {
-    /** For a release of which nothing was erased. */
+        int shard, long releasedRows, long owedRows, long rows, boolean filesGone, String losses, String advice) {
+    /** For released files of which nothing was erased. */
     public RemainingSource(int shard, long releasedRows, long rows, boolean filesGone, String losses) {
-        this(shard, releasedRows, releasedRows, rows, filesGone, losses);
+        this(shard, releasedRows, releasedRows, rows, filesGone, losses, AdviceRule.RESTORE_THE_SOURCE);
     }
 
     public RemainingSource noting(String finding) {
-        return new RemainingSource(shard, releasedRows, owedRows, rows, filesGone, losses + "; " + finding);
+        return new RemainingSource(shard, releasedRows, owedRows, rows, filesGone, losses + "; " + finding, advice);
     }
 
     /** Whether the shard is refused whatever the archive holds. */
@@ -50,6 +50,6 @@ public record RemainingSource(
                 Code.RELEASED_ROWS_AT_RISK,
                 loss + "shard " + shard + " was released, and " + finding + " (" + losses
                         + "). The archive may hold the only copy of the released rows, so keep every row in it. "
-                        + AdviceRule.RESTORE_THE_SOURCE);
+                        + advice);
     }
 }

@@ -13,7 +13,6 @@ import shardproof.format.FileFault;
 import shardproof.format.RowReader;
 import shardproof.input.InputException;
 import shardproof.input.database.Database;
-import shardproof.input.database.ReadLimits;
 import shardproof.input.database.RowSelection;
 import shardproof.input.database.SliceRows;
 import shardproof.input.database.TableSize;
@@ -82,7 +81,7 @@ final class DatabaseTrial {
     }
 
     private long sample(int shard, SourceDatabase source, ShardRule rule) throws IOException {
-        try (var database = new Database(source.address(), System.getenv(), ReadLimits.DEFAULT);
+        try (var database = Database.of(source);
                 var scanner = new RowScanner(job, rule, new byte[RowScanner.HASH_KEY_BYTES])) {
             RowSelection selection = RowSelection.of(database.inspect(source.table()), job, shard);
             var first = new SliceRows(database, selection, database.firstSlice(selection, SAMPLE_ROWS));

@@ -12,10 +12,19 @@ import shardproof.reconcile.Digest;
 /** How a {@link DatabaseTask} ended. */
 public sealed interface DatabaseResult extends Result {
 
-    /** {@code wholeTable} says that no row lies outside the range. A script tests that itself, so then it is null. */
+    /**
+     * A table, as one connection saw it.
+     *
+     * @param wholeTable whether no row lies outside the range. A script tests that itself, so then it is null.
+     * @param unguarded why a read of this server licenses no deletion without a script; null if it does
+     */
     @JsonTypeName("table-count")
     record TableCount(
-            RowSelection selection, long rows, @Nullable Boolean wholeTable, boolean subscribed, ServerPosition server)
+            RowSelection selection,
+            long rows,
+            @Nullable Boolean wholeTable,
+            @Nullable Refusal unguarded,
+            ServerPosition server)
             implements DatabaseResult {}
 
     @JsonTypeName("table-cut")

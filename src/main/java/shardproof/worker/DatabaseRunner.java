@@ -17,13 +17,11 @@ import shardproof.input.SplitOpener;
 import shardproof.input.database.Database;
 import shardproof.input.database.DatabaseInput;
 import shardproof.input.database.GuardScript;
-import shardproof.input.database.ReadLimits;
 import shardproof.input.database.RowSelection;
 import shardproof.input.database.ScriptOptions;
 import shardproof.input.database.ServerPosition;
 import shardproof.job.Job;
 import shardproof.job.ListingFindings;
-import shardproof.job.SourceDatabase;
 import shardproof.manifest.Span;
 import shardproof.scan.RowScanner;
 import shardproof.task.Chunk;
@@ -59,13 +57,9 @@ final class DatabaseRunner {
     /** Reads the slices of a shard whose source is a table. A server that fails refuses the task, and is no fault of the rows. */
     static SplitOpener slicesOf(Job job, int shard) {
         return new DatabaseInput(
-                () -> open(requireNonNull(job.sources().get(shard).database())),
+                () -> Database.of(requireNonNull(job.sources().get(shard).database())),
                 shard,
                 outage -> new RefusalException(Result.Refused.of(outage)));
-    }
-
-    private static Database open(SourceDatabase source) {
-        return new Database(source.address(), System.getenv(), ReadLimits.DEFAULT);
     }
 
     private static Result list(DatabaseTask.ListSlices task, TaskContext context, Scratch scratch) throws IOException {
@@ -99,7 +93,7 @@ final class DatabaseRunner {
     }
 
     private static Result onServer(DatabaseTask.OnServer<?> any, TaskContext context) throws IOException {
-        try (var database = open(any.database())) {
+        try (var database = Database.of(any.database())) {
             return switch (any) {
                 case DatabaseTask.CountTable task -> count(database, task, context.job);
                 case DatabaseTask.CutTable task ->
@@ -121,7 +115,7 @@ final class DatabaseRunner {
                 selection,
                 database.count(selection),
                 script == null ? database.isWhole(selection) : null,
-                database.isSubscribed(selection.table()),
+                database.unguardedRefusal(selection.table()),
                 server);
     }
 

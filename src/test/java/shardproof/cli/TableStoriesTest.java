@@ -288,8 +288,13 @@ class TableStoriesTest {
     void noFileIsReachedThroughASymbolicLink() throws IOException {
         Path elsewhere = Files.move(oddFile.getParent(), site.root().resolve("elsewhere"));
         Files.createSymbolicLink(oddFile.getParent(), elsewhere);
+        assertThat(each(verify(3), "code")).containsOnly("table-unsupported");
 
+        Files.delete(oddFile.getParent());
         assertThat(each(verify(3), "code")).containsOnly("table-damaged");
+
+        Files.move(elsewhere, oddFile.getParent());
+        verify(0);
     }
 
     @Test

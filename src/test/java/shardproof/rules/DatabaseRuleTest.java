@@ -27,14 +27,15 @@ class DatabaseRuleTest {
     private static final DatabaseTable TABLE =
             new DatabaseTable(Engine.POSTGRESQL, "public", "notes", List.of(), List.of());
 
-    private final DatabaseRule first = new DatabaseRule("secret", digest(1, 2, 11, 21), null, List.of(), List.of());
+    private final DatabaseRule first =
+            new DatabaseRule("secret", digest(1, 2, 11, 21), null, List.of(), false, List.of());
     private final ReleasedSlices released = first.released(content(1, 2, 11, 21), digests(1, 2, 11, 21));
     private final DatabaseRule repeat =
-            new DatabaseRule("secret", first.certified(), released, List.of(), List.of(first.certified()));
+            new DatabaseRule("secret", first.certified(), released, List.of(), true, List.of(first.certified()));
     private final DatabaseRule topUp =
-            new DatabaseRule("secret", digest(12), null, List.of(released), List.of(first.certified()));
+            new DatabaseRule("secret", digest(12), null, List.of(released), true, List.of(first.certified()));
     private final DatabaseRule wider =
-            new DatabaseRule("secret", digest(1, 2, 11, 12, 21), null, topUp.earlier(), topUp.released());
+            new DatabaseRule("secret", digest(1, 2, 11, 12, 21), null, topUp.earlier(), true, topUp.released());
 
     @ParameterizedTest
     @CsvSource({

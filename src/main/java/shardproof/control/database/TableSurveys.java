@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
@@ -86,13 +87,17 @@ public final class TableSurveys {
         return forRun(tablesOf(shards), session.environment.randomId());
     }
 
-    /** Makes this read its shard's survey. A fault of the table is recorded too, unless it may be the script's. */
-    public CompletableFuture<TableRead.Found> survey(TableRead read) {
+    /**
+     * Makes this read its shard's survey. A fault of the table is recorded too, unless it may be the script's.
+     *
+     * @param beforeRows may throw to spare the server a read that its caller could not use
+     */
+    public CompletableFuture<TableRead.Found> survey(TableRead read, Consumer<DatabaseResult.TableCount> beforeRows) {
         int shard = read.count.shard();
         CompletableFuture<TableRead.Found> found = underWay.getOrDefault(shard, Futures.done())
                 .handle((_, _) -> shard)
                 .thenCompose(this::earlier)
-                .thenCompose(earlier -> survey(read, earlier.orElse(null)));
+                .thenCompose(earlier -> survey(read, earlier.orElse(null), beforeRows));
         underWay.put(shard, found.thenRun(() -> {}));
         return found;
     }
@@ -153,7 +158,7 @@ public final class TableSurveys {
                     state.shard(shard).generation(),
                     step);
             var count = new DatabaseTask.CountTable(requireNonNull(source(shard).database()), shard, null);
-            return survey(new TableRead(session, count, scope, () -> {}))
+            return survey(new TableRead(session, count, scope, () -> {}), _ -> {})
                     .thenRun(() -> {})
                     .exceptionally(failure -> {
                         Refusal refusal = TableRead.refusalOf(failure);
@@ -166,20 +171,25 @@ public final class TableSurveys {
         });
     }
 
-    private CompletableFuture<TableRead.Found> survey(TableRead read, @Nullable TableContent earlier) {
-        int shard = read.count.shard();
-        return read.count(earlier)
-                .thenCompose(table -> read.read(table, earlier))
-                .thenCompose(found -> {
-                    TableRead.require(DatabaseRule.indexRefusal(found.count().rows(), found.content()));
-                    return save(shard, found.content(), null).thenApply(saved -> found);
-                })
-                .exceptionallyCompose(failure -> {
-                    Refusal refusal = TableRead.refusalOf(failure);
-                    boolean ofTable = read.count.script() == null && FINDINGS.contains(refusal.code());
-                    return (ofTable ? save(shard, earlier, refusal) : Futures.done())
-                            .thenCompose(saved -> CompletableFuture.failedFuture(failure));
-                });
+    private CompletableFuture<TableRead.Found> survey(
+            TableRead read, @Nullable TableContent earlier, Consumer<DatabaseResult.TableCount> beforeRows) {
+        return savingFault(read, earlier, read.count(earlier)).thenCompose(table -> {
+            beforeRows.accept(table);
+            return savingFault(read, earlier, read.read(table, earlier).thenCompose(found -> {
+                TableRead.require(DatabaseRule.indexRefusal(found.count().rows(), found.content()));
+                return save(read.count.shard(), found.content(), null).thenApply(saved -> found);
+            }));
+        });
+    }
+
+    private <T> CompletableFuture<T> savingFault(
+            TableRead read, @Nullable TableContent earlier, CompletableFuture<T> step) {
+        return step.exceptionallyCompose(failure -> {
+            Refusal refusal = TableRead.refusalOf(failure);
+            boolean ofTable = read.count.script() == null && FINDINGS.contains(refusal.code());
+            return (ofTable ? save(read.count.shard(), earlier, refusal) : Futures.done())
+                    .thenCompose(saved -> CompletableFuture.failedFuture(failure));
+        });
     }
 
     /** The new survey is kept before the old one goes, so that no listing finds neither. */

@@ -33,6 +33,7 @@ import shardproof.job.Job;
 import shardproof.job.SourceDatabase;
 import shardproof.reconcile.Digest;
 import shardproof.rules.DatabaseRule;
+import shardproof.rules.Release;
 import shardproof.task.DatabaseResult;
 import shardproof.task.DatabaseTask;
 import shardproof.task.Result;
@@ -103,13 +104,15 @@ final class DatabaseStep {
 
     /** The gate's listing then voids the verdict if a slice has changed. */
     private CompletableFuture<?> survey(int shard, SourceDatabase database) {
-        return surveys.survey(readOf(shard, database)).thenRun(() -> {}).exceptionally(failure -> {
-            Refusal refusal = TableRead.refusalOf(failure);
-            boolean dropped = refusal.code() == Code.SOURCE_ABSENT
-                    && candidates.before.shard(shard).sourceIsReleased();
-            TableRead.require(dropped ? null : refusal);
-            return null;
-        });
+        return surveys.survey(readOf(shard, database), _ -> {})
+                .thenRun(() -> {})
+                .exceptionally(failure -> {
+                    Refusal refusal = TableRead.refusalOf(failure);
+                    boolean dropped = refusal.code() == Code.SOURCE_ABSENT
+                            && candidates.before.shard(shard).sourceIsReleased();
+                    TableRead.require(dropped ? null : refusal);
+                    return null;
+                });
     }
 
     private TableRead readOf(int shard, SourceDatabase database) {
@@ -125,7 +128,7 @@ final class DatabaseStep {
         TableRead table = readOf(shard, database);
         TableContent earlier = rule.repeated() == null ? null : rule.repeated().content();
         return isSource(shard)
-                ? surveys.survey(table)
+                ? surveys.survey(table, this::requireCurrent)
                 : table.count(earlier).thenCompose(count -> {
                     requireCurrent(count);
                     TableRead.require(rule.countRefusal(count.selection().table(), count.rows()));
@@ -144,8 +147,7 @@ final class DatabaseStep {
     }
 
     private void requireCurrent(DatabaseResult.TableCount count) {
-        TableRead.require(
-                request.sql() == null ? DatabaseRule.unguardedRefusal(count.server(), count.subscribed()) : null);
+        TableRead.require(request.sql() == null ? count.unguarded() : null);
     }
 
     private boolean isSource(int shard) {
@@ -157,6 +159,7 @@ final class DatabaseStep {
         LicensedRows last = Streams.findLast(
                         licensed.stream().filter(each -> each.certified().equals(certified)))
                 .orElse(null);
+        List<Release> releases = candidates.before.shard(shard).releases();
         var rule = new DatabaseRule(
                 candidates.before.context().hashKey(),
                 certified,
@@ -165,7 +168,8 @@ final class DatabaseStep {
                         .filter(each -> !each.certified().equals(certified))
                         .map(LicensedRows::slices)
                         .toList(),
-                candidates.before.shard(shard).releases().stream()
+                releases.stream().anyMatch(release -> !release.tables().isEmpty()),
+                releases.stream()
                         .flatMap(release -> Stream.of(
                                 release.source().rows(), release.source().exportedRows()))
                         .toList());

@@ -26,6 +26,7 @@ import shardproof.rules.Release;
 import shardproof.rules.RemainingSource;
 import shardproof.rules.ShardState;
 import shardproof.rules.SnapshotLabel;
+import shardproof.rules.custody.AdviceRule;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Obligation;
 import shardproof.store.StoredFile;
@@ -46,6 +47,9 @@ import shardproof.task.Task;
  * </ol>
  */
 public final class ReleasedShard {
+    private static final String TABLE_DIFFERS =
+            "the table's rows are not those of whole released slices, or the work store has lost their bounds";
+
     private final Session session;
     private final ListingSnapshot listing;
     private final int shard;
@@ -161,6 +165,7 @@ public final class ReleasedShard {
 
     /** Completes with nothing if every released row is still in its source file. */
     public CompletableFuture<Optional<RemainingSource>> remainingSource(ScanStage.Scans source) {
+        Job.Source asked = session.job.sources().get(shard);
         return losses(source)
                 .thenApply(losses -> Optional.ofNullable(losses)
                         .or(() -> Optional.ofNullable(released.topUp())
@@ -171,7 +176,8 @@ public final class ReleasedShard {
                                 owedRows(),
                                 source.sum(ScanResult.Scanned::rows),
                                 lost.filesGone(),
-                                lost.words())));
+                                asked.readsDatabase() ? TABLE_DIFFERS : lost.words(),
+                                AdviceRule.restoreTheSource(asked))));
     }
 
     private long owedRows() {

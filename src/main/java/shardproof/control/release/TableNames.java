@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.ImmutableSortedSet;
-import com.google.common.collect.Sets;
+import com.google.common.collect.Iterables;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +25,7 @@ import shardproof.manifest.Page;
 import shardproof.rules.Decision;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.Proofs;
-import shardproof.store.Stores;
+import shardproof.rules.custody.TableIdentity;
 import shardproof.task.CustodyResult;
 import shardproof.task.CustodyTask;
 
@@ -57,7 +57,7 @@ public final class TableNames {
                                 session.job.name(), session.revision, Proofs.ofTables(found))));
     }
 
-    /** The tables of which the source is one; none unless status files name the folder of all its files. */
+    /** The tables of which the source is one; none unless it is read directly, or status files name the folder of all its files. */
     CompletableFuture<Set<String>> ofWholeSource(Decision.Source source) {
         return ofSource(source).thenApply(found -> found.all() ? found.names() : Set.of());
     }
@@ -72,15 +72,21 @@ public final class TableNames {
         return ofSource(basis.source())
                 .thenCombine(
                         ofArchives.computeIfAbsent(basis.archiveNode(), _ -> ofArchive(basis, archivePath)),
-                        (source, archive) -> ImmutableSortedSet.copyOf(Sets.union(source.names(), archive)));
+                        (source, archive) -> ImmutableSortedSet.copyOf(Iterables.concat(
+                                source.names(),
+                                archive,
+                                TableIdentity.namedBy(basis.source().export()))));
     }
 
     private CompletableFuture<CustodyResult.Tables> ofSource(Decision.Source source) {
+        if (source.export().readsDatabase()) {
+            return completedFuture(new CustodyResult.Tables(TableIdentity.namedBy(source.export()), true));
+        }
         String path = source.export().path();
         boolean mayBeExported = source.pages().stream()
                 .flatMap(page -> Stream.of(page.span().first(), page.span().last()))
                 .anyMatch(ExportedTables::mayBeExported);
-        return path == null || Stores.isDatabase(path) || !mayBeExported
+        return path == null || !mayBeExported
                 ? completedFuture(new CustodyResult.Tables(Set.of(), false))
                 : ofSources.computeIfAbsent(
                         source.pages(),

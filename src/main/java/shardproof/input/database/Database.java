@@ -9,13 +9,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
+import shardproof.common.Refusal;
 import shardproof.format.FileFault;
 import shardproof.input.InputException;
 import shardproof.job.DatabaseUrl;
-import shardproof.job.Engine;
+import shardproof.job.SourceDatabase;
 
 /**
  * Reads tables over one connection, which it opens when it is needed and drops after any failure. Each step is a
@@ -45,6 +47,10 @@ public final class Database implements AutoCloseable {
         dialect = Dialect.of(url.engine());
     }
 
+    public static Database of(SourceDatabase source) {
+        return new Database(source.address(), System.getenv(), ReadLimits.DEFAULT);
+    }
+
     /** Takes the name as SQL spells it, and refuses a table whose rows cannot all be read. */
     public DatabaseTable inspect(String name) throws InputException {
         DatabaseTable table = transaction(limits.statementTimeout(), sql -> dialect.find(sql, name));
@@ -66,15 +72,11 @@ public final class Database implements AutoCloseable {
         return transaction(limits.statementTimeout(), dialect::position);
     }
 
-    /** Whether logical replication fills the table from another server. MySQL tells that to no user who may only SELECT. */
-    public boolean isSubscribed(DatabaseTable table) throws InputException {
-        return url.engine() == Engine.POSTGRESQL
-                && transaction(limits.statementTimeout(), sql -> {
-                    sql.execute(PostgresSql.searchPath(List.of()));
-                    return !sql.rows(PostgresSql.tree(table.schema(), table.name())
-                                    + "SELECT 1 FROM pg_subscription_rel WHERE srrelid IN " + PostgresSql.FAMILY)
-                            .isEmpty();
-                });
+    /** See {@link Dialect#whyMayLag}. */
+    public @Nullable Refusal unguardedRefusal(DatabaseTable table) throws InputException {
+        return transaction(limits.statementTimeout(), sql -> Optional.ofNullable(dialect.whyMayLag(sql, table)))
+                .map(reason -> new Refusal(Code.DATABASE_UNSUPPORTED, url.place() + ": " + reason))
+                .orElse(null);
     }
 
     /** Counts in the table itself. A damaged index can hide rows from the slices, but not from this. */
@@ -160,13 +162,21 @@ public final class Database implements AutoCloseable {
             throws IOException, FileFault {
         var checksum = new SliceChecksum();
         locked(selection, limits.statementTimeout(), sql -> {
-            dialect.fetch(sql, selection, slice, computed, row -> {
+            dialect.fetch(sql, selection.table(), dialect.where(selection, slice), computed, row -> {
                 checksum.add(row);
                 sink.accept(row);
             });
             return slice;
         });
         return checksum.finish(slice);
+    }
+
+    void find(DatabaseTable table, String condition, List<Dialect.ComputedField> computed, Dialect.RecordSink sink)
+            throws InputException, FileFault {
+        locked(new RowSelection(table, null), limits.statementTimeout(), sql -> {
+            dialect.fetch(sql, table, condition, computed, sink);
+            return table;
+        });
     }
 
     @Override

@@ -49,14 +49,17 @@ abstract sealed class Dialect permits PostgresDialect, MysqlDialect {
 
     abstract ServerPosition position(Sql sql) throws SQLException;
 
+    /** Why the server may lack writes to the table, and what to do. Null if it shows that no other server feeds it. */
+    abstract @Nullable String whyMayLag(Sql sql, DatabaseTable table) throws SQLException;
+
     /** The table's rows and bytes, by the server's statistics. */
     abstract List<String> estimate(Sql sql, DatabaseTable table) throws SQLException;
 
     /** Counts without any index that could be damaged apart from the rows. */
     abstract long count(Sql sql, RowSelection selection) throws SQLException;
 
-    /** Hands over every column of a slice's rows, and then the computed fields. It throws unless the result is whole. */
-    abstract void fetch(Sql sql, RowSelection selection, KeySlice slice, List<ComputedField> computed, RecordSink sink)
+    /** Hands over every column of the rows that meet the condition, and then the computed fields. It throws unless the result is whole. */
+    abstract void fetch(Sql sql, DatabaseTable table, String condition, List<ComputedField> computed, RecordSink sink)
             throws SQLException, InputException, FileFault;
 
     /** Another form of a column whose own cannot be read as the job's type, if there is one that loses nothing. */
@@ -77,7 +80,7 @@ abstract sealed class Dialect permits PostgresDialect, MysqlDialect {
     /** Compares some of the key's columns in order. The operator is {@code >}, {@code >=} or {@code <}, or for one column {@code =}. */
     abstract String compareKey(List<DatabaseColumn> key, String operator, List<String> bound);
 
-    /** Takes the operator {@code >=} or {@code <}, and a time in UTC. Its least and greatest stand for the infinities. */
+    /** Takes the operator {@code >=}, {@code =} or {@code <}, and a time in UTC. Its least and greatest stand for the infinities. */
     abstract String compareTime(DatabaseColumn column, String operator, LocalDateTime bound);
 
     /** The selected key that lies {@code rows} after a bound, or after the first key. It is empty if there is none. */
@@ -97,6 +100,9 @@ abstract sealed class Dialect permits PostgresDialect, MysqlDialect {
                                 bound.isEmpty() ? rows : rows - 1));
         return found.isEmpty() ? List.of() : found.getFirst();
     }
+
+    /** A literal. */
+    abstract String text(String value);
 
     /** A column as it is stored. */
     abstract String reference(DatabaseColumn column);
@@ -137,7 +143,7 @@ abstract sealed class Dialect permits PostgresDialect, MysqlDialect {
         return terms.isEmpty() ? "TRUE" : String.join(" AND ", terms);
     }
 
-    private String compare(DatabaseColumn column, String operator, String bound) {
+    final String compare(DatabaseColumn column, String operator, String bound) {
         ColumnType type = Objects.requireNonNull(RowSelection.orderedAs(column));
         byte[] value = Values.parse(type, bound);
         if (type != ColumnType.INT) {

@@ -128,7 +128,8 @@ public final class GuardScript {
     private String refuse(String reasons) {
         return "hazard := (\n" + (PostgresSql.tree(table.schema(), table.name()) + reasons + "LIMIT 1);").indent(2)
                 + "IF hazard IS NOT NULL THEN\n"
-                + "  RAISE EXCEPTION 'shardproof: % could lose or change data that was not certified', hazard;\nEND IF;\n";
+                + "  RAISE EXCEPTION 'shardproof: % could lose or change data that was not certified', hazard\n"
+                + "    USING HINT = 'Remove or disable it. Release again with --sql-allow NAME for a publication, slot or event trigger that cannot reach the archive.';\nEND IF;\n";
     }
 
     private String rowsOf(SliceSum slice) {

@@ -22,6 +22,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mariadb.jdbc.Driver;
+import org.mariadb.jdbc.client.ServerVersion;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
 import shardproof.input.InputException;
@@ -85,7 +86,7 @@ final class MysqlDialect extends Dialect {
 
     @Override
     void begin(Sql sql, Duration lockTimeout, Duration statementTimeout) throws SQLException {
-        String ownLimits = isMariaDb(sql)
+        String ownLimits = version(sql).isMariaDBServer()
                 ? "max_statement_time = " + BigDecimal.valueOf(statementTimeout.toMillis(), 3)
                 : "innodb_parallel_read_threads = 1, max_execution_time = " + statementTimeout.toMillis();
         // DEFAULT would be the server's own limit, which cuts a result short without a sign.
@@ -93,6 +94,7 @@ final class MysqlDialect extends Dialect {
                 + " sql_quote_show_create = 1,"
                 + " time_zone = '+00:00', character_set_results = NULL, lock_wait_timeout = "
                 + Math.max(1, lockTimeout.toSeconds()) + ", " + ownLimits);
+        MysqlReplication.readCausally(sql);
         sql.execute("SET TRANSACTION ISOLATION LEVEL READ COMMITTED");
         sql.execute("START TRANSACTION READ ONLY");
     }
@@ -119,10 +121,19 @@ final class MysqlDialect extends Dialect {
 
     @Override
     ServerPosition position(Sql sql) throws SQLException {
-        String own = isMariaDb(sql) ? "@@server_id, @@gtid_current_pos" : "@@server_uuid, @@gtid_executed";
+        String own =
+                version(sql).isMariaDBServer() ? "@@server_id, @@gtid_current_pos" : "@@server_uuid, @@gtid_executed";
         List<String> row = sql.rows("SELECT @@version, IF(@@read_only OR @@innodb_read_only, 'true', 'false'), " + own)
                 .getFirst();
         return new ServerPosition(row.get(0), row.get(2), Boolean.parseBoolean(row.get(1)), row.get(3));
+    }
+
+    @Override
+    @Nullable
+    String whyMayLag(Sql sql, DatabaseTable table) throws SQLException {
+        return position(sql).readOnly()
+                ? "the server is read-only, so it may be a replica that lacks some writes. Name the primary."
+                : MysqlReplication.whyMayLag(sql, version(sql));
     }
 
     @Override
@@ -144,9 +155,8 @@ final class MysqlDialect extends Dialect {
     }
 
     @Override
-    void fetch(Sql sql, RowSelection selection, KeySlice slice, List<ComputedField> computed, RecordSink sink)
+    void fetch(Sql sql, DatabaseTable table, String condition, List<ComputedField> computed, RecordSink sink)
             throws SQLException, InputException, FileFault {
-        DatabaseTable table = selection.table();
         WireFormat[] formats = Stream.concat(
                         table.columns().stream().map(DatabaseColumn::type),
                         computed.stream().map(ComputedField::type))
@@ -155,8 +165,8 @@ final class MysqlDialect extends Dialect {
         String fields = Sql.list(table.columns(), this::fetched)
                 + (computed.isEmpty() ? "" : ", " + Sql.list(computed, ComputedField::sql));
         // After a failure the connection is dropped, since closing the statement would read the rest of its rows.
-        PreparedStatement statement = sql.connection()
-                .prepareStatement("SELECT " + fields + " FROM " + from(table) + " WHERE " + where(selection, slice));
+        PreparedStatement statement =
+                sql.connection().prepareStatement("SELECT " + fields + " FROM " + from(table) + " WHERE " + condition);
         statement.setFetchSize(FETCH_ROWS);
         ResultSet result = statement.executeQuery();
         var row = new RowRecord(table, computed.size());
@@ -233,6 +243,11 @@ final class MysqlDialect extends Dialect {
     }
 
     @Override
+    String text(String value) {
+        return "_utf8mb4 X'" + HexFormat.of().formatHex(value.getBytes(UTF_8)) + "'";
+    }
+
+    @Override
     String reference(DatabaseColumn column) {
         return "t." + identifier(column.name());
     }
@@ -298,12 +313,11 @@ final class MysqlDialect extends Dialect {
         return ordered(column) + " " + operator + " '" + TIME.format(bound) + "'";
     }
 
-    private static boolean isMariaDb(Sql sql) throws SQLException {
+    private static ServerVersion version(Sql sql) throws SQLException {
         return sql.connection()
                 .unwrap(org.mariadb.jdbc.Connection.class)
                 .getContext()
-                .getVersion()
-                .isMariaDBServer();
+                .getVersion();
     }
 
     private static String spelled(String value) {
@@ -314,7 +328,7 @@ final class MysqlDialect extends Dialect {
         return identifier(schema) + "." + identifier(name);
     }
 
-    private static String identifier(String name) {
+    static String identifier(String name) {
         return "`" + name.replace("`", "``") + "`";
     }
 

@@ -102,6 +102,19 @@ final class PostgresDialect extends Dialect {
     }
 
     @Override
+    @Nullable
+    String whyMayLag(Sql sql, DatabaseTable table) throws SQLException {
+        boolean replica = position(sql).readOnly()
+                || !sql.rows(PostgresSql.tree(table.schema(), table.name())
+                                + "SELECT 1 FROM pg_subscription_rel WHERE srrelid IN " + PostgresSql.FAMILY)
+                        .isEmpty();
+        return replica
+                ? "the server is a standby or subscribes to the table, so it may lack some writes."
+                        + " Name the primary, or use --sql, whose script tests the rows there."
+                : null;
+    }
+
+    @Override
     List<String> estimate(Sql sql, DatabaseTable table) throws SQLException {
         sql.execute(PostgresSql.searchPath(List.of()));
         return sql.rows(PostgresSql.tree(table.schema(), table.name())
@@ -119,16 +132,15 @@ final class PostgresDialect extends Dialect {
     }
 
     @Override
-    void fetch(Sql sql, RowSelection selection, KeySlice slice, List<ComputedField> computed, RecordSink sink)
+    void fetch(Sql sql, DatabaseTable table, String condition, List<ComputedField> computed, RecordSink sink)
             throws SQLException, InputException, FileFault {
-        DatabaseTable table = selection.table();
         String fields = Sql.list(table.columns(), this::reference)
                 + (computed.isEmpty() ? "" : ", " + Sql.list(computed, ComputedField::sql));
         CopyOut copy = sql.connection()
                 .unwrap(PGConnection.class)
                 .getCopyAPI()
                 .copyOut("COPY (SELECT %s FROM %s WHERE %s) TO STDOUT (FORMAT binary)"
-                        .formatted(fields, from(table), where(selection, slice)));
+                        .formatted(fields, from(table), condition));
         var stream = new CopyStream(new RowRecord(table, computed.size()), sink);
         for (byte[] message = copy.readFromCopy(); message != null; message = copy.readFromCopy()) {
             stream.accept(message);
@@ -174,6 +186,11 @@ final class PostgresDialect extends Dialect {
     @Override
     String from(DatabaseTable table) {
         return PostgresSql.name(table.schema(), table.name()) + " AS t";
+    }
+
+    @Override
+    String text(String value) {
+        return literal(value);
     }
 
     @Override

@@ -12,6 +12,19 @@ import shardproof.input.InputException;
  */
 final class SideEffects {
 
+    /** The name that allows all slots on other servers. */
+    private static final String STANDBYS = "standby-slots";
+
+    /**
+     * Since version 16, a standby can decode a logical WAL. The primary sees neither its slots nor, while it is disconnected or
+     * replays archived WAL, the standby itself. So only the WAL's level rules that out.
+     */
+    private static final String OF_STANDBYS = """
+            UNION ALL SELECT 'the unseen ', '%s'
+            WHERE current_setting('server_version_num')::int >= 160000
+              AND 'logical' IN (current_setting('wal_level'), current_setting('effective_wal_level', true))
+            """.formatted(STANDBYS);
+
     /** A partition is published through its parents too. Plug-ins other than pgoutput need no publication. */
     private static final String OF_DELETE = """
             SELECT 'the publication ', pubname::text FROM pg_publication JOIN pg_publication_tables USING (pubname)
@@ -19,7 +32,7 @@ final class SideEffects {
             WHERE pubdelete AND c.oid IN %s
             UNION ALL SELECT 'the replication slot ', slot_name::text FROM pg_replication_slots
             WHERE database = current_database() AND plugin <> 'pgoutput'
-            """.formatted(PostgresSql.FAMILY);
+            """.formatted(PostgresSql.FAMILY) + OF_STANDBYS;
 
     private static final String OF_DROP = """
             SELECT 'the event trigger ', evtname::text FROM pg_event_trigger
@@ -31,23 +44,29 @@ final class SideEffects {
 
     /** After {@link PostgresSql#tree}, selects a description of each that is not allowed. */
     static String query(ScriptOptions options) {
-        return "SELECT kind || name FROM (\n"
+        return select("kind || name", options);
+    }
+
+    private static String select(String fields, ScriptOptions options) {
+        return "SELECT " + fields + " FROM (\n"
                 + (options.action() == ScriptOptions.Action.DELETE ? OF_DELETE : OF_DROP).indent(2)
                 + ") AS effect (kind, name) WHERE name <> ALL (ARRAY["
                 + Sql.list(options.allow(), PostgresSql::literal) + "]::text[])\n";
     }
 
     static void requireNone(Sql sql, DatabaseTable table, ScriptOptions options) throws SQLException, InputException {
-        List<String> found = sql.values(PostgresSql.tree(table.schema(), table.name()) + query(options)).stream()
-                .distinct()
-                .sorted()
-                .toList();
+        List<List<String>> found = sql.rows(PostgresSql.tree(table.schema(), table.name())
+                + select("DISTINCT kind || name, name", options) + "ORDER BY 1");
         if (!found.isEmpty()) {
             throw new InputException(
                     Code.DATABASE_SIDE_EFFECT,
                     "a " + options.action().name() + " of " + table.label() + " would reach "
-                            + Sql.list(found, FileFault::quote) + ", which could delete the archived rows too."
-                            + " Give --sql-allow NAME for each that you know cannot.");
+                            + Sql.list(found, each -> FileFault.quote(each.getFirst()))
+                            + ", which could delete the archived rows too."
+                            + " Give --sql-allow NAME for each that you know cannot."
+                            + (found.stream().anyMatch(each -> each.getLast().equals(STANDBYS))
+                                    ? " No server shows its standbys' slots, so first run SELECT slot_name, plugin FROM pg_replication_slots on each standby."
+                                    : ""));
         }
     }
 }

@@ -67,7 +67,7 @@ record LogSegment(
             if (own == null || own > lastVersion) {
                 continue;
             }
-            TableFolder.require(Map.of(file.path(), file), file.path(), -1);
+            TableFolder.requireRegular(file);
             // A checksum or a checkpoint shows that its version was committed, even if the commit is gone.
             version = Math.max(version, own);
             if (name.group("commit") != null) {

@@ -58,7 +58,7 @@ final class VersionHint {
         }
         return found.isEmpty()
                 ? null
-                : TableFolder.require(found, found.keySet().iterator().next(), -1);
+                : table.require(found, found.keySet().iterator().next(), -1);
     }
 
     private static InputException needsCatalog(String path, String cause) {

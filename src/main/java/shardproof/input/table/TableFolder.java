@@ -93,19 +93,27 @@ public record TableFolder(Store store, Listing listing, String root) {
     }
 
     /** A file that the metadata names, with the size that it gives, or any if that is negative. */
-    public static StoredFile require(Map<String, StoredFile> found, String path, long size) throws InputException {
+    public StoredFile require(Map<String, StoredFile> found, String path, long size) throws IOException {
         StoredFile file = found.get(path);
         if (file == null) {
-            throw TableFaults.damaged(
-                    path, "the table names this file, but it is missing, or lies behind a symbolic link");
+            for (int slash = path.indexOf('/', root.length()); slash >= 0; slash = path.indexOf('/', slash + 1)) {
+                requireRegular(find(path.substring(0, slash)));
+            }
+            throw TableFaults.damaged(path, "the table names this file, but it is missing");
         }
-        if (!file.regular()) {
-            throw TableFaults.unsupported(path, "is a symbolic link or another special file, which is never followed");
-        }
+        requireRegular(file);
         if (size >= 0 && file.size() != size) {
             throw TableFaults.damaged(path, "it has " + file.size() + " bytes, and the table says " + size);
         }
         return file;
+    }
+
+    public static void requireRegular(@Nullable StoredFile file) throws InputException {
+        if (file != null && !file.regular()) {
+            throw TableFaults.unsupported(
+                    file.path(),
+                    "is a symbolic link or another special file, which is never followed. Put a copy of its target in its place");
+        }
     }
 
     public StoredFile require(String path, long size) throws IOException {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -19,6 +18,7 @@ import shardproof.job.SideSettings;
 import shardproof.reconcile.Offender;
 import shardproof.reconcile.Verdict;
 import shardproof.row.Column;
+import shardproof.rules.DatabaseRule;
 import shardproof.rules.Decision;
 import shardproof.rules.Judge;
 import shardproof.rules.ShardState;
@@ -50,8 +50,7 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> ta
 
     public static final String RESTORE_THE_SOURCE =
             "Move any new or changed file out of the source, or export the whole shard again into a new folder."
-                    + " Delete no more of its files, not even from an earlier list, unless an audit has just passed."
-                    + " If the source is a database's table, remove no row from it, and archive its late rows";
+                    + " Delete no more of its files, not even from an earlier list, unless an audit has just passed";
 
     /** For a source that no status file names. */
     public AdviceRule(Job job, List<Near> near, Doubts doubts) {
@@ -117,7 +116,7 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> ta
      */
     public static boolean isAnotherTable(Set<String> tables, Obligation owed) {
         Set<String> own = owed.tables();
-        return !tables.isEmpty() && own != null && !own.isEmpty() && Collections.disjoint(tables, own);
+        return !tables.isEmpty() && own != null && !own.isEmpty() && TableIdentity.differ(tables, owed);
     }
 
     /** The ruling on a shard that the join has found MISMATCH. */
@@ -192,6 +191,14 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> ta
                         .noneMatch(Obligation::isOpen);
     }
 
+    /** What to do with a source that is no longer as it was released. A table's rows cannot be moved aside as files can. */
+    public static String restoreTheSource(Job.Source source) {
+        if (source.database() == null) {
+            return RESTORE_THE_SOURCE;
+        }
+        return (source.readsDatabase() ? "" : RESTORE_THE_SOURCE + ". ") + DatabaseRule.FINISH_THE_DELETION;
+    }
+
     /** The reason for {@link #KEEP_IN_A_COPY}. */
     public static String owesRows(String job) {
         return "the job " + job + " has let the source of some rows go";
@@ -260,7 +267,9 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> ta
         Obligation owed = released.obligation();
         String cure;
         if (owed.job().equals(job.name())) {
-            cure = RESTORE_THE_SOURCE;
+            cure = owed.shard() < job.shardCount()
+                    ? restoreTheSource(job.sources().get(owed.shard()))
+                    : RESTORE_THE_SOURCE;
         } else if (released.safety() == Safety.SHARED) {
             cure = "Give this job a range that leaves those rows out, or a source that has them";
         } else {

@@ -225,7 +225,7 @@ public record LastCopyRule(Job job, SideSettings side, SourceTraits traits, Set<
 
     /** An obligation from before names were recorded may be of any table. */
     private boolean isAnotherTable(Obligation obligation) {
-        return !tables.isEmpty() && obligation.tables() != null && Collections.disjoint(tables, obligation.tables());
+        return !tables.isEmpty() && obligation.tables() != null && TableIdentity.differ(tables, obligation);
     }
 
     private Stream<Column> readers(Column column, Owed owed) {

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
+import shardproof.format.ReadOptions;
 import shardproof.format.RowReader;
 import shardproof.input.database.DatabaseServer.Product;
 import shardproof.job.DatabaseUrl;
@@ -50,6 +51,27 @@ abstract class DatabaseContract extends OnDatabase {
 
         admin.execute("UPDATE codes SET code = '" + lossy + "'");
         assertRefused(Code.VALUE_INVALID, () -> compare("codes", job, certified));
+    }
+
+    @Test
+    void theServerLooksUpAKeyThatIsNotItsPrimaryKey() throws Exception {
+        admin.execute("""
+                CREATE TABLE visits (id int PRIMARY KEY, who varchar(9), day date);
+                INSERT INTO visits VALUES (1, 'é''s', '2024-01-01'), (2, 'é''s', '2024-01-02'), (3, 'bob', '2024-01-02')
+                """);
+        Job job = job("who: string, day: date");
+        List<Integer> fetched = new ArrayList<>();
+
+        KeyLookup.read(
+                database,
+                "visits",
+                Map.of("who", "é's", "day", "2024-01-02"),
+                job.columns(),
+                ReadOptions.of(job, 0),
+                null,
+                batch -> fetched.add(batch.size()));
+
+        assertThat(fetched).containsExactly(1);
     }
 
     @Test

@@ -104,6 +104,9 @@ class DatabaseReleaseTest extends OnNotes {
             assertThat(refusal()).isEqualTo("database-unsupported");
             release(0, "--sql", "delete");
         }
+        assertThat(receipt().database().server().readOnly()).isTrue();
+        assertThat(admin.values("SELECT system_identifier FROM pg_control_system()"))
+                .containsExactly(receipt().database().server().identifier());
         runScript(0);
         assertThat(rowsLeft()).isZero();
     }

@@ -44,6 +44,7 @@ public final class DatabaseServer implements AutoCloseable {
     final Path folder = Files.createTempDirectory("database-server");
     private final Thread stopAtExit = new Thread(this::stop);
     private Process process;
+    private String walLevel = "replica";
 
     private DatabaseServer(Product product) throws IOException, InterruptedException {
         this.product = product;
@@ -74,10 +75,19 @@ public final class DatabaseServer implements AutoCloseable {
         return SHARED.get(product);
     }
 
+    /** A PostgreSQL server of the caller's own, whose WAL can be decoded. */
+    static DatabaseServer withLogicalWal() throws Exception {
+        var server = new DatabaseServer(shared(Product.POSTGRES).product);
+        server.walLevel = "logical";
+        server.createPostgres();
+        return server;
+    }
+
     /** A standby of this PostgreSQL server, which cancels a query as soon as that holds up the replay. */
     DatabaseServer replica() throws Exception {
         var replica = new DatabaseServer(product);
         replica.run(postgres("pg_basebackup", "-R -N -c fast -D data -U postgres -h 127.0.0.1 -p " + port));
+        replica.walLevel = walLevel;
         replica.startPostgres();
         return replica;
     }
@@ -129,7 +139,8 @@ public final class DatabaseServer implements AutoCloseable {
                         "postgres",
                         "-D data -p " + port + " -c listen_addresses=127.0.0.1 -c unix_socket_directories= -c fsync=off"
                                 + " -c ssl=on -c ssl_cert_file=../certificate.pem -c ssl_key_file=../key.pem"
-                                + " -c timezone=Asia/Kathmandu -c extra_float_digits=-3 -c max_standby_streaming_delay=0 -c wal_level=logical"),
+                                + " -c timezone=Asia/Kathmandu -c extra_float_digits=-3 -c max_standby_streaming_delay=0 -c wal_level="
+                                + walLevel),
                 "postgres");
     }
 

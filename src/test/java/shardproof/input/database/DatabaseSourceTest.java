@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Request;
 import shardproof.certificate.License;
@@ -56,7 +56,7 @@ class DatabaseSourceTest extends OnNotes {
 
     @Test
     void theKeysThatDifferAreListedAndTheArchivesRowsAreToBeKept() throws Exception {
-        describe("");
+        describeSource("");
         admin.execute("""
                 CREATE TABLE saved AS TABLE notes;
                 INSERT INTO notes VALUES (1, 'late'); UPDATE notes SET body = 'edited' WHERE id = 2; DELETE FROM notes WHERE id = 4
@@ -70,7 +70,8 @@ class DatabaseSourceTest extends OnNotes {
                                 + key.at("/key/id").asString()))
                 .containsExactlyInAnyOrder("missing 1", "altered 2", "extra 4");
         assertThat(shard.path("reason").asString()).contains("keep");
-        assertThat(run("explain", jobFile, "id=2").expect(0).out()).contains("body");
+        assertThat(run("explain", jobFile, "id=2", "--values").expect(0).out()).contains("edited", "note 2");
+        assertThat(run("explain", jobFile, "id=1", "--values").expect(0).out()).contains("\"late\"");
         run("offenders", jobFile, "--all", "--out", root.resolve("keys")).expect(0);
         try (var duck = new DuckDb(1)) {
             assertThat(duck.number("SELECT count(*) FROM " + DuckDb.quote(root.resolve("keys/**/*.parquet"))))
@@ -94,7 +95,7 @@ class DatabaseSourceTest extends OnNotes {
             })
     void anyChangeVoidsTheVerdict(String change) throws Exception {
         admin.execute("ALTER TABLE notes ADD remark int");
-        describe("uncompared: [remark]");
+        describeSource("uncompared: [remark]");
         certify();
 
         admin.execute(change);
@@ -111,7 +112,7 @@ class DatabaseSourceTest extends OnNotes {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aTrialIsForgottenUnlessACertifiedRowHasGone(boolean deleted) throws Exception {
-        describe("");
+        describeSource("");
         certify();
         admin.execute("DELETE FROM notes WHERE id = 4 AND " + deleted);
 
@@ -120,12 +121,12 @@ class DatabaseSourceTest extends OnNotes {
 
     @Test
     void aCrashRepeatsNoScanAndAChangeBehindOneIsNoticed() throws Exception {
-        describe("rowsPerSecond: 100");
+        describeSource("rowsPerSecond: 100");
         var request = new Request.Verify(JobFile.load(jobFile).job(), null, List.of(0), false, false);
         interruptAfter(CompareTask.Compare.class, request);
         long scans = finished(ScanTask.Scan.class);
         admin.execute("UPDATE notes SET body = 'edited' WHERE id = 0");
-        describe("");
+        describeSource("");
 
         assertThat(verify(1).at("/offenders/0/kind").asString()).isEqualTo("altered");
         assertThat(finished(ScanTask.Scan.class)).as("only the changed slice").isEqualTo(scans + 1);
@@ -133,19 +134,19 @@ class DatabaseSourceTest extends OnNotes {
 
     @Test
     void aSliceThatChangesBeforeItsScanIsReadAsItIsNow() throws Exception {
-        describe("rowsPerSecond: 100");
+        describeSource("rowsPerSecond: 100");
         interruptAfter(
                 DatabaseTask.ListSlices.class,
                 new Request.Verify(JobFile.load(jobFile).job(), null, List.of(0), false, false));
         admin.execute("UPDATE notes SET body = 'edited' WHERE id = 498");
-        describe("");
+        describeSource("");
 
         assertThat(verify(1).at("/offenders/0/kind").asString()).isEqualTo("altered");
     }
 
     @Test
     void anOutageOrALostWorkStoreVoidsNothing() throws Exception {
-        describe("");
+        describeSource("");
         certify();
         String sound = Files.readString(jobFile);
         Files.writeString(jobFile, sound.replace("postgres@", "nobody@"));
@@ -160,11 +161,11 @@ class DatabaseSourceTest extends OnNotes {
 
     @Test
     void lateRowsInEmptiedSlicesAreATopUpWhoseScriptTakesOnlyThem() throws Exception {
-        describe("rowsPerSecond: 100");
+        describeSource("rowsPerSecond: 100");
         interruptAfter(
                 DatabaseTask.ListSlices.class,
                 new Request.Verify(JobFile.load(jobFile).job(), null, List.of(0), false, false));
-        describe("");
+        describeSource("");
         certify();
         release(0, "--sql", "delete");
         String first = Files.readString(script);
@@ -196,7 +197,7 @@ class DatabaseSourceTest extends OnNotes {
     @Test
     void aTableThatCannotBeReadRefusesOnlyItsShardAndAnotherShardsRowIsMisplaced() throws Exception {
         admin.execute("ALTER TABLE notes RENAME TO notes0; CREATE VIEW notes1 AS SELECT 1 AS id, '' AS body");
-        describe("");
+        describeSource("");
         Files.writeString(
                 jobFile,
                 Files.readString(jobFile)
@@ -222,7 +223,7 @@ class DatabaseSourceTest extends OnNotes {
 
     @Test
     void writesOutsideTheRangeVoidNothingAndARestoredLedgerFinishesTheDeletion() throws Exception {
-        describe("");
+        describeSource("");
         Files.writeString(
                 jobFile,
                 Files.readString(jobFile)
@@ -247,22 +248,35 @@ class DatabaseSourceTest extends OnNotes {
         run("audit", jobFile).expect(0);
     }
 
+    @Test
+    void anEmptyTableIsAnAbsentSource() throws Exception {
+        describeSource("");
+        admin.execute("TRUNCATE notes");
+        assertThat(verify(3).path("code").asString()).isEqualTo("source-absent");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"others, 0", "public.NOTES, 1"})
+    void onlyTheSameTableCanHoldTheLastCopyOfAnotherJobsColumn(String table, int exitCode) throws Exception {
+        admin.execute("CREATE TABLE others AS TABLE notes; ALTER TABLE others ADD PRIMARY KEY (id)");
+        describeSource("");
+        String whole = Files.readString(jobFile);
+        Files.writeString(
+                jobFile, whole.replace("name: notes", "name: earlier").replace("table: notes", "table: " + table));
+        certify();
+        Files.move(root.resolve("archive"), root.resolve("moved"));
+
+        Files.writeString(
+                jobFile,
+                whole.replace(", body: string", "")
+                        .replace("table: notes,", "table: notes, uncompared: [body]")
+                        .replace("archive/", "moved/, uncompared: [body]"));
+        verify(0);
+        run("certificate", jobFile, "--shards", 0, "--out", root.resolve("narrow"))
+                .expect(exitCode);
+    }
+
     private JsonNode verify(int exitCode) {
         return run("verify", jobFile, "--json").expect(exitCode).json().at("/shards/0");
-    }
-
-    private String address() {
-        return url("postgres", "127.0.0.1", "?sslrootcert=" + server.certificate());
-    }
-
-    private void describe(String settings) throws IOException {
-        Files.writeString(jobFile, """
-                name: notes
-                columns: {id: int, body: string}
-                key: [id]
-                shards: {count: 1, column: id, rule: modulo}
-                source: {database: '%s', table: notes, %s}
-                archive: {path: archive/}
-                """.formatted(address(), settings));
     }
 }

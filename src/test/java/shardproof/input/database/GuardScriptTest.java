@@ -136,8 +136,7 @@ class GuardScriptTest extends OnDatabase {
                 "CREATE PUBLICATION side FOR TABLE old",
                 "CREATE PUBLICATION side FOR TABLE notes WITH (publish_via_partition_root)",
                 "CREATE PUBLICATION side FOR TABLES IN SCHEMA public",
-                "CREATE PUBLICATION side FOR ALL TABLES WITH (publish_via_partition_root)",
-                "SELECT pg_create_logical_replication_slot('side', 'test_decoding', temporary => true)"
+                "CREATE PUBLICATION side FOR ALL TABLES WITH (publish_via_partition_root)"
             })
     void changeCaptureStopsADeleteUnlessItIsAllowed(String feed) throws Exception {
         TableContent partition = content("old");

@@ -76,9 +76,13 @@ abstract class OnDatabase {
 
     abstract Product product();
 
+    DatabaseServer server() throws Exception {
+        return DatabaseServer.shared(product());
+    }
+
     @BeforeEach
     void createDatabase() throws Exception {
-        server = DatabaseServer.shared(product());
+        server = server();
         boolean postgres = product() == Product.POSTGRES;
         try (Connection first = server.admin(postgres ? "postgres" : "")) {
             new Sql(first).execute("CREATE DATABASE " + name);
@@ -156,7 +160,7 @@ abstract class OnDatabase {
 
     /** The steps of a first release, on one connection. */
     TableContent compare(String table, Job job, Digest certified) throws IOException {
-        var rule = new DatabaseRule("", certified, null, List.of(), List.of());
+        var rule = new DatabaseRule("", certified, null, List.of(), false, List.of());
         RowSelection selection = RowSelection.of(database.inspect(table), job, 0);
         long counted = database.count(selection);
         require(rule.countRefusal(selection.table(), counted));

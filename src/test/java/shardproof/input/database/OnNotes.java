@@ -87,6 +87,22 @@ abstract class OnNotes extends OnDatabase {
         }
     }
 
+    String address() {
+        return url("postgres", "127.0.0.1", "?sslrootcert=" + server.certificate());
+    }
+
+    /** Without a path among the settings, the table is the source. */
+    void describeSource(String settings) throws IOException {
+        Files.writeString(jobFile, """
+                name: notes
+                columns: {id: int, body: string}
+                key: [id]
+                shards: {count: 1, column: id, rule: modulo}
+                source: {database: '%s', table: notes, %s}
+                archive: {path: archive/}
+                """.formatted(address(), settings));
+    }
+
     void certify() {
         run("verify", jobFile).expect(0);
         run("certificate", jobFile, "--shards", 0, "--out", script.getParent()).expect(0);

@@ -65,6 +65,8 @@ class LastCopyRuleTest {
             # Condition 3 excuses another database table, away from the home.
             other   | uncompared: [x]         | /kept/                   | table-prices folder  | true
             other   | uncompared: [x]         | /kept/                   | table-notes          | false
+            other   | uncompared: [x]         | /kept/                   | table-*.prices       | true
+            other   | uncompared: [x]         | /kept/                   | table-*.Notes        | false
             other   | uncompared: [x]         | /kept/                   | table-prices table-notes | false
             other   |                         | /kept/                   | table-prices overlaps | false
             other   | uncompared: [x]         | /kept/                   | table-prices unrecorded | false

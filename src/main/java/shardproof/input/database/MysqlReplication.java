@@ -1,0 +1,63 @@
+package shardproof.input.database;
+
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.mariadb.jdbc.client.ServerVersion;
+import shardproof.format.FileFault;
+
+/** Whether a MySQL or MariaDB server can lack writes that another has confirmed. A replica need not be read-only. */
+final class MysqlReplication {
+    private static final int PRIVILEGE_DENIED = 1227;
+
+    /** By a variable that the members of such a cluster have, the setting under which a read waits for all earlier writes. */
+    private static final Map<String, String> CAUSAL_READS = Map.of(
+            "wsrep_sync_wait", "wsrep_sync_wait = 1",
+            "group_replication_group_name", "group_replication_consistency = 'BEFORE'");
+
+    private MysqlReplication() {}
+
+    /** Every member of a Galera cluster or a replication group may take writes, and none has a channel that would show its lag. */
+    static void readCausally(Sql sql) throws SQLException {
+        String names = Sql.list(List.copyOf(CAUSAL_READS.keySet()), name -> "'" + name + "'");
+        for (String variable : sql.values("SHOW VARIABLES WHERE Variable_name IN (" + names + ")")) {
+            sql.execute("SET SESSION " + CAUSAL_READS.get(variable));
+        }
+    }
+
+    /** A channel counts even if it is stopped or reports no lag, since a server does not know what it has yet to receive. */
+    static @Nullable String whyMayLag(Sql sql, ServerVersion version) throws SQLException {
+        boolean renamed = !version.isMariaDBServer() && version.versionGreaterOrEqual(8, 0, 22);
+        String channels = version.isMariaDBServer() ? "ALL SLAVES" : renamed ? "REPLICA" : "SLAVE";
+        try (Statement statement = sql.connection().createStatement();
+                ResultSet channel = statement.executeQuery("SHOW " + channels + " STATUS")) {
+            if (!channel.next()) {
+                return null;
+            }
+            String source = renamed ? "Source_" : "Master_";
+            return ("the server replicates from %s, so it may lack some writes. Name the server that takes the table's writes."
+                            + " Only if this is that server, remove its channels with RESET %s ALL.")
+                    .formatted(
+                            FileFault.quote(
+                                    channel.getString(source + "Host") + ":" + channel.getString(source + "Port")),
+                            renamed ? "REPLICA" : "SLAVE");
+        } catch (SQLException e) {
+            if (e.getErrorCode() != PRIVILEGE_DENIED) {
+                throw e;
+            }
+            boolean monitor = version.isMariaDBServer() && version.versionGreaterOrEqual(10, 5, 9);
+            return "the user may not ask whether the server is a replica, which could lack some writes. Run GRANT %s ON *.* TO %s"
+                    .formatted(monitor ? "REPLICA MONITOR" : "REPLICATION CLIENT", account(sql));
+        }
+    }
+
+    private static String account(Sql sql) throws SQLException {
+        String account = sql.values("SELECT CURRENT_USER()").getFirst();
+        int at = account.lastIndexOf('@');
+        return MysqlDialect.identifier(account.substring(0, at)) + "@"
+                + MysqlDialect.identifier(account.substring(at + 1));
+    }
+}

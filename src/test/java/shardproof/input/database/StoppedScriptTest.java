@@ -1,0 +1,94 @@
+package shardproof.input.database;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.nio.file.Files;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.rules.DatabaseRule;
+
+/** Each way out that a refusal names works, once a script has deleted the first of three slices. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
+class StoppedScriptTest extends OnNotes {
+    private final boolean direct;
+
+    StoppedScriptTest(boolean direct) {
+        this.direct = direct;
+    }
+
+    @BeforeEach
+    void stopHalfWay() throws Exception {
+        String export = direct ? "" : "path: 'source/shard=0/',";
+        describeSource(export + "rowsPerSecond: 100");
+        cutIntoSlices();
+        describeSource(export);
+        certify();
+        release(0, "--sql=delete");
+        deleteOnlyTheFirstSlice();
+    }
+
+    @Test
+    void aLateRowIsExportedAlone() throws Exception {
+        Files.delete(root.resolve("source/shard=0/first.parquet"));
+        addRows("late", "generate_series(301, 301)");
+        if (direct) {
+            assertAdvised();
+        }
+
+        describeSource("path: 'source/shard=0/'");
+        certify();
+        release(0, "--sql=delete");
+        runScript(0);
+        assertFinished();
+    }
+
+    @Test
+    void aDeletedRowIsPutBack() throws Exception {
+        admin.execute("DELETE FROM notes WHERE id = 300");
+        assertAdvised();
+
+        admin.execute("INSERT INTO notes VALUES (300, 'note 300')");
+        certify();
+        release(0, "--sql=delete");
+        runScript(0);
+        assertFinished();
+    }
+
+    @Test
+    void withoutTheWorkStoreTheSavedScriptFinishes() throws Exception {
+        MoreFiles.deleteDirectoryContents(root.resolve("state/work"), RecursiveDeleteOption.ALLOW_INSECURE);
+        assertAdvised();
+
+        run("audit", jobFile).expect(0);
+        Files.move(script.resolveSibling("shard-0.sql.stale"), script);
+        runScript(0);
+        assertFinished();
+    }
+
+    private void cutIntoSlices() throws Exception {
+        if (direct) {
+            run("verify", jobFile).expect(0);
+        } else {
+            certify();
+            release(0);
+        }
+    }
+
+    private void assertAdvised() {
+        String said =
+                run("verify", jobFile, "--json").json().at("/shards/0/reason").asString("")
+                        + release(1, "--sql=delete").path("reason").asString("");
+        assertThat(said).contains(DatabaseRule.FINISH_THE_DELETION);
+    }
+
+    private void assertFinished() throws Exception {
+        assertThat(rowsLeft()).isZero();
+        run("verify", jobFile).expect(0);
+        run("audit", jobFile).expect(0);
+    }
+}
