@@ -130,6 +130,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Credentials: certificates for control nodes, signed tokens for the rest](credentials.md)
 - [Making a revocation take effect](revocation.md)
 - [The client: start-up, and fail-over without a time limit](http-client.md)
+- [The control nodes' HTTP server: Jetty in place of the JDK's](http-server.md)
 - [A bound on every reply](bounded-replies.md)
 - [A new leader gave up at its first snapshot](first-snapshot-race.md)
 

@@ -13,3 +13,5 @@ server and opens a new one. Asking `/health` was rejected, since a node that is 
 **Cost.** An idle node makes one local connection every 4 s. The API is away for about 13 s after such a shortage.
 
 **Test.** `DispatcherWatchdogTest` covers the detection. The race itself, and the new server, were shown only by the tester's script.
+
+**Since then,** [Jetty has replaced the JDK's server](../http-server.md), and the workarounds with it.

@@ -21,3 +21,5 @@ finds a machine that is dead or cut off within 20 s. What the check's listing ha
 **Cost.** Three private fields of the JDK's server are read, for which `jvm.options` opens its package. On a later JDK that lacks them, a node warns at its start and serves as it did before; `ExchangeChannelsTest` fails if the build's JDK is one. A client that shuts its sending side after the request counts as gone.
 
 **Test.** `KilledCallerTest`, and `StalledExchangesTest.theLeaderLearnsThatACallerHasHungUp`. Keep-alive has no test, since a loopback connection cannot be made to lose packets without privileges.
+
+**Since then,** [Jetty has replaced the JDK's server](../http-server.md), and the workarounds with it.

@@ -12,18 +12,13 @@ import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.AtomicLongMap;
-import com.sun.net.httpserver.Headers;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpHandler;
 import java.io.IOException;
-import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -31,6 +26,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.eclipse.jetty.http.HttpFields;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import shardproof.api.Api;
@@ -50,7 +46,7 @@ import shardproof.job.TopFolders;
 import shardproof.log.NotLeaderException;
 
 /** Answers one exchange: who asks, whether they may, and what the leader's service says. */
-final class ApiHandler implements HttpHandler {
+final class ApiHandler {
     private static final Logger LOG = LoggerFactory.getLogger(ApiHandler.class);
     private static final String BEARER = "Bearer ";
     private static final String CONTENT_POLICY = "default-src 'none'; script-src 'self'; style-src 'self';"
@@ -74,7 +70,6 @@ final class ApiHandler implements HttpHandler {
 
     private final ExportTurns exports = new ExportTurns();
     private final HeldExchanges heldExchanges;
-    private final ExchangeChannels channels = new ExchangeChannels();
     private final Bulkhead bulkhead = new Bulkhead();
     private final RequestReader reader;
     private final Map<String, Class<?>> requestTypes = Maps.uniqueIndex(Routes.requestTypes(), Routes::path);
@@ -89,27 +84,23 @@ final class ApiHandler implements HttpHandler {
         this.authenticator = authenticator;
     }
 
-    @Override
-    public void handle(HttpExchange exchange) throws IOException {
-        try (exchange) {
-            // Taken before the answer is, so that no old answer goes out under a newer epoch.
-            exchange.getResponseHeaders().set(Routes.EPOCH_HEADER, Long.toString(backend.epoch()));
-            try {
-                route(exchange, exchange.getRequestURI().getRawPath());
-            } catch (RuntimeException e) {
-                HttpFailure failure = failure(e);
-                send(exchange, failure.status(), Content.json(new Problem(String.valueOf(failure.getMessage()))));
-            }
+    void handle(ServerExchange exchange) throws IOException {
+        // Taken before the answer is, so that no old answer goes out under a newer epoch.
+        exchange.replyHeaders().put(Routes.EPOCH_HEADER, backend.epoch());
+        try {
+            route(exchange, exchange.path());
+        } catch (RuntimeException e) {
+            HttpFailure failure = failure(e);
+            send(exchange, failure.status(), Content.json(new Problem(String.valueOf(failure.getMessage()))));
         }
     }
 
-    private void route(HttpExchange exchange, String path) throws IOException {
+    private void route(ServerExchange exchange, String path) throws IOException {
         Class<?> requestType = requestTypes.get(path);
         Content file = staticFiles.get(path);
-        if (!exchange.getRequestMethod().equals("GET")) {
-            // If a reply goes out before the body is read, the client's next request may be read along with that body,
-            // into a TLS buffer where the JDK's server never looks for it.
-            exchange.getResponseHeaders().set("Connection", "close");
+        if (!exchange.method().equals("GET")) {
+            // Until its body has been read, the connection can carry no further request.
+            exchange.replyHeaders().put("Connection", "close");
         }
         if (requestType != null) {
             requireMethod(exchange, "POST");
@@ -117,7 +108,7 @@ final class ApiHandler implements HttpHandler {
         } else if (path.equals(Routes.EXCHANGE)) {
             requireMethod(exchange, "GET");
             authenticate(exchange);
-            List<String> others = exchange.getRequestHeaders().containsKey(Routes.LEADER_ONLY_HEADER)
+            List<String> others = exchange.header(Routes.LEADER_ONLY_HEADER) != null
                     ? List.of()
                     : Objects.requireNonNullElse(backend.health().servers(), List.of());
             boolean held = heldExchanges.isHeld(exchangeId(exchange), others);
@@ -125,7 +116,7 @@ final class ApiHandler implements HttpHandler {
         } else if (path.equals(Routes.VOTE)) {
             requireMethod(exchange, "POST");
             require(authenticate(exchange), Role.CONTROL);
-            byte[] question = CallerStreams.body(exchange.getRequestBody()).readAllBytes();
+            byte[] question = exchange.body().readAllBytes();
             send(exchange, HTTP_OK, Content.json(backend.vote(Json.parse(question, TopFolders.class))));
         } else if (path.equals(Routes.NODE)) {
             requireMethod(exchange, "GET");
@@ -150,7 +141,7 @@ final class ApiHandler implements HttpHandler {
         }
     }
 
-    private void hold(HttpExchange exchange, Class<?> requestType, Token caller) throws IOException {
+    private void hold(ServerExchange exchange, Class<?> requestType, Token caller) throws IOException {
         String id = exchangeId(exchange);
         heldExchanges.add(id);
         try {
@@ -165,22 +156,22 @@ final class ApiHandler implements HttpHandler {
         }
     }
 
-    private static String exchangeId(HttpExchange exchange) {
-        return Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst(Routes.EXCHANGE_HEADER), "");
+    private static String exchangeId(ServerExchange exchange) {
+        return Objects.requireNonNullElse(exchange.header(Routes.EXCHANGE_HEADER), "");
     }
 
-    private void answer(HttpExchange exchange, Class<?> requestType, Token caller) throws IOException {
+    private void answer(ServerExchange exchange, Class<?> requestType, Token caller) throws IOException {
         try (RequestReader.Received received = reader.read(exchange, requestType, caller.role())) {
             answer(exchange, received.request(), caller);
         }
     }
 
-    private void answer(HttpExchange exchange, Request<?> body, Token caller) throws IOException {
-        String name = exchange.getRequestHeaders().getFirst(Routes.NAME_HEADER);
+    private void answer(ServerExchange exchange, Request<?> body, Token caller) throws IOException {
+        String name = exchange.header(Routes.NAME_HEADER);
         Request<?> request = name == null ? body : Request.Named.ifNeeded(() -> name, body);
-        exchange.getResponseHeaders().remove("Connection");
+        exchange.replyHeaders().remove("Connection");
         require(caller, request.role());
-        boolean here = exchange.getRequestHeaders().containsKey(Routes.LEADER_ONLY_HEADER) || backend.service() != null;
+        boolean here = exchange.header(Routes.LEADER_ONLY_HEADER) != null || backend.service() != null;
         if (here && body instanceof Request.Export) {
             exports.answer(() -> reply(exchange, request, caller, true), reply -> send(exchange, HTTP_OK, reply));
         } else {
@@ -188,14 +179,12 @@ final class ApiHandler implements HttpHandler {
         }
     }
 
-    private Content reply(HttpExchange exchange, Request<?> request, Token caller, boolean here) throws IOException {
+    private Content reply(ServerExchange exchange, Request<?> request, Token caller, boolean here) throws IOException {
         Object reply;
-        Optional<SocketChannel> watched = request.role() == Role.OPERATOR ? channels.of(exchange) : Optional.empty();
-        if (watched.isPresent()) {
-            try (var connection = new CallerConnection(exchange, watched.get())) {
-                var waiting = new Caller(caller.name(), connection::hasEnded);
-                reply = here ? ask(waiting, request) : passOn(waiting, backend.leader(caller), request);
-            }
+        if (request.role() == Role.OPERATOR) {
+            exchange.probeCaller();
+            var waiting = new Caller(caller.name(), exchange::hasEnded);
+            reply = here ? ask(waiting, request) : passOn(waiting, backend.leader(caller), request);
         } else {
             reply = here ? ask(caller, request) : backend.leader(caller).call(request);
         }
@@ -266,8 +255,8 @@ final class ApiHandler implements HttpHandler {
                 .join();
     }
 
-    private Token authenticate(HttpExchange exchange) {
-        String header = Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Authorization"), "");
+    private Token authenticate(ServerExchange exchange) {
+        String header = Objects.requireNonNullElse(exchange.header("Authorization"), "");
         if (!header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
             throw new HttpFailure(HTTP_UNAUTHORIZED, "send a credential's token as 'Authorization: Bearer TOKEN'");
         }
@@ -291,9 +280,9 @@ final class ApiHandler implements HttpHandler {
         }
     }
 
-    private static void requireMethod(HttpExchange exchange, String method) {
-        if (!exchange.getRequestMethod().equals(method)) {
-            exchange.getResponseHeaders().set("Allow", method);
+    private static void requireMethod(ServerExchange exchange, String method) {
+        if (!exchange.method().equals(method)) {
+            exchange.replyHeaders().put("Allow", method);
             throw new HttpFailure(HTTP_BAD_METHOD, "this path takes " + method);
         }
     }
@@ -315,21 +304,16 @@ final class ApiHandler implements HttpHandler {
         };
     }
 
-    private void send(HttpExchange exchange, int status, Content content) throws IOException {
+    private void send(ServerExchange exchange, int status, Content content) throws IOException {
         repliesByStatus.incrementAndGet(status);
-        Headers headers = exchange.getResponseHeaders();
-        headers.set("Content-Type", content.mediaType());
-        headers.set("Cache-Control", "no-store");
-        headers.set("X-Content-Type-Options", "nosniff");
-        headers.set("Content-Security-Policy", CONTENT_POLICY);
+        HttpFields.Mutable headers = exchange.replyHeaders();
+        headers.put("Content-Type", content.mediaType());
+        headers.put("Cache-Control", "no-store");
+        headers.put("X-Content-Type-Options", "nosniff");
+        headers.put("Content-Security-Policy", CONTENT_POLICY);
         if (status == HTTP_UNAUTHORIZED) {
-            headers.set("WWW-Authenticate", "Bearer");
+            headers.put("WWW-Authenticate", "Bearer");
         }
-        if (exchange.getRequestMethod().equals("HEAD")) {
-            exchange.sendResponseHeaders(status, -1);
-            return;
-        }
-        exchange.sendResponseHeaders(status, content.bytes().length);
-        CallerStreams.write(exchange.getResponseBody(), content.bytes());
+        exchange.send(status, content.bytes());
     }
 }

@@ -1,57 +1,75 @@
 package shardproof.cluster.http;
 
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsParameters;
-import com.sun.net.httpserver.HttpsServer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
-import javax.net.ssl.SSLParameters;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.NetworkConnectionLimit;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.server.SslConnectionFactory;
+import org.eclipse.jetty.util.Callback;
+import org.eclipse.jetty.util.component.LifeCycle;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import shardproof.cluster.access.Authenticator;
 import shardproof.cluster.access.Credential;
 import shardproof.common.BadInputException;
 
-/** A control node's HTTPS port: the JDK's server, with a virtual thread for each exchange. */
+/** A control node's HTTPS port: Jetty, with a virtual thread for each exchange. */
 public final class ApiServer implements Closeable {
-    private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
-
     /** After a fail-over every worker connects at once. */
     private static final int BACKLOG = 4096;
 
     private static final int MAX_CONNECTIONS = 16_384;
+    private static final int MAX_HEADER_BYTES = 16_384;
 
-    static {
-        // The JDK's server has no other way to be configured.
-        System.setProperty("sun.net.httpserver.nodelay", "true");
-        System.setProperty("jdk.httpserver.maxConnections", String.valueOf(MAX_CONNECTIONS));
-        System.setProperty("sun.net.httpserver.maxIdleConnections", String.valueOf(MAX_CONNECTIONS));
-        System.setProperty("sun.net.httpserver.maxReqHeaderSize", "16384");
-        // Seconds to send a request. The time to answer it has no limit.
-        System.setProperty("sun.net.httpserver.maxReqTime", "300");
-    }
+    /** Longer than {@link ControlTransport} keeps a connection, so that no request meets one that is being closed. */
+    private static final Duration IDLE = Duration.ofSeconds(30);
 
-    private final HttpsConfigurator tls;
-    private final ApiHandler handler;
-    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-    private final DispatcherWatchdog watchdog = new DispatcherWatchdog();
-    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("https-watchdog").daemon().factory());
-    private final InetSocketAddress address;
-    private HttpsServer server;
+    /** A paused machine keeps its connections open, and its exchanges would hold permits that others need. */
+    private static final Duration STALL = Duration.ofSeconds(8);
 
-    private ApiServer(HttpsServer bound, HttpsConfigurator tls, ApiHandler handler) {
-        this.tls = tls;
-        this.handler = handler;
-        address = bound.getAddress();
-        server = bound;
+    private final ExecutorService exchanges = Executors.newVirtualThreadPerTaskExecutor();
+    private final Server server;
+    private final ServerConnector connector;
+
+    private ApiServer(InetSocketAddress address, Credential control, ApiHandler handler) {
+        var threads = new QueuedThreadPool();
+        threads.setName("https-server");
+        threads.setVirtualThreadsExecutor(exchanges);
+        threads.setReservedThreads(0);
+        server = new Server(threads);
+        connector = new ServerConnector(server, 1, -1, tls(control), http());
+        connector.setHost(address.getAddress().getHostAddress());
+        connector.setPort(address.getPort());
+        connector.setAcceptQueueSize(BACKLOG);
+        connector.setIdleTimeout(IDLE.toMillis());
+        server.addConnector(connector);
+        server.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS, server));
+        server.setHandler(new Handler.Abstract() {
+            @Override
+            public boolean handle(Request request, Response response, Callback done) {
+                var exchange = new ServerExchange(request, response);
+                try {
+                    handler.handle(exchange);
+                    done.succeeded();
+                } catch (IOException e) {
+                    // A client tries again after a broken connection, but not after the status 500.
+                    done.failed(new Request.Handler.AbortException(e));
+                }
+                return true;
+            }
+        });
     }
 
     /** Large bodies pass through {@code spoolFolder}. */
@@ -62,67 +80,47 @@ public final class ApiServer implements Closeable {
             Backend backend,
             Path spoolFolder)
             throws IOException {
-        var tls = new HttpsConfigurator(control.serverTls()) {
-            @Override
-            public void configure(HttpsParameters connection) {
-                SSLParameters parameters = getSSLContext().getDefaultSSLParameters();
-                parameters.setProtocols(new String[] {"TLSv1.3"});
-                connection.setSSLParameters(parameters);
-            }
-        };
-        var handler = new ApiHandler(backend, authenticator, control, spoolFolder);
-        HttpsServer server;
+        var started = new ApiServer(address, control, new ApiHandler(backend, authenticator, control, spoolFolder));
         try {
-            server = HttpsServer.create(address, BACKLOG, "/", handler);
-        } catch (BindException e) {
-            throw new BadInputException(
-                    "cannot listen on " + address.getHostString() + ":" + address.getPort() + ": " + e.getMessage());
+            started.connector.open();
+        } catch (IOException e) {
+            if (e.getCause() instanceof BindException cause) {
+                throw new BadInputException("cannot listen on " + address.getHostString() + ":" + address.getPort()
+                        + ": " + cause.getMessage());
+            }
+            throw e;
         }
-        var started = new ApiServer(server, tls, handler);
-        started.serve();
-        var _ = started.timer.scheduleWithFixedDelay(started::watch, 1, 1, TimeUnit.SECONDS);
+        LifeCycle.start(started.server);
         return started;
     }
 
     public int port() {
-        return address.getPort();
+        return connector.getLocalPort();
     }
 
     @Override
-    public synchronized void close() {
-        timer.shutdownNow();
-        server.stop(0);
-        threads.shutdownNow();
+    public void close() {
+        LifeCycle.stop(server);
+        exchanges.shutdownNow();
     }
 
-    private synchronized void serve() {
-        server.setHttpsConfigurator(tls);
-        server.setExecutor(exchange -> {
-            watchdog.dispatched();
-            threads.execute(exchange);
-        });
-        server.start();
+    private static SslConnectionFactory tls(Credential control) {
+        var context = new SslContextFactory.Server();
+        context.setSslContext(control.serverTls());
+        context.setIncludeProtocols("TLSv1.3");
+        var tls = new SslConnectionFactory(context, "http/1.1");
+        // That would refuse a Host header which the certificate does not name, as a load balancer's may be.
+        tls.setEnsureSecureRequestCustomizer(false);
+        return tls;
     }
 
-    private void watch() {
-        if (watchdog.tick(address)) {
-            reopen();
-        }
-    }
-
-    /** After a failure the port stays closed, which the watchdog notices in turn. */
-    private synchronized void reopen() {
-        if (timer.isShutdown()) {
-            return;
-        }
-        LOG.warn(
-                "The HTTPS port has stopped answering, as it may after a shortage of file descriptors, and is opened anew");
-        try {
-            server.stop(0);
-            server = HttpsServer.create(address, BACKLOG, "/", handler);
-            serve();
-        } catch (IOException | RuntimeException e) {
-            LOG.warn("Cannot open the HTTPS port: {}", e.toString());
-        }
+    private static HttpConnectionFactory http() {
+        var http = new HttpConfiguration();
+        http.setIdleTimeout(STALL.toMillis());
+        http.setRequestHeaderSize(MAX_HEADER_BYTES);
+        http.setSendServerVersion(false);
+        // Each of thousands of connections would have one, and it would match tokens without regard to case.
+        http.setHeaderCacheSize(0);
+        return new HttpConnectionFactory(http);
     }
 }

@@ -7,8 +7,6 @@ import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
 import com.google.common.base.Throwables;
 import com.google.common.io.ByteStreams;
-import com.google.common.primitives.Longs;
-import com.sun.net.httpserver.HttpExchange;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -91,28 +89,27 @@ final class RequestReader {
         spool = new BodySpool(spoolFolder);
     }
 
-    Received read(HttpExchange exchange, Class<?> type, Role caller) throws IOException {
-        Long length = Longs.tryParse(
-                Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Content-Length"), ""));
-        if (length == null) {
+    Received read(ServerExchange exchange, Class<?> type, Role caller) throws IOException {
+        long length = exchange.lengthBytes();
+        if (length < 0) {
             throw new HttpFailure(HTTP_LENGTH_REQUIRED, "the request needs a Content-Length");
         }
         String excess = excess(length, type, caller);
         if (excess != null) {
             throw new HttpFailure(HTTP_ENTITY_TOO_LARGE, excess);
         }
-        InputStream in = CallerStreams.body(exchange.getRequestBody());
+        InputStream in = exchange.body();
         String shortage = heapShortage(length, Runtime.getRuntime().maxMemory());
         if (shortage != null) {
             ByteStreams.exhaust(in);
             throw new HttpFailure(HTTP_ENTITY_TOO_LARGE, shortage);
         }
         if (caller == Role.WORKER) {
-            return read(in, length.intValue(), type, caller, ofWorkers);
+            return read(in, (int) length, type, caller, ofWorkers);
         }
         try (InputStream spooled = spool.receive(in, length)) {
             InputStream body = Objects.requireNonNullElse(spooled, in);
-            return read(body, length.intValue(), type, caller, length > BodyBudget.BYTES ? ofGiants : ofOthers);
+            return read(body, (int) length, type, caller, length > BodyBudget.BYTES ? ofGiants : ofOthers);
         }
     }
 
