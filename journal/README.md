@@ -64,6 +64,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 
 - [The row encoding](row-encoding.md)
 - [The row hash](row-hash.md)
+- [The proof of the bound](the-bound.md)
 - [The set hash](set-hash.md)
 - [Review of the encoding, the row hash and the bound](hash-review.md)
 - [Values stored as text](text-values.md)

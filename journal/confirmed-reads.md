@@ -24,3 +24,24 @@ a local archive at the gate,** which would read files that mix shards once for e
 **Cost.** Files without a store's checksum are fetched and hashed twice, which doubles their requests and traffic. Local files come
 from the disk even if they were cached. `bytesRead` and `filesRead` leave the confirming read out. The time has not been measured: a trial
 on a busy machine varied more between runs than between the builds.
+
+## What a read guarantees, in detail
+
+A read returns the version that was listed, or fails. On S3, a file counts as changed only when a new listing confirms it.
+
+| Store | A file's version | Changes that it misses |
+|---|---|---|
+| S3 | ETag and last-modified time | The same bytes written again within the time's resolution; metadata |
+| Local | Change time, modification time and inode, so `chmod`, a new hard link and a rename count as changes | Writes through a memory map, or one long `write` call, that were under way when the file was listed; a clock set back |
+
+The gate therefore reads a shard's local source files again before they may be deleted. Only an audit reads the archive again.
+
+If a released file is deleted whose hard link lies in the archive, the link is read again, and counts as unchanged if it has the same SHA-256.
+
+Symbolic links, pipes, devices and names that are not UTF-8 are listed as unreadable, and never opened. A source file with a NUL in its
+key refuses its shard, because a list of files to delete could not name it.
+
+Each whole read from S3 is checked against the store's own checksum, which Amazon keeps for every new object. It may be a CRC-32,
+CRC-32C, CRC-64/NVME, MD5, SHA-1, SHA-256, SHA-512, XXH64, XXH3 or XXH128. Local files, older objects and some multipart objects on MinIO have no usable
+checksum. Such a file is read twice before a verdict rests on it. One read is enough for an object whose ETag is its MD5, if it has at most 128 KiB or its
+storage class charges for retrieval.

@@ -19,3 +19,11 @@ shows such entries, or a power loss could take back what `status` had printed.
 
 `LocalLogTest` flips a bit in every byte of both files, and cuts each at every length. An old copy of the whole folder
 cannot be detected from inside it.
+
+## The witness in detail
+
+A rollback is known by a *witness*, a few small files for each state in `~/.local/state/shardproof/witness/`, or below
+`XDG_STATE_HOME`. It holds the log's length, is written before each answer, and follows a state that is moved. It shows nothing if it was
+rolled back too, as with a whole virtual machine, or cannot be written, so keep it on another volume than the state. The state lists the witnesses of the last eight accounts that have used it,
+and each command reads and writes all of them that it can reach. So where containers or machines share a state, give them one `XDG_STATE_HOME` too.
+A backup from before version 0.6.0 that is put back as a copy is known only at a path where 0.6.0 has used the state.

@@ -44,3 +44,17 @@ An audit holds all files of a shard to the longest of its open obligations, sinc
 `certificate` first asked nothing about its own archive's expiry, although it records an obligation that the next audit would fail. Now a date that the store gives stops it, and so does a `keptUntil` that has passed.
 It still needs no *evidence* that there is no date: neither the assumption `visible-expiry`, nor the right to read the rules, nor a synced disk. Only `check` and `release` need that, as they always have, so a trial on any
 store still gets its certificates. It asks once where they ask three times, as with its listing.
+
+## How a store is asked
+
+Before a deletion, `check` and `release` read the bucket's lifecycle rules, and send a HEAD for each archive file that holds the shard's rows. The earliest date counts, whether
+a rule or the file gives it, because a changed rule takes minutes to reach every answer. Only a file's date that comes from a rule for old versions is ignored, since Ceph
+announces those for current files too. Any expiry refuses with `archive-expires`, unless it lies on or after `archive.keptUntil`. A rule that is added later is found by an audit.
+
+Amazon is asked only about the files that a rule may cover, and its HEADs suffice if the rules may not be read. Any other store must show its rules, unless it answers that it has no such feature.
+If a rule selects by tags, that store must also allow `s3:GetObjectTagging`.
+
+A local archive is refused if any of it lies on FUSE, or in memory as on a `tmpfs`. So is one on an overlay that is `volatile`, or that has a layer in memory
+which this process can see.
+
+SeaweedFS also rounds a rule of over 255 days down, and cannot count one of over 24,855 days. Unless a proxy hides the server's name, the gate allows for all of this but a rule that was replaced.

@@ -104,3 +104,11 @@ faulty node now has another place, as it would have in life. The five expected f
 
 **One kind of scenario is weaker, by design.** If workers miss a file although they are at the pinned place, 0.6.0 caught them whenever the leader saw the real store. Now they are caught only if some listing meets the real
 store: two workers that differ give no verdict, and each of the gate's three listings can void. A lone worker whose every listing goes to the copy is believed. On Amazon and on file systems the gate lists once, since there one name leads to one store.
+
+## Edits of `at`, and one name for two stores
+
+`at` replaces the pin, and a name without ` on MACHINE` stands for every machine. Editing it voids the verdicts. No file is read again, unless a side loses a name, at which its files may have been read. Then the archive is read again, and so are the sources if it was an unreleased one of them. **Never list a replica or a copy,**
+since a worker there would pass files that the real store has lost. To correct a wrong pin, give `at` only the right name. Do the same after unmounting a released source's disk.
+
+One name can still lead to two stores, as behind a load balancer with a stale replica. No request can show that. To improve the odds, each listing of a range goes to another
+worker than the one before, and on any S3 but Amazon's, `check` and `release` list three times and ask up to three workers about expiry. Each listing can void, and the earliest date counts.

@@ -81,3 +81,22 @@ An equal digest needs the same order of slots. Under another order, it would be 
 ## Later picks
 
 [top-ups.md](top-ups.md) adds two picks by keys, which come after all of these steps.
+
+## Former readings, edits, and released files that remain
+
+A digest of an earlier version is also tried as that version read values, until today's reading has given it once. If only 0.6.0's reading of Trino's old timestamps
+gives it, the shard is VERIFIED with the objection `read-back`, which stops the gate.
+
+`EditRule` refuses any edit under which the job would no longer compare a release's rows. Optional columns and entries of the shard map may still be added. A released
+column may become optional or have its place in the files uncompared, but not both.
+
+Released files that are still there must bear out their release whenever they are read again, as after an upgrade. If they have a fault, another
+checksum, other rows or a column that the release lacks, the source is judged as it is, or refused if it is half deleted, and nothing more is printed.
+If they cannot be listed or read, or no longer fit the source's settings, the shard stays VERIFIED with an objection, and nothing more is printed until
+a later run has read them. A finding of other rows stays with the release until all its files give its digest again. A listing that has more released files than the one before, as after a failed mount, voids the shard.
+
+[Advice](../docs/custody.md#advice) keeps a repair from removing owed rows.
+
+A release also stores a 40-bit fingerprint of each source file, by which a late file still voids the shard if the manifest is lost.
+That fails with a chance under 2^-29, but no deletion rests on it. If the source's manifest pages are lost in mid-deletion, a file is printed only if the ledger
+has its *seal*, a keyed 96-bit hash of its path, version and SHA-256.

@@ -58,3 +58,29 @@ cache. The hash would otherwise pay for some of those misses, but whole runs wer
 
 C2 vectorises a loop only if it is short, and raising `LoopUnrollLimit` did not change that. Values that follow each other are
 checked as one text, after their length prefixes have been overwritten with zeros.
+
+## Every check
+
+Query engines skip rows by a file's statistics, and depend on parts of a file that shardproof does not need. So it checks those in each
+archive file: the whole footer, and the pages of the compared columns. A file is refused with the code `read-back`, for the shards whose
+rows it holds, if:
+
+- A row group's or page index's minimum or maximum leaves out a value. Deprecated bounds and those of INT96 count, since engines trust them.
+- A bound has another width than its type, or is text that is cut within a character.
+- A bound of a flat column of numbers, text, dates or times is marked as exact, though no row holds it. Beside an infinite bound that does no harm.
+- A NULL count wrongly says that no row, or every row, is NULL. A version 2 page's own count may not say that none is.
+- A row group's rows are not in the order that it declares for its first sorting column.
+- A page index misplaces a page, a Bloom filter lacks a value, or the footer misplaces the dictionary or wrongly says that it holds all values.
+- Text is not UTF-8, a value that is annotated as JSON is none or holds half a surrogate pair, or a decimal has more digits than its precision.
+- A second schema in the footer, Arrow's, Spark's, Avro's or pandas', lacks or renames a column or would change its values. That is usual after one program
+  has rewritten another's file. A type in pandas' schema does no harm if pandas knows it and every value fits it. The same goes for a deprecated annotation that contradicts the logical type, a damaged schema of Arrow, Avro or pandas, and a repeated key
+  that gives another unit or calendar. A time zone that the JDK lacks counts as damage unless it has the form `Area/Place` and is no misspelling of a known one.
+- The footer, the type of any column, a page's header, its encoding or its compression breaks a rule of the format that engines enforce.
+- An uncompared column comes before a compared one whose name differs only in case, or stands where the file lacks that one. DuckDB reads the first for both names.
+- A folder `name=value` that the pattern does not bind is named after a column, and a row holds another value.
+- A column's folder is `name=null` in any letter case, which DuckDB reads as NULL. The spelling `%6Eull` is sound.
+- A local file has a colon in its own name, which Spark cannot open there. Renaming it is enough.
+
+Write such a file anew, and keep the original until `verify` or `audit` passes. An audit names the file and still compares its
+rows. But an archive file whose footer or page header lacks a required field, so that Thrift's own readers reject it, is `file-damaged`
+in an audit too. None of these checks applies to a source file.

@@ -28,3 +28,9 @@ entries, which hold keys. Every node reloads Ratis instead, which drops all conn
 
 For a missing file we weighed refusing everybody. Keeping the last list lets nobody back in either, and does not turn a slip
 into an outage. A file that is there and unreadable may hold new names, so that still refuses everybody.
+
+## What a node remembers
+
+Each control node also keeps the names that the ledger has revoked, and refuses them from its start. Since its folder may be old, it trusts no peer until it has read
+the *notices* of revocations in the work store, or heard from most of the others. `cluster up` names a revoked control node, and waits
+only for the others.

@@ -41,3 +41,23 @@ could be shared with the manifest's; that is not done.
 A change voids verdicts. A 404, a 412 or another ETag now only raises a suspicion, and the key is listed again. If the listing shows the
 same version, the answer counts as a passing fault. The same listing tells a denied file from a worker with the wrong identity, since
 someone was allowed to list that file before.
+
+## Each failure, and the requests of a job
+
+| Failure | What happens |
+|---|---|
+| S3 or KMS throttles, or a request gets no answer. | Workers send fewer requests until it recovers, and `status` says so. |
+| A request fails or stalls. | It is retried, and a broken download continues from its last byte. |
+| A credential helper does not answer. | It is given up after a minute, and after three tries the worker is set aside as below. |
+| A listing crosses many deleted objects. | Every listing is slow, so expire the delete markers. |
+| The store is down. | Tasks wait, and `status` names the cause. `check` and `release` exit with 3. After 10 minutes, the worker is set aside as below. |
+| A worker has a wrong clock, has wrong or expired keys, or distrusts the certificate. | It is set aside and named, and others take its tasks. If every worker has the fault, the run is refused. |
+| A worker has another endpoint, or lacks a mount. | It is at another [place](../docs/stores.md#places), so it is set aside and named. If no worker is left, the run is refused. |
+| One worker cannot reach the store, or may not list it. | Another worker takes its task. |
+| One file keeps failing, is denied or lies in cold storage, or a local read fails. | Its shard is refused with the file's name. An archive file refuses every shard. |
+
+After a refusal, the next `verify` reuses the finished scans.
+
+A scan takes one GET for each 16 MiB of a file, and HEAD requests for the checksums of large or composite objects. A listing takes one
+request for each 999 files, and a few more for each of its ranges. Access logs also show harmless probes for `shardproof-probe/`,
+`_delta_log/`, `.hoodie/`, `metadata/` and `_temporary/`, and on MinIO and SeaweedFS for `_SUCCESS` and `.uploads/`.

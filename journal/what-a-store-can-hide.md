@@ -51,3 +51,23 @@ A blank node still needs peers or a voucher. The other option was to recognise a
 the folder and the list to go back together.
 
 If the notice is gone too, and no sound node runs to write it again or to answer, the node sees exactly what it saw before the revocation.
+
+## The precautions of a listing, in detail
+
+A listing shows every key that the store shows, once. Pages overlap, so a lost or repeated page is noticed, and the end counts only
+when a second request agrees. A well-formed page that lacks one file is not noticed by itself. The next listing shows that file as new, which voids the verdicts that it
+affects.
+
+Where a server's headers or errors suggest MinIO or SeaweedFS, the listing takes precautions against their known faults. Such a guess only adds requests and refusals.
+
+| Server | Fault | Precaution |
+|---|---|---|
+| MinIO | A page that starts inside `a/` is cut short if `a-1/` holds many keys. | Such a folder is listed by its own prefix. |
+| MinIO | An object `a`, even a deleted one, hides `a/`. | The side is refused as `path-hidden` if part of `a/` shows, or if it has a `_SUCCESS`, which is looked for behind a few of the shortest names. |
+| SeaweedFS | Deleted keys and empty folders use up a page, and the rest of their folder is skipped. | Pages have room to spare. A walk through the folders refuses the side as `path-hidden` if it finds a file that the listing lacks. |
+| SeaweedFS | A file from before versioning is still listed after its deletion. | In a versioned bucket of any store but Amazon's, a file is dropped if it has a delete marker and a HEAD misses it. |
+
+The walk takes up to three requests for each folder, and many minutes if deleted keys end folders that are spread among tens of thousands. A source with a count needs no walk.
+
+An archive file that the store hides without a sign is hidden from query engines too, so it is no part of the archive that anyone reads. No row is lost by it, because
+each source row was found in a listed file. If it surfaces, it voids the verdicts as any late file does.

@@ -28,3 +28,8 @@ The whole file is then searched for the seam, to give the true cause.
 
 **Slips.** A version 2 header's NULL count is no longer read. DuckDB 1.3's spare run proved to be a copy of the run before it, so only
 such a copy passes. 128 files from DuckDB 1.3.2, with NULLs and lists, of 255 to 10,240 rows, are all read.
+
+## Former readings
+
+Before a loss is reported, an earlier version's release is also tried as that version read it. Up to 0.6.0, that gave Trino's old timestamps Hive's calendar.
+0.3.0 also differed in infinity, old dates, Hive's NULL folder and the order of columns. Every order of up to 8 columns is tried, and of up to 100 each single move or swap. For any other, run `verify` once with that order.
