@@ -10,9 +10,10 @@ Files behaved alike. Nothing had looked at the source, since a released source c
 | Let `release` refuse after an accepted loss | The first release's list or script is already in the operator's hands. The warning must come with the loss. |
 | Refuse only for released files at their released versions, or unchanged slices | A touched file and a slice with one late row still hold the rows, and a lost manifest would blind it. |
 | Read the source, and compare it with the archive | A half-deleted source has no digest to hold it to, and the operator needs that comparison for the repair anyway. |
-| **Refuse while the job's source has any data file, or its table any row** | Chosen. It costs a listing and a count, and only when an obligation is unproved. |
+| Refuse while the job's source has any data file, or cannot be examined (`63ed3b07`) | It refused sound input: a shard that is accepted beside a new export, and a tenant that was erased after the fact. |
+| **Refuse `--shards` if rows are fewer, and a released file is there at any version, or the table has rows** | Chosen. It costs a listing and a count, and only after a loss. |
 
-The price is a needless refusal where the source has only later rows, or where the loss was meant. `--despite-source` is for those. A source that cannot be examined refuses too.
+`--match` names its tenants, so it relies on the advice in the report, as does a shard whose rows are altered but no fewer. `--despite-source` is for a loss that was meant, and for a table with only later rows.
 Audits ask no database server, so their advice says that a table *may* still hold the rows. Files at a path that the job no longer names are not seen, and no release prints them again.
 
 ## After the shard rule has changed

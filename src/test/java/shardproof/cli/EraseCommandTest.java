@@ -98,12 +98,7 @@ class EraseCommandTest {
         Path match = Files.writeString(root.resolve("lost.csv"), "workspace_id\n" + tenant);
         assertThat(erase("--match", match).expect(1).json().required("code").asString())
                 .isEqualTo("released-rows-differ");
-        assertThat(erase("--gone", "--match", match)
-                        .expect(1)
-                        .json()
-                        .required("code")
-                        .asString())
-                .isEqualTo("released-rows-at-risk");
+
         erase("--gone", "--match", match, "--despite-source").expect(0);
 
         audit(0);

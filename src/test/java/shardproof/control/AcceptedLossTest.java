@@ -24,13 +24,14 @@ class AcceptedLossTest extends OnErasures {
 
         assertThat(Site.reason(site.verify(), 0)).contains(ADVICE);
         assertThat(Site.reason(audit(), 0)).contains(ADVICE);
-        assertThat(ask(tenants(3), true, false).code()).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+
         assertThat(ask(null, true, true, 0).code()).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
         assertThat(damaged()).containsExactly("3 3 0");
 
         site.delete(source(3));
         assertThat(Site.reason(audit(), 0)).doesNotContain(ADVICE);
-        gone(3);
+        site.write("source/shard=0/later.parquet", Row.range(0, 9, 9));
+        recorded(ask(null, true, false, 0));
         passes();
     }
 
@@ -41,6 +42,8 @@ class AcceptedLossTest extends OnErasures {
         passes();
         site.delete(archive(3));
         site.move("aside", "source");
+        site.delete(source(0));
+        site.write(source(3), Row.range(3, 1, 2));
 
         assertThat(ask(null, true, false, 0).code()).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
 

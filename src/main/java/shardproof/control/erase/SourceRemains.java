@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.control.database.LicensedRows;
 import shardproof.control.database.TableRead;
@@ -18,16 +17,18 @@ import shardproof.control.listing.ChangeDetector;
 import shardproof.control.listing.ListingSnapshot;
 import shardproof.control.session.Futures;
 import shardproof.control.session.Session;
+import shardproof.control.session.TaskFailures;
 import shardproof.job.Job;
 import shardproof.job.SourceDatabase;
 import shardproof.rules.ShardState;
 import shardproof.rules.custody.GoneRule;
+import shardproof.task.CustodyTask;
 import shardproof.task.DatabaseResult;
 import shardproof.task.DatabaseTask;
 import shardproof.workstore.EvidenceStore;
 
 /**
- * Looks afresh at the sources of shards that have lost rows. It reads no row, so any file or row counts as a possible copy.
+ * Looks afresh for the released sources of shards that have lost rows. One that cannot be examined counts as gone.
  *
  * @param asked the caller's job, which may name a database that the kept one does not
  */
@@ -38,7 +39,9 @@ record SourceRemains(Session session, ChangeDetector detector, Job asked) {
         Supplier<CompletableFuture<ListingSnapshot>> listing = Suppliers.memoize(
                 () -> detector.listAndRecord(List.of(), new ChangeDetector.Scope(true, false, shards), caller));
         return Futures.each(
-                        shards,
+                        shards.stream()
+                                .filter(shard -> session.state().shard(shard).release() != null)
+                                .toList(),
                         shard -> files(shard, listing)
                                 .thenCombine(table(shard), (files, table) -> files.or(() -> table)))
                 .thenApply(found -> found.stream().flatMap(Optional::stream).toList());
@@ -48,12 +51,24 @@ record SourceRemains(Session session, ChangeDetector detector, Job asked) {
             int shard, Supplier<CompletableFuture<ListingSnapshot>> listing) {
         return session.job.sources().get(shard).path() == null
                 ? completedFuture(Optional.empty())
-                : judge(
-                        shard,
-                        "files",
-                        listing.get()
-                                .thenApply(listed -> requireNonNullElse(
-                                        listed.state().shard(shard).dataFiles(), 0L)));
+                : judge(shard, "released files", listing.get().thenCompose(listed -> hasReleasedFile(shard, listed)));
+    }
+
+    /** A file that was touched or overwritten may hold the rows too. */
+    private CompletableFuture<Boolean> hasReleasedFile(int shard, ListingSnapshot listed) {
+        ShardState state = listed.state().shard(shard);
+        if (state.sourceIsReleased() || listed.chunks().get(shard).isEmpty()) {
+            return completedFuture(requireNonNullElse(state.dataFiles(), 0L) > 0);
+        }
+        var search = new CustodyTask.Recognize(
+                state.releases().stream()
+                        .flatMap(release -> release.source().pages().stream())
+                        .distinct()
+                        .toList(),
+                List.of(),
+                List.copyOf(listed.chunks().get(shard)),
+                CustodyTask.Recognize.By.SAME_FILE);
+        return session.run(search).thenApply(found -> !found.paths().isEmpty());
     }
 
     private CompletableFuture<Optional<Refusal>> table(int shard) {
@@ -62,9 +77,8 @@ record SourceRemains(Session session, ChangeDetector detector, Job asked) {
                 .flatMap(job -> Stream.ofNullable(job.sources().get(shard).database()))
                 .findFirst();
         return database.isPresent()
-                ? judge(shard, "rows in its table", rows(shard, database.get()))
-                : completedFuture(Optional.of(GoneRule.sourceUnseen(shard, "the job file does not name its database"))
-                        .filter(_ -> GoneRule.hadTable(session.state().shard(shard))));
+                ? judge(shard, "rows in its table", rows(shard, database.get()).thenApply(rows -> rows > 0))
+                : completedFuture(Optional.empty());
     }
 
     /** The released slices tell a table that was dropped from one that has only left the search path. */
@@ -78,11 +92,9 @@ record SourceRemains(Session session, ChangeDetector detector, Job asked) {
                 .thenApply(DatabaseResult.TableCount::rows);
     }
 
-    private static CompletableFuture<Optional<Refusal>> judge(int shard, String what, CompletableFuture<Long> count) {
-        return count.thenApply(
-                        left -> Optional.of(GoneRule.sourceRemains(shard, what)).filter(_ -> left > 0))
-                .exceptionally(failure -> Optional.of(TableRead.refusalOf(failure))
-                        .filter(cause -> cause.code() != Code.SOURCE_ABSENT)
-                        .map(cause -> GoneRule.sourceUnseen(shard, cause.reason())));
+    private static CompletableFuture<Optional<Refusal>> judge(int shard, String what, CompletableFuture<Boolean> seen) {
+        return TaskFailures.ignore(seen, false)
+                .thenApply(there ->
+                        Optional.of(GoneRule.sourceRemains(shard, what)).filter(_ -> there));
     }
 }

@@ -9,7 +9,6 @@ import shardproof.rules.ShardState;
 
 /** Keeps an operator from giving up lost rows that the source still has, or rows of tenants that were not named. */
 public final class GoneRule {
-    private static final String WAYS_OUT = ". Restore the lost rows from it, or give them up with --despite-source";
 
     private GoneRule() {}
 
@@ -23,7 +22,7 @@ public final class GoneRule {
     }
 
     /** Whether a release has compared a database's table, which the kept job need not name. */
-    public static boolean hadTable(ShardState state) {
+    private static boolean hadTable(ShardState state) {
         return state.releases().stream().anyMatch(release -> !release.tables().isEmpty());
     }
 
@@ -32,14 +31,7 @@ public final class GoneRule {
         return new Refusal(
                 Code.RELEASED_ROWS_AT_RISK,
                 "the source of shard " + shard + " still has " + rest
-                        + ", which may be the last copy of what the archive has lost" + WAYS_OUT);
-    }
-
-    public static Refusal sourceUnseen(int shard, String cause) {
-        return new Refusal(
-                Code.RELEASED_ROWS_AT_RISK,
-                "the source of shard " + shard + " may hold what the archive has lost, and could not be examined ("
-                        + cause + ")" + WAYS_OUT);
+                        + ", which may be the last copy of what the archive has lost. Restore the lost rows from it, or give them up with --despite-source");
     }
 
     /** {@code shards} are the obligation's own, and those that may have its tenants now. */
