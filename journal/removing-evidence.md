@@ -31,9 +31,10 @@ The price is a write of each removed page, and one listing for each read that mi
 ## When nothing is removed
 
 Candidates wait in a list if another job has a run, a job changes meanwhile, the leader changes, or a named manifest is lost. They stay for good if they [were there at a restore or a recovery](bugs/known-k35-manifests-stay.md), or if
-the work store has marks of two clusters. Shard maps, copies of fingerprints, pages of deletable files, and nodes of a round that was abandoned are never removed. Two `--state` folders cannot share a work store.
+the work store has marks of two clusters. Copies of fingerprints, pages of deletable files, and nodes of a round that was abandoned are never removed. Two `--state` folders cannot share a work store.
 
 `restore` writes a bundle's nodes before the ledger names them. A removal by another operator in those seconds is not noticed; restoring again mends it.
+The same holds for a shard map, which `verify` stores just before its job. A map stays while a job, an obligation or any kept manifest names it.
 
 The search for live pages stops once no candidate is left, and reads newer roots first. Once a history is full it reads every root after each run, 7,500 at the target. That was not measured.
 

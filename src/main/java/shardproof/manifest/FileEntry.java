@@ -34,6 +34,11 @@ public record FileEntry(StoredFile file, @Nullable String sha256, long rows, int
         return file.path();
     }
 
+    /** Whether an obligation on this manifest covers the file. No release prints one that has rows outside its range. */
+    public boolean isCovered() {
+        return outside == 0;
+    }
+
     public static byte[] page(List<FileEntry> entries) {
         boolean anyOutside = entries.stream().anyMatch(entry -> entry.outside > 0);
         Lines lines = new Lines(anyOutside ? FORMAT_WITH_RANGE : FORMAT);

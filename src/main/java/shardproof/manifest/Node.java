@@ -14,6 +14,9 @@ public record Node(Map<String, String> facts, List<Page> pages) {
     /** The fact whose value is the SHA-256 of the archive's node. */
     public static final String ARCHIVE = "archive";
 
+    /** The fact whose value is the SHA-256 of the shard map, or else the name of the shard rule. */
+    public static final String MAP = "map";
+
     private static final String FORMAT = "shardproof-manifest-node 1";
     private static final String PAGE = "page";
 

@@ -162,9 +162,10 @@ public final class ReleaseRule {
      *
      * @param listed whether the listing just made shows it in this shard's source, at the version that was verified
      * @param read false for a marker or a skipped file, which proves nothing
+     * @param covered see {@link FileEntry#isCovered}
      */
-    public static boolean mayDelete(boolean listed, boolean read, long rowsOutsideRange) {
-        return listed && read && rowsOutsideRange == 0;
+    public static boolean mayDelete(boolean listed, boolean read, boolean covered) {
+        return listed && read && covered;
     }
 
     /**

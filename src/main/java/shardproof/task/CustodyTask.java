@@ -40,6 +40,7 @@ public sealed interface CustodyTask<R extends Result> extends Task<R> {
      * @param nowNodes whose pages are searched as well as {@code now}
      * @param madeBefore if set, any local file that was made before this time counts too, since a manifest is lost
      * @param ownArchives the manifests of the archives of those files. A file of theirs does not count for its path alone.
+     * @param onlyCovered whether to look only for the files that a release can print
      */
     @JsonTypeName("recognize")
     record Recognize(
@@ -49,18 +50,32 @@ public sealed interface CustodyTask<R extends Result> extends Task<R> {
             List<String> nowNodes,
             By by,
             @Nullable Instant madeBefore,
-            List<String> ownArchives)
+            List<String> ownArchives,
+            boolean onlyCovered)
             implements CustodyTask<CustodyResult.Recognized> {
+        public Recognize(
+                List<Page> pages,
+                List<String> nodes,
+                List<Files> now,
+                List<String> nowNodes,
+                By by,
+                @Nullable Instant madeBefore,
+                List<String> ownArchives) {
+            this(pages, nodes, now, nowNodes, by, madeBefore, ownArchives, false);
+        }
+
         public Recognize(List<Page> pages, List<String> nodes, List<Files> now, By by) {
             this(pages, nodes, now, List.of(), by, null, List.of());
+        }
+
+        public Recognize ofCovered() {
+            return new Recognize(pages, nodes, now, nowNodes, by, madeBefore, ownArchives, true);
         }
 
         /** Equal content shows a copy. An equal version shows the very same local file. */
         public enum By {
             CONTENT,
             LOCAL_VERSION,
-            /** The same, among the files that a release can print. */
-            DELETABLE_VERSION,
             /** The same path, or the same local file, whatever has been done to its name, mode or times. */
             SAME_FILE
         }

@@ -28,8 +28,7 @@ final class FileIdentities {
         return hash(
                 switch (by) {
                     case CONTENT -> String.valueOf(entry.sha256());
-                    case LOCAL_VERSION, DELETABLE_VERSION ->
-                        entry.file().physical().version();
+                    case LOCAL_VERSION -> entry.file().physical().version();
                     case SAME_FILE ->
                         LocalVersion.of(entry.file())
                                 .map(version -> version.inode() + " " + entry.sha256())

@@ -164,7 +164,7 @@ record Manifests(TaskContext context, Scratch scratch) {
     private List<FileEntry> deletable(List<FileEntry> entries, Set<StoredFile> listed) {
         return entries.stream()
                 .filter(entry ->
-                        ReleaseRule.mayDelete(listed.contains(entry.file()), isCompared(entry), entry.outside()))
+                        ReleaseRule.mayDelete(listed.contains(entry.file()), isCompared(entry), entry.isCovered()))
                 .toList();
     }
 
@@ -177,7 +177,7 @@ record Manifests(TaskContext context, Scratch scratch) {
         if (!task.deletable()) {
             return entries.stream()
                     .filter(entry -> ReleaseRule.mayDelete(
-                            listed.contains(entry.file()), entry.sha256() != null, entry.outside()))
+                            listed.contains(entry.file()), entry.sha256() != null, entry.isCovered()))
                     .limit(Changes.MAX_NAMES)
                     .map(FileEntry::path)
                     .toList();

@@ -85,8 +85,7 @@ record ProofRunner(TaskContext context, TaskStores stores, InputReader reader) {
         List<StoredFile> listed = List.copyOf(splits.keySet());
         Set<String> excluded = new HashSet<>();
         forEachEntry(task.without().pages(), listed, entry -> {
-            // No release prints a file that has rows outside its range.
-            if (entry.outside() == 0) {
+            if (entry.isCovered()) {
                 excluded.add(entry.path());
             }
         });

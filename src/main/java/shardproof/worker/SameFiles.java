@@ -137,7 +137,9 @@ record SameFiles(TaskContext context, Manifests manifests) {
         Set<String> names = new LinkedHashSet<>();
         boolean all = true;
         for (List<Page> pages : batches(pages(task.pages(), task.nodes(), by == By.CONTENT))) {
-            Batch earlier = read(pages, (_, entry) -> marksOf(entry, by));
+            Batch earlier = read(
+                    pages,
+                    (_, entry) -> (task.onlyCovered() && !entry.isCovered()) ? LongStream.empty() : marksOf(entry, by));
             BitSet found = new BitSet();
             forEach(now, (entry, number) -> {
                 int index = earlier.indexOf(FileIdentities.mark(entry, by));
@@ -196,8 +198,7 @@ record SameFiles(TaskContext context, Manifests manifests) {
         return index >= 0
                 && switch (task.by()) {
                     case CONTENT -> true;
-                    case LOCAL_VERSION, DELETABLE_VERSION ->
-                        FileIdentities.hasOneName(entry) && !FileIdentities.changedSince(entry);
+                    case LOCAL_VERSION -> FileIdentities.hasOneName(entry) && !FileIdentities.changedSince(entry);
                     case SAME_FILE -> isAsOld(entry, earlier, index) && FileIdentities.hasOneName(entry);
                 };
     }
@@ -269,12 +270,6 @@ record SameFiles(TaskContext context, Manifests manifests) {
 
     private static LongStream marksOf(FileEntry entry, By by) {
         long mark = FileIdentities.mark(entry, by);
-        return switch (by) {
-            // No release prints a file with rows outside its range.
-            case SAME_FILE ->
-                entry.outside() > 0 ? LongStream.empty() : LongStream.of(mark, FileIdentities.path(entry));
-            case DELETABLE_VERSION -> entry.outside() > 0 ? LongStream.empty() : LongStream.of(mark);
-            case CONTENT, LOCAL_VERSION -> LongStream.of(mark);
-        };
+        return by == By.SAME_FILE ? LongStream.of(mark, FileIdentities.path(entry)) : LongStream.of(mark);
     }
 }

@@ -141,7 +141,7 @@ class EvidenceRemovalTest extends OnSite {
         site.append(RECOVER);
         assertThatThrownBy(() -> site.call(new Request.Forget("notes"))).isInstanceOf(BadInputException.class);
         SiteActs.withdraw(site, "notes", 0, 1);
-        assertThatThrownBy(() -> site.call(new Request.Forget("notes"))).hasMessageContaining("shard 2");
+        assertThatThrownBy(() -> site.call(new Request.Forget("notes"))).hasMessageContaining("--shards 2");
         SiteActs.withdraw(site, "notes", 2);
         site.call(new Request.Forget("notes"));
         assertThat(stored()).isEqualTo(before);

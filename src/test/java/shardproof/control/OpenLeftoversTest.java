@@ -22,7 +22,6 @@ import shardproof.control.WatchedStore.Moment;
 /** A job that has cleared nothing for deletion needs no evidence once it is forgotten. */
 class OpenLeftoversTest extends OnSite {
     @Test
-    @KnownBug("a shard map is never removed from the work store")
     void aForgottenJobLeavesNoShardMap() throws IOException {
         site.write("map.csv", "value,shard\n0,0\n1,1\n2,2\n3,0\n4,1\n5,2\n");
         requireVerified(site.verifyAs(Site.JOB.replace("rule: modulo", "rule: map, map: map.csv")));

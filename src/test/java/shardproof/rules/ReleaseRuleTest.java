@@ -160,10 +160,10 @@ class ReleaseRuleTest {
 
     @Test
     void onlyAListedFileWhoseRowsWereAllComparedMayBeDeleted() {
-        assertThat(ReleaseRule.mayDelete(true, true, 0)).isTrue();
-        assertThat(ReleaseRule.mayDelete(false, true, 0)).isFalse();
-        assertThat(ReleaseRule.mayDelete(true, false, 0)).isFalse();
-        assertThat(ReleaseRule.mayDelete(true, true, 1)).isFalse();
+        assertThat(ReleaseRule.mayDelete(true, true, true)).isTrue();
+        assertThat(ReleaseRule.mayDelete(false, true, true)).isFalse();
+        assertThat(ReleaseRule.mayDelete(true, false, true)).isFalse();
+        assertThat(ReleaseRule.mayDelete(true, true, false)).isFalse();
     }
 
     @Test

@@ -140,10 +140,11 @@ public final class ArchiveFolder {
             return CompletableFuture.completedFuture(List.of());
         }
         CustodyTask.Recognize task = new CustodyTask.Recognize(
-                pages,
-                List.of(),
-                List.copyOf(listing.chunks().get(FileRole.ARCHIVE)),
-                CustodyTask.Recognize.By.DELETABLE_VERSION);
+                        pages,
+                        List.of(),
+                        List.copyOf(listing.chunks().get(FileRole.ARCHIVE)),
+                        CustodyTask.Recognize.By.LOCAL_VERSION)
+                .ofCovered();
         // A lost manifest must not stop the audit of an archive that has moved. The gate searches again.
         return TaskFailures.ignore(session.run(task).thenApply(found -> releasedRefusals(found.paths())), List.of());
     }

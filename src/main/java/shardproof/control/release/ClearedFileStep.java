@@ -26,13 +26,14 @@ record ClearedFileStep(Candidates candidates) {
             return Futures.done();
         }
         var task = new CustodyTask.Recognize(
-                rule.pages(),
-                rule.manifestsOfOtherFiles(),
-                List.of(),
-                candidates.archiveNodes(),
-                CustodyTask.Recognize.By.SAME_FILE,
-                null,
-                rule.manifests());
+                        rule.pages(),
+                        rule.manifestsOfOtherFiles(),
+                        List.of(),
+                        candidates.archiveNodes(),
+                        CustodyTask.Recognize.By.SAME_FILE,
+                        null,
+                        rule.manifests())
+                .ofCovered();
         return TaskFailures.ifLost(
                 candidates
                         .session

@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import shardproof.api.Event;
@@ -13,6 +14,7 @@ import shardproof.ledger.KeptResult;
 import shardproof.ledger.Ledger;
 import shardproof.manifest.Manifest;
 import shardproof.rules.Decision;
+import shardproof.rules.Placing;
 import shardproof.rules.ShardState;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.ProofRule;
@@ -35,6 +37,7 @@ record EvidenceNames(Set<String> roots, Set<String> archiveNodes, Set<String> pa
         EvidenceNames names = empty();
         for (JobState state : jobs) {
             String job = state.job().name();
+            Stream.ofNullable(state.job().mapSha256()).forEach(names.pages::add);
             state.shards().forEach(names::add);
             names.add(state.custody());
             state.audits().forEach(report -> names.pages.addAll(report.damage().values()));
@@ -82,6 +85,9 @@ record EvidenceNames(Set<String> roots, Set<String> archiveNodes, Set<String> pa
         custody.tallies().forEach(counted -> pages.add(counted.tally()));
         Stream.<Provable>concat(custody.obligations().stream(), custody.heirs().stream())
                 .forEach(record -> {
+                    Optional.ofNullable(record.terms().placing())
+                            .map(Placing::mapSha256)
+                            .ifPresent(pages::add);
                     Stream.ofNullable(record.basis()).forEach(this::add);
                     Stream.ofNullable(ProofRule.coverOf(record)).forEach(cover -> roots.add(cover.manifest()));
                     Stream.ofNullable(record.home().node()).forEach(archiveNodes::add);

@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
 import shardproof.common.Json;
 import shardproof.common.Parallel;
+import shardproof.common.Sha256;
 import shardproof.control.session.Appender;
 import shardproof.control.session.Environment;
 import shardproof.control.session.Futures;
@@ -211,6 +212,9 @@ public final class EvidenceRemoval {
         Consumer<byte[]> visitNode = content -> {
             Node node = Node.parse(content);
             node.pages().forEach(page -> visitor.accept(page.sha256()));
+            Optional.ofNullable(node.facts().get(Node.MAP))
+                    .filter(Sha256::isHex)
+                    .ifPresent(visitor);
             Optional.ofNullable(node.facts().get(Node.ARCHIVE))
                     .filter(archiveNodes::add)
                     .ifPresent(visitor);

@@ -115,8 +115,7 @@ record ReleasedFiles(ScanStage sides, int shard, Decision.Source released) {
                 byte[] entries = evidence.find(page.sha256())
                         .orElseThrow(() -> new TaskFailedException(new Result.Lost(List.of(page.sha256()))));
                 for (FileEntry entry : FileEntry.parsePage(entries)) {
-                    // A file with rows outside the range is never printed.
-                    if (entry.outside() == 0
+                    if (entry.isCovered()
                             && layout.classify(entry.file()) instanceof FileRole.Data file
                             && !Collections.disjoint(unread, file.pathValues().keySet())) {
                         return Optional.of(new Refusal(
