@@ -33,7 +33,9 @@ class Api:
         self._connections: dict[str, http.client.HTTPSConnection] = {}
         self._presumed = 0
 
-    def ask(self, server: str, path: str, body: Json | None, timeout_s: float, pass_on: bool = False) -> Json:
+    def ask(
+        self, server: str, path: str, body: Json | None, timeout_s: float, pass_on: bool = False, key: str | None = None
+    ) -> Json:
         """Asks one node once. With pass_on, a node that does not lead asks the leader."""
         connection = self._connections.pop(server, None)
         connection = connection or http.client.HTTPSConnection(server.removeprefix("https://"), context=self._tls)
@@ -43,6 +45,8 @@ class Api:
         headers = {"Authorization": f"Bearer {self._token}", "Content-Type": "application/json"}
         if not pass_on:
             headers["Shardproof-Leader-Only"] = "true"
+        if key:
+            headers["Idempotency-Key"] = key
         try:
             content = None if body is None else json.dumps(body).encode()
             connection.request("GET" if body is None else "POST", f"/v1/{path}", content, headers)
@@ -56,11 +60,11 @@ class Api:
             raise NoAnswer(response.status, reply["error"])
         return reply
 
-    def call(self, path: str, body: Json, timeout_s: float) -> Json:
+    def call(self, path: str, body: Json, timeout_s: float, key: str | None = None) -> Json:
         """Tries each node once, beginning with the one that last answered."""
         for tries_left in reversed(range(len(self.servers))):
             try:
-                return self.ask(self.servers[self._presumed], path, body, timeout_s)
+                return self.ask(self.servers[self._presumed], path, body, timeout_s, key=key)
             except NoAnswer as failure:
                 if not tries_left or failure.status not in (0, 421, 503):
                     time.sleep(0.1)

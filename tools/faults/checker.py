@@ -10,6 +10,7 @@ from posixpath import dirname
 from typing import Any
 
 import conduct
+import debts
 import losses
 import obligations
 from documents import flaw, statement
@@ -20,6 +21,7 @@ STANDING = ("VERIFIED", "MISMATCH")
 GATES = ("certificate", "check", "release")
 # A history keeps each release, and this many other events of each shard.
 EVENTS_KEPT = 100
+OWN_WRITES = ("careless write", "custodian write")
 WORK_STORE_LOSSES = ("wipe work store", "damage work store")
 
 
@@ -60,7 +62,7 @@ def report(entries: list[Json]) -> int:
     statuses = sorted(entry["returned"] for entry in entries if entry["op"] == "status" and "reply" in entry)
     silence_s, since = max(((after - before, before) for before, after in pairwise(statuses)), default=(0, 0))
     print(f"Longest time without a status: {silence_s:.1f} s, from {since:.1f} s")
-    writes = sum(entry["op"] in ("write", "delete-released", "careless write") for entry in entries)
+    writes = sum(entry["op"] in ("write", "delete-released", *OWN_WRITES) for entry in entries)
     print(f"{faults.total()} faults, {writes} file changes, {answered.total()} replies, {len(violations)} violations")
     return 1 if violations else 0
 
@@ -78,6 +80,7 @@ def check(entries: list[Json]) -> list[Violation]:
         by_job[entry.get("job", "")].append(entry)
     wipes = [entry for entry in entries if entry.get("kind") in WORK_STORE_LOSSES]
     recoveries = [entry for entry in entries if entry["op"] == "recover"]
+    violations += (Violation(*found) for found in debts.check(entries, wipes + recoveries))
     for job in (entry for entry in entries if entry["op"] in ("job", "passing job")):
         violations += _manifests_kept(job, by_job[job["job"]], wipes)
     for job in (entry for entry in entries if entry["op"] == "job"):
@@ -102,7 +105,7 @@ def _changes_elsewhere(job: Json, entries: list[Json]) -> list[Json]:
     return [
         entry
         for entry in entries
-        if (entry["op"] == "careless write" or (entry["op"] == "write" and entry["job"] != job["job"]))
+        if (entry["op"] in OWN_WRITES or (entry["op"] == "write" and entry["job"] != job["job"]))
         and entry["path"].startswith("archive/")
     ]
 

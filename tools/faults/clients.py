@@ -105,6 +105,14 @@ class HttpClient(Client):
         lines = [line.split("\t") for line in base64.b64decode(node["bytes"]).decode().splitlines()[1:]]
         return [fields[5] for fields in lines if fields[0] != "passed-over"]
 
+    def send(self, op: str, table: str, path: str, body: Json, key: str | None) -> Json:
+        """Any request about a table that has rules of its own. A repeat under the same `key` takes effect once."""
+        with self.operation(op, table=table, request=body | {"job": None}) as entry:
+            entry["output"] = self._api.call(
+                path, body, READ_TIMEOUT_S if path == "status" else 4 * LISTING_TIMEOUT_S, key
+            )
+        return entry
+
     def withdraw(self, data: Dataset, shard: int, obligation: str, timeout_s: float = READ_TIMEOUT_S) -> None:
         with self.operation("withdraw", job=data.name, shard=shard, id=obligation) as entry:
             body = {"name": data.name, "ids": [obligation], "reason": "nothing was deleted", "dryRun": False}

@@ -43,7 +43,24 @@ class Table:
         self.root = f"{store.url}{name}/"
         self.key = ["workspace", f"number_{name.replace('-', '_')}"]
         self.columns = dict.fromkeys(self.key, "int") | {"body": "string", "day": "int"}
+        self.source = self.root + "source/shard={shard}/"
+        self.archive = self.root + "archive/workspace={workspace}/"
         self._store = store
+
+    def job(self, live: bool) -> Json:
+        """As the API takes it."""
+        of_source, of_archive = assumptions(self.root)
+        return {
+            "name": self.name,
+            "columns": [{"name": column, "type": kind.upper()} for column, kind in self.columns.items()],
+            "key": self.key,
+            "shardColumn": "workspace",
+            "sources": [{"path": self.source, "settings": of_source}] * SHARDS,
+            "archivePath": self.archive,
+            "archiveSettings": of_archive,
+            "offenderCap": 1000,
+            "live": live,
+        }
 
     def put(self, path: str, content: Content) -> None:
         if content is None:
@@ -76,27 +93,16 @@ class Dataset:
                 self._sound[_archive(shard, "part-1")].append((shard, -2, "recent", CUT_OFF))
 
         root = self.table.root
-        source, archive = root + "source/shard={shard}/", root + "archive/workspace={workspace}/"
         bounds = {"range": {"column": "day", "before": str(CUT_OFF)}} if ranged else {}
         of_source, of_archive = assumptions(root)
-        self.job: Json = bounds | {
-            "name": name,
-            "columns": [{"name": column, "type": kind.upper()} for column, kind in self.table.columns.items()],
-            "key": self.table.key,
-            "shardColumn": "workspace",
-            "sources": [{"path": source, "settings": of_source}] * SHARDS,
-            "archivePath": archive,
-            "archiveSettings": of_archive,
-            "offenderCap": 1000,
-            "live": live,
-        }
+        self.job: Json = bounds | self.table.job(live)
         written = {
             "name": name,
             "columns": self.table.columns,
             "key": self.table.key,
             "shards": {"count": SHARDS, "column": "workspace", "rule": "modulo"},
-            "source": {"path": source, **of_source},
-            "archive": {"path": archive, "live": live, **of_archive},
+            "source": {"path": self.table.source, **of_source},
+            "archive": {"path": self.table.archive, "live": live, **of_archive},
         }
         self.job_file = folder / f"{name}.yaml"
         self.job_file.write_text(json.dumps(written | bounds))

@@ -26,7 +26,7 @@ def flaw(entry: Json, identity: Json) -> str | None:
     wanted = {"deployment": identity["id"], "job": entry["job"], "shard": entry["shard"]}
     for kind in ("certificate", "receipt"):
         if envelope := reply.get(kind):
-            if not _signed(envelope, identity["publicKey"]):
+            if not is_signed(envelope, identity["publicKey"]):
                 return f"the {kind}'s signature is false"
             if not wanted.items() <= statement(envelope).items():
                 return f"the {kind} is not for {wanted}"
@@ -40,7 +40,7 @@ def flaw(entry: Json, identity: Json) -> str | None:
 
 
 @cache
-def _signed(envelope: str, public_key: str) -> bool:
+def is_signed(envelope: str, public_key: str) -> bool:
     content = payload(envelope)
     with tempfile.TemporaryDirectory() as folder:
         Path(folder, "key").write_text(public_key)

@@ -293,4 +293,5 @@ def wait_for(what: str, done: Callable[[], bool], pause_s: float = 0.1) -> None:
 
 def _new_host() -> str:
     """A loopback address of its own keeps the ports of a node that is down from any other run."""
-    return "127." + ".".join(str(random.SystemRandom().randrange(1, 255)) for _ in range(3))
+    second, *rest = (str(random.SystemRandom().randrange(1, 255)) for _ in range(3))
+    return ".".join(["127", os.environ.get("FAULTS_SUBNET", second), *rest])

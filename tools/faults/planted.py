@@ -8,6 +8,7 @@ import json
 from collections.abc import Callable, Iterator
 
 import checker
+from documents import statement
 from record import Json
 
 Record = list[Json]
@@ -433,6 +434,56 @@ def withdrawal_forgotten(entries: Record) -> None:
     next(each for each in owed if each["id"] == act["id"])["state"] = "proved"
 
 
+def _custodial(entries: Record, step: str) -> list[Json]:
+    """The steps of the first custodian, whose story is whole."""
+    table = next(entry["table"] for entry in entries if entry["op"] == "custodian")
+    return [e for e in entries if e["op"] == f"custodian {step}" and e["table"] == table and "error" not in e]
+
+
+def _audit_after(entries: Record, step: str, passed: bool) -> None:
+    """Gives the next audit the signed record of another."""
+    audits, line = _custodial(entries, "findings"), _custodial(entries, step)[0]["line"]
+    other = next(each["output"] for each in audits if statement(each["output"]["signed"])["passed"] == passed)
+    next(each for each in audits if each["line"] > line)["output"] = other
+
+
+def withdrawn_erasure_still_excuses_a_loss(entries: Record) -> None:
+    _audit_after(entries, "withdraw", passed=True)
+
+
+def half_done_erasure_fails_an_audit(entries: Record) -> None:
+    withdrawn = _custodial(entries, "withdraw")[0]["request"]["ids"]
+    entries.remove(next(e for e in _custodial(entries, "erase") if e["output"]["act"]["id"] in withdrawn))
+    for withdrawal in _custodial(entries, "withdraw"):
+        entries.remove(withdrawal)
+    _audit_after(entries, "erase", passed=False)
+
+
+def top_up_passes_without_a_late_row(entries: Record) -> None:
+    late = next(each for each in _custodial(entries, "write") if each["path"].startswith("source/") and each["content"])
+    late["content"].append([late["content"][0][0], -1, "never archived", 0])
+
+
+def retirement_forgotten(entries: Record) -> None:
+    shard = _custodial(entries, "retire")[0]["request"]["shards"][0]
+    _append(entries, _custodial(entries, "verdicts")[-1])["output"]["shards"][shard]["obligations"][0]["state"] = (
+        "proved"
+    )
+
+
+def erasure_counts_a_row_twice(entries: Record) -> None:
+    _custodial(entries, "erase")[0]["output"]["act"]["rows"] += 1
+
+
+def repeated_erasure_is_recorded_twice(entries: Record) -> None:
+    _custodial(entries, "erase")[-1]["output"]["act"]["id"] = "another"
+
+
+def audits_left_out_of_history(entries: Record) -> None:
+    history = _custodial(entries, "history")[-1]["output"]
+    history["events"] = [event for event in history["events"] if event["what"] != "AUDITED"]
+
+
 PLANTS: list[tuple[Callable[[Record], None], str]] = [
     (unread_row_differs, "no wrong VERIFIED"),
     (file_counted_twice, "no wrong VERIFIED"),
@@ -496,4 +547,11 @@ PLANTS: list[tuple[Callable[[Record], None], str]] = [
     (obligation_replaced, "obligation kept"),
     (obligation_ends_by_itself, "only an act ends an obligation"),
     (withdrawal_forgotten, "act kept"),
+    (withdrawn_erasure_still_excuses_a_loss, "an audit finds each loss"),
+    (half_done_erasure_fails_an_audit, "no refusal without a cause"),
+    (top_up_passes_without_a_late_row, "no release without its rows"),
+    (retirement_forgotten, "act kept"),
+    (erasure_counts_a_row_twice, "an erasure counts its rows"),
+    (repeated_erasure_is_recorded_twice, "a repeat is the same act"),
+    (audits_left_out_of_history, "audits kept"),
 ]

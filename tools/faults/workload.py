@@ -13,6 +13,7 @@ from pathlib import Path
 from api import Access
 from careless import Careless
 from clients import CommandClient, HttpClient
+from custodian import Custodian
 from dataset import RELEASED_SHARDS, REWRITTEN_SHARD, SHARDS, Dataset
 from machines import flip_byte
 from obligations import OPEN
@@ -53,6 +54,7 @@ class Workload:
         self._repeat("mutator", 1.2, self._mutate)
         for number in range(operators):
             self._repeat(f"careless-{number}", 0.2, self._careless_steps(number))
+            self._repeat(f"custodian-{number}", 0.5, self._custodian_steps(number))
         # A live archive must come to its verdicts under the writer, so that one goes on to the very end.
         self._writer = self._start("writer", 0.4, self._append, self._ended)
         for name in ("verifier-0", "verifier-1"):
@@ -135,11 +137,11 @@ class Workload:
     def _http(self, name: str) -> HttpClient:
         return HttpClient(name, self._access, self._recorder)
 
-    def _repeat(self, name: str, mean_gap_s: float, step: Callable[[random.Random], None]) -> None:
+    def _repeat(self, name: str, mean_gap_s: float, step: Callable[[random.Random], object]) -> None:
         self._threads.append(self._start(name, mean_gap_s, step, self._stop))
 
     def _start(
-        self, name: str, mean_gap_s: float, step: Callable[[random.Random], None], until: threading.Event
+        self, name: str, mean_gap_s: float, step: Callable[[random.Random], object], until: threading.Event
     ) -> threading.Thread:
         def loop() -> None:
             dice = random.Random(f"{self._seed} {name}")
@@ -190,6 +192,15 @@ class Workload:
                 operator = new_operator(step)
 
         return act
+
+    def _custodian_steps(self, number: int) -> Callable[[random.Random], object]:
+        names = (f"custodian-{self._seed}-{number}-{table}" for table in itertools.count())
+        stories = (Custodian(name, self._http(name), self._inputs, self._recorder).story() for name in names)
+        # Even the shortest record has one whole story.
+        if number == 0:
+            all(next(stories))
+        steps = itertools.chain.from_iterable(itertools.chain(story, [False]) for story in stories)
+        return lambda _: next(steps)
 
     def _rewrite(self, client: HttpClient, dice: random.Random) -> None:
         """Only the memory of the release stands between these equal sides and a VERIFIED."""
