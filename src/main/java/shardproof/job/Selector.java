@@ -1,5 +1,6 @@
 package shardproof.job;
 
+import com.google.common.collect.Collections2;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -23,6 +24,23 @@ public record Selector(
                 job.optional().stream().filter(named::contains).toList(),
                 job.archiveSettings().forColumns(named),
                 salt);
+    }
+
+    /**
+     * The same for a job's archive. A copy may store a column in another way, so where the job knows of no such stored column,
+     * its own column of that name is meant.
+     */
+    public Selector in(Job job) {
+        SideSettings side = job.archiveSettings();
+        List<String> renamed = columns.stream()
+                .filter(job.columns()::contains)
+                .map(Column::name)
+                .filter(own -> Collections.disjoint(settings.namesInFiles(own), side.uncompared())
+                        && job.columns().stream().noneMatch(other -> isSame(own, side, other.name())))
+                .toList();
+        SideSettings kept =
+                settings.forColumns(Collections2.filter(Column.names(columns), own -> !renamed.contains(own)));
+        return new Selector(selection, columns, optional, kept.plusColumns(side.forColumns(renamed)), salt);
     }
 
     public Column column(String name) {

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import java.util.Collection;
@@ -86,6 +87,11 @@ public record SideSettings(
         return new SideSettings(profile, otherNames, uncompared, skip, at, assume, otherUnits, otherNulls, table);
     }
 
+    /** The same, where the settings that {@code other} has for single columns count first. */
+    public SideSettings plusColumns(SideSettings other) {
+        return withColumns(joined(names, other.names), joined(units, other.units), joined(nulls, other.nulls));
+    }
+
     /** The same for a job that has only the columns which are keys of {@code others}, and calls them by its values. */
     public SideSettings renamed(Map<String, String> others) {
         Map<String, List<String>> otherNames = new HashMap<>();
@@ -116,6 +122,10 @@ public record SideSettings(
     /** The names that one of the job's columns may have in this side's files. No file may have two of them. */
     public List<String> namesInFiles(String column) {
         return names.getOrDefault(column, List.of(column));
+    }
+
+    private static <V> Map<String, V> joined(Map<String, V> one, Map<String, V> other) {
+        return ImmutableMap.<String, V>builder().putAll(one).putAll(other).buildKeepingLast();
     }
 
     private static <V> Map<String, V> sorted(@Nullable Map<String, V> byColumn) {

@@ -12,7 +12,7 @@ import java.util.regex.PatternSyntaxException;
 import shardproof.common.BadInputException;
 
 /** A side's {@code skip}: globs that are held against one name of a path at a time. */
-final class SkipGlobs {
+public final class SkipGlobs {
     private static final int MAX_GLOBS = 100;
     private static final int MAX_LENGTH = 256;
 
@@ -21,7 +21,7 @@ final class SkipGlobs {
 
     private final List<PathMatcher> matchers;
 
-    SkipGlobs(List<String> globs) {
+    public SkipGlobs(List<String> globs) {
         require(globs.size() <= MAX_GLOBS, "skip takes at most %d globs", MAX_GLOBS);
         matchers = globs.stream().map(SkipGlobs::compile).toList();
     }
@@ -37,7 +37,7 @@ final class SkipGlobs {
         }
     }
 
-    boolean matches(String name) {
+    public boolean matches(String name) {
         try {
             Path path = Path.of(name);
             return matchers.stream().anyMatch(matcher -> matcher.matches(path));

@@ -211,7 +211,7 @@ final class CustodyLedger {
                 return command.obligations() == fence.obligations() ? subtract(command) : Outcome.UNMET;
             }
             case ErasureCommand.CloseErasures command ->
-                command.ids().forEach(id -> changeAll(custody -> custody.closing(id)));
+                command.ids().forEach(id -> changeAllBut(command.spared(), custody -> custody.closing(id)));
             case ErasureCommand.KeepTallies command -> changeAll(custody -> custody.counting(command.tallies()));
             case ErasureCommand.ShelveActs command ->
                 Stream.ofNullable(jobs.find(command.job()))
@@ -256,7 +256,13 @@ final class CustodyLedger {
     }
 
     private void changeAll(UnaryOperator<Custody> change) {
-        jobs.lasting().forEach(job -> job.custody.owed = change.apply(job.owed()));
+        changeAllBut(List.of(), change);
+    }
+
+    private void changeAllBut(List<String> spared, UnaryOperator<Custody> change) {
+        jobs.lasting()
+                .filter(job -> !spared.contains(job.job().name()))
+                .forEach(job -> job.custody.owed = change.apply(job.owed()));
         left = change.apply(left);
     }
 

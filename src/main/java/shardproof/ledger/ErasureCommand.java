@@ -1,5 +1,8 @@
 package shardproof.ledger;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
 import java.util.Map;
@@ -32,9 +35,19 @@ public sealed interface ErasureCommand extends CustodyCommand {
             Stamp stamp)
             implements ErasureCommand {}
 
-    /** Closes those of these erasures that are open. */
+    /**
+     * Closes those of these erasures that are open.
+     *
+     * @param spared the names of the jobs for which they stay open, since those have rows in another archive
+     */
     @JsonTypeName("CloseErasures")
-    record CloseErasures(List<String> ids) implements ErasureCommand {}
+    record CloseErasures(
+            List<String> ids,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> spared) implements ErasureCommand {
+        public CloseErasures {
+            spared = List.copyOf(requireNonNullElse(spared, List.of()));
+        }
+    }
 
     /** Names tallies in the evidence, by {@link Provable#rowsId}. A job keeps those of its own records. */
     @JsonTypeName("KeepTallies")

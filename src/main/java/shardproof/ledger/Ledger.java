@@ -1,6 +1,5 @@
 package shardproof.ledger;
 
-import com.google.common.collect.Lists;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Instant;
@@ -21,9 +20,6 @@ import shardproof.common.Json;
 import shardproof.log.Machine;
 import shardproof.rules.custody.Act;
 import shardproof.rules.custody.Custody;
-import shardproof.rules.custody.Erasure;
-import shardproof.rules.custody.Home;
-import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.OpenErasures;
 import shardproof.task.Chunk;
 import tools.jackson.core.JacksonException;
@@ -177,25 +173,14 @@ public final class Ledger implements Machine {
                 .orElse(null);
     }
 
-    /** Those that apply at a job's archive. A copy that serves an audit knows only the ones that it came with. */
-    public synchronized OpenErasures openErasures(JobState job) {
-        Custody own = job.custody();
-        return new OpenErasures(
-                OpenErasures.at(job.home(null), own, job.temporary() ? List.of() : custodies()).all().stream()
-                        .filter(erasure -> own.erasure(erasure.id()) != null || !hasMoved(erasure))
-                        .toList(),
-                own);
+    /** Those that the job keeps. */
+    public OpenErasures openErasures(JobState job) {
+        return OpenErasures.of(job.custody());
     }
 
-    /** Whether an erasure's archive has left the path at which it was announced, where another may lie by now. */
-    public synchronized boolean hasMoved(Erasure erasure) {
-        JobState job = find(erasure.job());
-        if (job == null) {
-            return false;
-        }
-        List<Home> homes = Lists.transform(job.custody().open(), Obligation::home);
-        return !erasure.archive().hasFolderOf(job.home(null))
-                || (!homes.isEmpty() && homes.stream().noneMatch(erasure.archive()::hasFolderOf));
+    /** Whether any job keeps one. */
+    public boolean hasOpenErasures() {
+        return custodies().stream().anyMatch(custody -> !custody.erasures().isEmpty());
     }
 
     /** Read it before the facts on which a decision rests. */
@@ -244,7 +229,9 @@ public final class Ledger implements Machine {
     }
 
     public synchronized @Nullable KeptResult result(String job, String task) {
-        return held.jobs.get(job).tasks.results.get(task);
+        return held.jobs.byName.containsKey(job)
+                ? held.jobs.get(job).tasks.results.get(task)
+                : null;
     }
 
     /** Empty if the job is not kept: one job's run reads those of others, which may be forgotten at any moment. */

@@ -2,7 +2,6 @@ package shardproof.scan;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Maps;
@@ -55,7 +54,8 @@ public final class Eraser implements AutoCloseable {
      * @param hashed the columns of a scanner that will read {@link #rows}
      * @param layout the job that gives the files their roles. Its columns may lie in the paths.
      */
-    public Eraser(List<Selector> all, List<Column> hashed, ReadOptions options, Job layout) {
+    public Eraser(List<Selector> given, List<Column> hashed, ReadOptions options, Job layout) {
+        List<Selector> all = given.stream().map(each -> each.in(layout)).toList();
         columns = new ArrayList<>(hashed);
         hashedColumns = hashed.size();
         side = options.side().forColumns(Column.names(hashed));
@@ -139,19 +139,12 @@ public final class Eraser implements AutoCloseable {
                 .findFirst()
                 .orElse(own + " (" + columns.size() + ")");
         SideSettings added = selector.settings().renamed(Map.of(own, name));
-        side = side.withColumns(
-                joined(side.names(), added.names()),
-                joined(side.units(), added.units()),
-                joined(side.nulls(), added.nulls()));
+        side = side.plusColumns(added);
         if (selector.optional().contains(own)) {
             optional.add(name);
         }
         columns.add(selector.column(own).named(name));
         return columns.size() - 1;
-    }
-
-    private static <V> Map<String, V> joined(Map<String, V> one, Map<String, V> other) {
-        return ImmutableMap.<String, V>builder().putAll(one).putAll(other).buildKeepingLast();
     }
 
     private ReadOptions widened(ReadOptions options) {

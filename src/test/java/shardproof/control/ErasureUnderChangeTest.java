@@ -7,10 +7,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import shardproof.api.Reply;
 import shardproof.api.Request;
-import shardproof.common.KnownBug;
 import shardproof.common.Parallel;
 import shardproof.format.TestColumn;
 import shardproof.format.TestFile;
@@ -101,7 +103,6 @@ class ErasureUnderChangeTest extends OnErasures {
     }
 
     @Test
-    @KnownBug("an open erasure reaches the next archive at its path until its own job is verified at the new one")
     void soItDoesBeforeItsJobHasBeenVerifiedThere() throws Exception {
         releaseAll();
         erase(tenants(3));
@@ -129,12 +130,121 @@ class ErasureUnderChangeTest extends OnErasures {
         assertThat(new Auditor(site).findings()).containsExactly("0 released-rows-differ");
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, 3", "false, 1", "true, 3", "true, 1"})
+    void aJobThatBeginsInTheMovedArchiveGetsItsRemainder(boolean verifiedThere, int left) throws Exception {
+        String early = Site.JOB + "range: {column: id, before: 7}\n";
+        site.write("job.yaml", early);
+        releaseAll();
+        erase(tenants(3));
+        site.write(archive(3), Row.range(3, 1, left));
+        site.move("archive", "moved");
+        if (verifiedThere) {
+            site.verifyAs(early.replace("archive/", "moved/"));
+        }
+        site.write("export/shard=0/part.parquet", Row.range(3, 7, 9));
+        site.write("moved/workspace=3/later.parquet", Row.range(3, 7, 9));
+        releaseShard(another("moved/") + "range: {column: id, from: 7}\n");
+
+        site.delete("moved/workspace=3");
+
+        passes();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, title", "2, title", "3, headline"})
+    void anErasureFollowsItsRowsIntoACopy(int copiedIds, String title) throws Exception {
+        releaseAll();
+        erase(matching("title", "title 1"));
+        writeCopy(title, 1, copiedIds);
+        releaseShard("""
+        name: copy
+        columns: {workspace: int, id: int, title: string, body: string}
+        key: [workspace, id]
+        shards: {count: 1, column: workspace, rule: modulo}
+        range: {column: id, before: %d}
+        source: {path: archive/}
+        archive: {path: copy/, names: {title: %s}}
+        """.formatted(copiedIds + 1, title));
+
+        writeCopy(title, 2, copiedIds);
+
+        passes();
+    }
+
+    @Test
+    void anErasureThatIsDoneInOneArchiveStaysOpenInItsCopy() throws Exception {
+        releaseAll();
+        erase(idsBefore(3));
+        writeCopy("title", 1, 3);
+        site.verifyAs(Site.JOB
+                .replace("notes", "copy")
+                .replace("count: 3", "count: 1")
+                .replace("archive/workspace={workspace}/", "copy/")
+                .replace("source/shard={shard}/", "archive/"));
+        site.certificate(0);
+        String copy = Files.readString(site.path("job.yaml"));
+        for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
+            site.write(archive(workspace), Row.range(workspace, 3, 3));
+        }
+        site.write("job.yaml", Site.JOB);
+        passes();
+
+        writeCopy("title", 2, 3);
+
+        site.write("job.yaml", copy);
+        passes(6);
+    }
+
+    @Test
+    void aSecondArchiveOfTheSameRowsOwesThemStill() throws Exception {
+        releaseAll();
+        erase(tenants(3));
+        for (int workspace : List.of(0, 3)) {
+            site.write("export/shard=0/" + workspace, Row.all(workspace));
+            site.write(
+                    "second/workspace=" + workspace + "/part.parquet",
+                    Row.all(workspace).reversed());
+        }
+        releaseShard(another("second/"));
+
+        site.delete("second/workspace=3");
+
+        assertThat(new Auditor(site).findings()).containsExactly("0 released-rows-differ");
+    }
+
+    private void writeCopy(String title, int firstId, int lastId) throws IOException {
+        List<Row> rows = IntStream.range(0, Site.WORKSPACES)
+                .boxed()
+                .flatMap(workspace -> Row.range(workspace, firstId, lastId).stream())
+                .toList();
+        site.write(
+                "copy/part.parquet",
+                new TestFile(
+                                TestColumn.longs(
+                                        "workspace",
+                                        rows.stream().map(Row::workspace).toArray()),
+                                TestColumn.longs(
+                                        "id", rows.stream().map(Row::id).toArray()),
+                                TestColumn.text(
+                                        title, rows.stream().map(Row::title).toArray()),
+                                TestColumn.text(
+                                        "body", rows.stream().map(Row::body).toArray()))
+                        .bytes());
+    }
+
+    private static String another(String folder) {
+        return Site.JOB.replace("notes", "other").replace("source/", "export/").replace("archive/", folder);
+    }
+
     private void releaseAnotherJobInto(String folder) throws IOException {
         site.write("export/shard=0/part.parquet", Row.range(3, 7, 9));
         site.write(folder + "workspace=3/part.parquet", Row.range(3, 7, 9));
-        site.write(
-                "job.yaml",
-                Site.JOB.replace("notes", "other").replace("source/", "export/").replace("archive/", folder));
+        releaseShard(another(folder));
+    }
+
+    private void releaseShard(String job) throws IOException {
+        site.write("job.yaml", job);
         site.verify(0);
         site.deletable(0);
     }

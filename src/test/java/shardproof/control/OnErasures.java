@@ -51,6 +51,12 @@ abstract class OnErasures extends OnSite {
         site.delete("source");
     }
 
+    /** Gives both sides a file with one late row. */
+    void writeLate(int workspace, int id) throws IOException {
+        site.write(Site.source(workspace) + "-" + id, Row.range(workspace, id, id));
+        site.write(Site.archive(workspace) + "-" + id, Row.range(workspace, id, id));
+    }
+
     Reply.Acted ask(@Nullable Selection rows, boolean gone, boolean dryRun, Integer... shards) {
         return site.call(new Request.Erase(site.job(), "a request", rows, gone, List.of(shards), dryRun, Map.of()));
     }

@@ -214,6 +214,7 @@ final class RandomOperator {
             }
             throw e;
         }
+        model.looked(job);
         boolean early = status(job, List.of()).notedRun() >= run;
         lastVerified.put(job.name(), new Verified(job, early ? -1 : files.changes()));
         return early ? List.of() : offenders(shards);
@@ -474,6 +475,9 @@ final class RandomOperator {
         }
         List<ShardStatus> shards = audit.ended().status().shards();
         shards.forEach(shard -> note(ofBundle ? "audit of a bundle" : "audit", shard));
+        if (!ofBundle) {
+            model.looked(asked);
+        }
         if (!audit.ended().early()) {
             model.audited(asked.name(), meaning(audit.job()), owed, shards);
             if (restored && !ofBundle) {

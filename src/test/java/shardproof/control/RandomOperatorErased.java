@@ -38,10 +38,11 @@ final class RandomOperatorErased {
         return standing().filter(erasure -> isOpen.test(erasure.id())).toList();
     }
 
-    void promised(Promise promise) {
+    /** An open erasure that applies to a job reaches all of that job's promises. */
+    void spread(RandomOperatorJob job, List<Promise> promises, Predicate<Announced> follows) {
         open().stream()
-                .filter(erasure -> concerns(erasure, promise.job()))
-                .forEach(erasure -> erasure.promises().add(promise));
+                .filter(erasure -> concerns(erasure, job) || follows.test(erasure))
+                .forEach(erasure -> erasure.promises().addAll(promises));
     }
 
     /** What a promise still owes. */

@@ -116,7 +116,11 @@ record RandomOperatorErasures(
         }
         List<ShardStatus> audited = operator.audit(job);
         require(
-                !sound || passes(audited) || misreads != files.misreads(),
+                !sound
+                        || passes(audited)
+                        || misreads != files.misreads()
+                        || (acted.code() == Code.RELEASED_ROWS_DIFFER
+                                && !custody.model().isSound(job, shard)),
                 SOUND,
                 "%s, and then %s",
                 acted.refusal(),

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.api.ShardStatus;
 import shardproof.control.RandomOperatorFiles.File;
 import shardproof.control.RandomOperatorFiles.Row;
+import shardproof.job.Locations;
 import shardproof.reconcile.Offender;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.custody.Obligation.Kind;
@@ -387,9 +388,48 @@ final class RandomOperatorModel {
                     printed);
         }
         Promise promise = new Promise(id, kind, job, shard, rows, source, printed);
-        erased.promised(promise);
+        erased.spread(
+                job,
+                Stream.concat(open(job.name()).stream(), Stream.of(promise)).toList(),
+                erasure -> hasArchiveOf(job, erasure)
+                        || foldersOf(erasure)
+                                .anyMatch(folder -> job.job().shards().stream()
+                                        .flatMap(each -> Stream.ofNullable(job.sourceFolder(each)))
+                                        .anyMatch(own -> Locations.overlap(own, folder))));
         advised(job, () -> promises.add(promise));
         return promise;
+    }
+
+    /** Notes that a job has looked at its archive, where it may have found an open erasure. */
+    void looked(RandomOperatorJob job) {
+        erased.spread(job, open(job.name()), erasure -> hasArchiveOf(job, erasure));
+    }
+
+    /** Rows that have left their home may have moved to any archive. */
+    private boolean hasArchiveOf(RandomOperatorJob job, RandomOperatorErased.Announced erasure) {
+        return foldersOf(erasure).anyMatch(job.archiveTop()::equals)
+                || reachedBy(erasure)
+                        .anyMatch(moved -> isIn(moved, job.archiveTop())
+                                && open(moved.job().name()).stream()
+                                        .noneMatch(each -> !erased.owed(each).isEmpty()
+                                                && isIn(
+                                                        each,
+                                                        homes.apply(each.id()).folder())));
+    }
+
+    private boolean isIn(Promise promise, String folder) {
+        List<Row> rows = rowsOf(files.below(folder));
+        return erased.owed(promise).stream().allMatch(content -> content.isIn(rows));
+    }
+
+    private Stream<String> foldersOf(RandomOperatorErased.Announced erasure) {
+        return Stream.concat(
+                Stream.of(erasure.job().archiveTop()),
+                reachedBy(erasure).map(each -> homes.apply(each.id()).folder()));
+    }
+
+    private Stream<Promise> reachedBy(RandomOperatorErased.Announced erasure) {
+        return open().stream().filter(erasure.promises()::contains);
     }
 
     private boolean isErasedRelease(RandomOperatorJob job, Row row) {
@@ -551,6 +591,10 @@ final class RandomOperatorModel {
                                         && Objects.equals(old.textColumn(), file.textColumn())));
         return !recognized
                 && (!areAlike(release.job(), job) || lasting(elsewhere).stream().anyMatch(key));
+    }
+
+    boolean isSound(RandomOperatorJob job, int shard) {
+        return archive(job).stream().allMatch(file -> isSound(job, file, shard));
     }
 
     /** Whether an archive file lets a shard pass. */

@@ -113,6 +113,10 @@ class RandomOperatorTest {
             an erasure reaches a shard that has left another job | CERTIFY 2 42, SHARD_COUNT 3 95, REPARTITION 1 57, SECOND_JOB 0 60, OTHER_JOB 2 36, PAUSE 0 118, RELEASE 0 87, ERASE 5 56
             or a job whose home has not followed its path | MIRROR_SOURCE 5 38, CHAIN 5 19, FOLLOW_ADVICE 3 30, RELEASE_TWO_JOBS 3 31, CHAIN 1 116, ACCEPT_GONE 1 59, KEY 0 103, ACCEPT_GONE 0 4, FOLLOW_ADVICE 2 45, ERASE 1 103
             retired rows are verified again | SECOND_JOB 4 96, DELETE_FROM_DATABASE 5 34, SOURCE_PATH 3 38, RELEASE_TWO_JOBS 4 32, OTHER_JOB 5 44, RETIRE 5 46, PAUSE 5 88, PAUSE 1 34, OTHER_JOB 3 1, FOLLOW_ADVICE 1 90
+            a bundle lacks a certificate's manifest | CERTIFY 3 104, LATE_ROW 1 48, RELEASE_TWO_JOBS 3 6, BUNDLE 0 83, LOSE_STATE 0 50, CHAIN 5 57, INSIST 0 77, DELETE_PRINTED 3 33, LATE_ROW 5 15, LOSE_STATE 3 39, CERTIFY 1 96
+            another job of the archive lacks a map entry | CHAIN 5 22, RELEASE 1 28, MAP 1 71, FOLLOW_ADVICE 5 79, MAP 0 41, ERASE 2 34, ERASE 3 24, RELEASE 4 4, ERASE 3 82
+            or names a column wrongly | SECOND_JOB 0 52, INSIST 0 22, OTHER_JOB 3 14, INSIST 3 51, COLUMN_NAMES 5 96, PAUSE 2 81, ERASE 4 98
+            a shard with misplaced rows is to be accepted | INSIST 2 102, SWAP_SIDES 0 44, EXPORT 0 119, UNDO_EDIT 0 14, ACCEPT_GONE 1 1
             a source row is misread out of the range | RANGE 0 86, WRONG_BYTES 3 0, FOLLOW_ADVICE 0 10, VERIFY 0 0
             another job calls a released row altered | RELEASE 0 116, DELETE_PRINTED 3 60, LATE_ROW 3 29, UPDATE_ROW 4 48, LATE_ROW 5 17, EXPORT 4 85, SWAP_SIDES 0 51, SECOND_JOB 4 88, UPDATE_ROW 4 1, EXPORT 2 10, FOLLOW_ADVICE 4 97
             a job's first read meets rot that another has not | SECOND_JOB 4 51, RELEASE 0 40, PAUSE 5 73, COMPACT 0 118, RELEASE 4 28, PAUSE 0 56, ROT 1 97, OTHER_JOB 3 101, RELEASE_TWO_JOBS 5 23

@@ -9,7 +9,6 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +24,7 @@ import shardproof.control.proof.ErasedRows;
 import shardproof.control.proof.ScannedArchive;
 import shardproof.control.session.Futures;
 import shardproof.control.session.Session;
+import shardproof.control.verify.ScanStage;
 import shardproof.ledger.JobState;
 import shardproof.reconcile.Digest;
 import shardproof.rules.Decision;
@@ -83,7 +83,9 @@ final class Acceptance {
                 shards,
                 (failed, pending) -> Futures.each(
                         failed,
-                        owed -> named.containsAll(moved.shardsOf(owed)) ? takeScope(owed, pending) : refuse(owed)));
+                        owed -> named.containsAll(moved.shardsOf(owed))
+                                ? refuseMisplaced(owed).thenCompose(done -> takeScope(owed, pending))
+                                : refuse(owed)));
     }
 
     /** All other tenants stay owed as the closest tally has them. */
@@ -103,8 +105,7 @@ final class Acceptance {
                                             pending)
                                     .thenCompose(now -> Futures.each(
                                             concerned,
-                                            owed -> takeTenants(
-                                                    owed, now, requireNonNull(named.get(owed.id())), pending)));
+                                            owed -> takeTenants(owed, now, requireNonNull(named.get(owed.id())))));
                         }));
     }
 
@@ -143,6 +144,19 @@ final class Acceptance {
         SortedSet<Integer> shards = moved.shardsOf(owed);
         total.refusals.add(shards.size() == 1 ? ErasureRule.withoutTally(owed) : GoneRule.spansShards(owed, shards));
         return Futures.done();
+    }
+
+    /** No digest proves a shard that has a misplaced row, so accepting it would change nothing. */
+    private CompletableFuture<?> refuseMisplaced(Obligation owed) {
+        return Futures.each(
+                presentShardsOf(owed),
+                shard -> scanned.sides()
+                        .compare(shard, ScanStage.Source.NONE, scanned.archive())
+                        .thenAccept(found -> {
+                            if (found.misplacedRows() > 0) {
+                                total.refusals.add(ErasureRule.misplaced(shard));
+                            }
+                        }));
     }
 
     private CompletableFuture<Void> accept(
@@ -190,28 +204,24 @@ final class Acceptance {
         int shard = owed.shard();
         if (shard < job.job().shardCount() && moved.stays(owed) && ProofRule.compares(job.job(), owed)) {
             return scanned.rowsOf(shard, pending)
-                    .thenAccept(now -> add(
-                            remainder(
-                                    shard,
-                                    job.terms(),
-                                    now,
-                                    pending.changeOf(shard).by(),
-                                    of),
-                            lineage.getLast()));
+                    .thenAcceptBoth(
+                            rows.pendingIn(List.of(shard)),
+                            (now, resting) -> add(remainder(shard, job.terms(), now, resting, of), lineage.getLast()));
         }
         return rows.inScopeOf(owed)
-                .thenAccept(now -> add(
-                        Heir.remainder(
-                                scanned.session().environment.randomId(),
-                                owed,
-                                now.rowsOf(shard),
-                                job.home(null),
-                                Remainder.accepted(now.erased().changeOf(shard).by())),
-                        lineage.getLast()));
+                .thenAcceptBoth(
+                        rows.pendingInScopeOf(owed),
+                        (now, resting) -> add(
+                                Heir.remainder(
+                                        scanned.session().environment.randomId(),
+                                        owed,
+                                        now.rowsOf(shard),
+                                        job.home(null),
+                                        resting),
+                                lineage.getLast()));
     }
 
-    private CompletableFuture<Void> takeTenants(
-            Obligation owed, Map<Integer, ErasureTask.Addends> now, Named named, SelectedSums pending) {
+    private CompletableFuture<Void> takeTenants(Obligation owed, Map<Integer, ErasureTask.Addends> now, Named named) {
         List<Integer> shards = presentShardsOf(owed);
         if (shards.isEmpty() || !now.keySet().containsAll(shards)) {
             return refuse(owed);
@@ -227,18 +237,42 @@ final class Acceptance {
                     if (closest == null) {
                         return refuse(owed);
                     }
-                    if (!found.rows().equals(closest.digest())) {
-                        Set<String> erasures =
-                                new HashSet<>(Remainder.of(closest).erasures());
-                        shards.forEach(
-                                shard -> erasures.addAll(pending.changeOf(shard).by()));
-                        Heir remainder =
-                                remainder(owed.shard(), named.terms(), found.rows(), erasures, twinsOf(closest));
-                        add(remainder, closest);
-                        total.tallies.put(remainder.rowsId(), requireNonNull(found.accepted()));
-                    }
-                    return Futures.done();
+                    return found.rows().equals(closest.digest())
+                            ? Futures.done()
+                            : resting(shards, named, closest, found.rows()).thenAccept(resting -> {
+                                Heir remainder =
+                                        remainder(owed.shard(), named.terms(), found.rows(), resting, twinsOf(closest));
+                                add(remainder, closest);
+                                total.tallies.put(remainder.rowsId(), requireNonNull(found.accepted()));
+                            });
                 });
+    }
+
+    /**
+     * What a withdrawal of the open erasures adds back to the {@code accepted} rows. It is what they have yet to take, if the
+     * other tenants still have all their selected rows. Otherwise those rows stay owed as before.
+     */
+    private CompletableFuture<Remainder> resting(List<Integer> shards, Named named, Provable closest, Digest accepted) {
+        Remainder before = Remainder.of(closest);
+        Digest taken = before.takenBy(before.erasures());
+        Set<String> unerased = Maps.filterValues(
+                        named.tallies(),
+                        each -> taken != null
+                                && taken.plus(requireNonNull(closest.digest())).equals(each.digest()))
+                .keySet();
+        return rows.pendingIn(shards).thenCompose(pending -> {
+            Remainder asNow = pending.plus(Remainder.untouchedBy(before.erasures()));
+            if (taken != null && asNow.parts().equals(before.parts())) {
+                return CompletableFuture.completedFuture(asNow);
+            }
+            return tallies.ofArchive(shards, SelectedSums.NONE)
+                    .thenCompose(stored -> tallies.closest(List.copyOf(stored.values()), unerased, named.tenants()))
+                    .thenApply(stored -> stored.closest() != null
+                                    && stored.rows().minus(accepted).equals(asNow.takenBy(asNow.erasures()))
+                            ? asNow
+                            : before.forgetting(scanned.open().redactions())
+                                    .plus(Remainder.untouchedBy(pending.erasures())));
+        });
     }
 
     /** An obligation and the heir that its verdict gave earlier ones have the same rows, and need the same remainder. */
@@ -252,7 +286,7 @@ final class Acceptance {
                 .collect(Collectors.toSet());
     }
 
-    private Heir remainder(int shard, Terms terms, Digest digest, Set<String> erasures, Set<String> of) {
+    private Heir remainder(int shard, Terms terms, Digest digest, Remainder resting, Set<String> of) {
         return new Heir(
                 scanned.session().environment.randomId(),
                 shard,
@@ -263,7 +297,7 @@ final class Acceptance {
                 job.home(null),
                 null,
                 of,
-                Remainder.accepted(erasures));
+                resting);
     }
 
     private void add(Heir remainder, Provable before) {

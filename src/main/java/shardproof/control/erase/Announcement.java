@@ -63,7 +63,12 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
                 .thenCompose(found -> evenIfAnnouncedAgain(
                                 custody, found.unproved().stream().filter(here).toList())
                         .thenCompose(this::refuse)
-                        .thenCompose(judged -> rows.subtract(found.records(), stored)))
+                        .thenCompose(judged -> rows.subtract(found.records(), stored))
+                        .thenRun(() -> {
+                            if (found.hasRows()) {
+                                total.sharers.add(custody.open().getFirst().job());
+                            }
+                        }))
                 .thenRun(() -> total.reduce(
                         custody,
                         Lists.transform(rows.made(), ErasedRows.Made::remainder),

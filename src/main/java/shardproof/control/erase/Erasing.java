@@ -4,11 +4,14 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Caller;
@@ -139,30 +142,49 @@ public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns
             Caller caller, Request.Erase request, String id, String folder, Subtraction total) {
         Session session = turns.session(request.job().name());
         Selector selector = Selector.of(requireNonNull(request.selection()), session.job, environment.randomId());
-        Home archive = session.state().home(null);
         List<String> jobs = sharing(session.state());
         // Closing an erasure moves the fence, so all jobs do that before any subtracts.
         return Futures.inTurn(
                         request.dryRun() || jobs.size() == 1 ? List.of() : jobs,
-                        job -> ledger.openErasures(ledger.state(job)).all().isEmpty()
-                                ? Futures.done()
-                                : look(job, caller, true, _ -> Futures.done()))
+                        job -> ledger.hasOpenErasures()
+                                ? ifUnreadable(look(job, caller, true, _ -> Futures.done()), Futures::done)
+                                : Futures.done())
                 .thenCompose(tidied -> new ErasureLog(session).stage(id, folder, selector))
-                .thenCompose(stored -> Futures.inTurn(
-                                jobs,
-                                job -> look(job, caller, !request.dryRun() && jobs.size() == 1, scanned -> {
-                                    total.fence = Math.min(total.fence, scanned.fence());
-                                    var announcement = new Announcement(scanned, selector, stored, total);
-                                    boolean first = job.equals(jobs.getFirst());
-                                    List<Custody> custodies = Stream.concat(
-                                                    Stream.of(scanned.open().custody()),
-                                                    first ? ofOtherJobs(jobs) : Stream.empty())
-                                            .toList();
-                                    return (first ? announcement.examine() : Futures.done())
-                                            .thenCompose(examined -> Futures.inTurn(
-                                                    custodies, custody -> announcement.subtract(custody, archive)));
-                                }))
+                .thenCompose(stored -> subtract(jobs, caller, !request.dryRun() && jobs.size() == 1, scanned -> {
+                            total.fence = Math.min(total.fence, scanned.fence());
+                            return new Announcement(scanned, selector, stored, total);
+                        })
                         .thenApply(done -> stored));
+    }
+
+    /** The first job also reads for the obligations whose own job has another archive, or cannot read this one. */
+    private CompletableFuture<Void> subtract(
+            List<String> jobs, Caller caller, boolean upkeep, Function<ScannedArchive, Announcement> announce) {
+        String first = jobs.getFirst();
+        Home archive = ledger.state(first).home(null);
+        return look(
+                        first,
+                        caller,
+                        upkeep,
+                        announce.andThen(own -> own.examine()
+                                .thenCompose(examined -> Futures.inTurn(
+                                        Stream.concat(
+                                                        Stream.of(own.scanned()
+                                                                .open()
+                                                                .custody()),
+                                                        ofOtherJobs(jobs))
+                                                .toList(),
+                                        custody -> own.subtract(custody, archive)))))
+                .thenCompose(done -> Futures.inTurn(jobs.subList(1, jobs.size()), job -> {
+                    Function<ScannedArchive, CompletableFuture<Void>> step = announce.andThen(
+                            each -> each.subtract(ledger.state(job).custody(), archive));
+                    return ifUnreadable(look(job, caller, false, step), () -> look(first, caller, false, step));
+                }));
+    }
+
+    private static CompletableFuture<Void> ifUnreadable(
+            CompletableFuture<Void> look, Supplier<CompletableFuture<Void>> instead) {
+        return look.exceptionallyCompose(failure -> answerTo(failure).isPresent() ? instead.get() : look);
     }
 
     /** Empty if the obligations have changed meanwhile, or a repeat of the request has been recorded. */
@@ -195,7 +217,7 @@ public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns
                 stored == null || !total.anyLeft
                         ? null
                         : new Erasure(stored, job, session.state().home(null), !redacted.isEmpty(), Map.of()),
-                stored == null ? List.of(job) : sharing(session.state()),
+                List.copyOf(Sets.union(Set.of(job), total.sharers)),
                 total.remainders,
                 stamp);
         var evidence = new EvidenceRemoval(environment, ledger, session.log, session.state());
@@ -228,8 +250,8 @@ public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns
                             .thenCompose(there -> ScannedArchive.of(session, listing)))
                     .thenCompose(scanned ->
                             scanned.watch((upkeep ? new ErasureUpkeep(scanned, caller.name()).run() : Futures.done())
-                                    .thenCompose(
-                                            done -> step.apply(ScannedArchive.of(scanned.sides(), scanned.archive())))))
+                                    .thenCompose(done -> scanned.withAllErasures())
+                                    .thenCompose(step)))
                     .thenCompose(done -> detector.betweenListings(housekeeping::clear));
         });
     }

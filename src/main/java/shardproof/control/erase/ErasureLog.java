@@ -50,7 +50,7 @@ record ErasureLog(Session session) {
         return tallies.isEmpty() ? Futures.done() : append(new ErasureCommand.KeepTallies(tallies));
     }
 
-    CompletableFuture<Void> close(List<String> erasures) {
+    CompletableFuture<Void> close(List<String> erasures, List<String> spared) {
         List<String> folders = session.ledger.custodies().stream()
                 .flatMap(custody -> custody.erasures().stream())
                 .filter(erasure -> erasures.contains(erasure.id()))
@@ -58,7 +58,7 @@ record ErasureLog(Session session) {
                 .toList();
         return folders.isEmpty()
                 ? Futures.done()
-                : append(new ErasureCommand.CloseErasures(erasures))
+                : append(new ErasureCommand.CloseErasures(erasures, spared))
                         .thenCompose(closed -> Futures.inTurn(folders, this::sweep));
     }
 

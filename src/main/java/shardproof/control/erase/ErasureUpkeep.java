@@ -14,6 +14,7 @@ import shardproof.job.FileRole;
 import shardproof.ledger.ErasureCommand;
 import shardproof.ledger.JobState;
 import shardproof.rules.custody.Erasure;
+import shardproof.rules.custody.Home;
 import shardproof.rules.custody.OpenErasures;
 import shardproof.task.SelectedSums;
 
@@ -23,7 +24,7 @@ public record ErasureUpkeep(ScannedArchive scanned, String caller) {
     public static CompletableFuture<?> after(
             Session session, ListingSnapshot listing, Housekeeping housekeeping, String caller) {
         JobState job = session.state();
-        return job.temporary() || session.ledger.openErasures(job).all().isEmpty()
+        return job.temporary() || !session.ledger.hasOpenErasures()
                 ? Futures.done()
                 : TaskFailures.succeeds(housekeeping
                         .plan(listing, List.of(FileRole.ARCHIVE))
@@ -43,7 +44,7 @@ public record ErasureUpkeep(ScannedArchive scanned, String caller) {
                             .filter(erasure -> isDone(erasure, found, pending))
                             .map(Erasure::id)
                             .toList();
-                    return record(rows.made(), log).thenCompose(recorded -> log.close(done));
+                    return record(rows.made(), log).thenCompose(recorded -> log.close(done, elsewhere(found)));
                 }));
     }
 
@@ -63,26 +64,38 @@ public record ErasureUpkeep(ScannedArchive scanned, String caller) {
                 .thenCompose(tallies -> log.subtract(command, tallies));
     }
 
-    /** The job that announced an erasure may be forgotten, or absent after the restore of another's bundle. */
+    /** The other jobs that keep erasures for rows in another archive, of which this one shows nothing. */
+    private List<String> elsewhere(ErasedRows.Found found) {
+        // Only rows show that the archive at this path is still the one that the jobs shared.
+        boolean proved = found.hasRows() || scanned.open().custody().erasures().isEmpty();
+        Home here = scanned.job().home(null);
+        return scanned.session().ledger.others(scanned.job().job().name()).stream()
+                .filter(other -> !other.custody().erasures().isEmpty())
+                .filter(other -> other.custody().open().isEmpty()
+                        ? !here.hasFolderOf(other.home(null))
+                        : !proved || !other.custody().open().stream().allMatch(owed -> here.hasFolderOf(owed.home())))
+                .map(other -> other.job().name())
+                .toList();
+    }
+
+    /** The job that announced an erasure may have closed it, be forgotten, or be absent after the restore of another's bundle. */
     private boolean answersFor(Erasure erasure) {
+        JobState announcer = scanned.session().ledger.find(erasure.job());
         return erasure.job().equals(scanned.job().job().name())
-                || scanned.session().ledger.find(erasure.job()) == null;
+                || announcer == null
+                || announcer.custody().erasure(erasure.id()) == null;
     }
 
     /** Where the selector is lost, only the digests can show that the rows are gone. */
     private boolean isDone(Erasure erasure, ErasedRows.Found found, SelectedSums pending) {
         OpenErasures open = scanned.open();
         String id = erasure.id();
-        boolean seesAll = erasure.job().equals(scanned.job().job().name())
-                || (erasure.archive().hasFolderOf(scanned.job().home(null))
-                        && !scanned.session().ledger.hasMoved(erasure));
+
         boolean gone = pending.lost().contains(id)
                 ? answersFor(erasure)
                         && pending.left().isEmpty()
                         && found.records().stream().noneMatch(each -> open.precedes(each.record(), id))
                 : !pending.left().containsKey(id);
-        return seesAll
-                && gone
-                && open.custody().lineage(found.unproved()).stream().noneMatch(each -> open.precedes(each, id));
+        return gone && open.custody().lineage(found.unproved()).stream().noneMatch(each -> open.precedes(each, id));
     }
 }

@@ -22,6 +22,9 @@ final class Subtraction {
     /** The ids of the obligations that owe less. */
     final Set<String> obligations = new LinkedHashSet<>();
 
+    /** The names of the jobs whose rows were found in the archive. */
+    final Set<String> sharers = new LinkedHashSet<>();
+
     final List<Refusal> refusals = new ArrayList<>();
     long rows;
 

@@ -25,7 +25,6 @@ import shardproof.reconcile.Comparison;
 import shardproof.rules.Decision;
 import shardproof.rules.Placing;
 import shardproof.rules.custody.Custody;
-import shardproof.rules.custody.ErasureRule;
 import shardproof.rules.custody.GoneRule;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Obligation;
@@ -34,6 +33,7 @@ import shardproof.rules.custody.OwedRows;
 import shardproof.rules.custody.ProofRule;
 import shardproof.rules.custody.Proofs;
 import shardproof.rules.custody.Provable;
+import shardproof.rules.custody.SurplusRule;
 import shardproof.task.ManifestTask;
 
 /**
@@ -108,11 +108,12 @@ public final class ArchiveProofs {
                                     .toList(),
                             erasures);
                     Prover wholes = new Prover(
-                            present.stream()
-                                    .filter(this::isReleased)
-                                    .map(this::recordsOf)
-                                    .toList(),
-                            erasures);
+                                    present.stream()
+                                            .filter(this::isReleased)
+                                            .map(this::recordsOf)
+                                            .toList(),
+                                    erasures)
+                            .accepting(new SurplusRule(custody)::admits);
                     owed.byDigest(known::gives);
                     wholes.byDigest(known::gives);
                     return owed.byUnchangedFiles(files, this::isAtHome)
@@ -141,10 +142,7 @@ public final class ArchiveProofs {
                     .map(record -> new Prover.Proof(record, Prover.Way.DIGEST, List.of(), Meanings.TODAY))
                     .orElse(null);
         }
-        Prover.Proof whole = wholes.proofOf(records.getFirst().id());
-        return whole != null && erasures.all().isEmpty() && ErasureRule.hasUncomparedRows(custody, whole.by())
-                ? null
-                : whole;
+        return wholes.proofOf(records.getFirst().id());
     }
 
     private CompletableFuture<Found> found(

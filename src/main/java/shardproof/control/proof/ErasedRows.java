@@ -5,11 +5,15 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import shardproof.control.session.Futures;
@@ -19,11 +23,14 @@ import shardproof.reconcile.Comparison;
 import shardproof.reconcile.Digest;
 import shardproof.reconcile.SourceKeys;
 import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.ErasedBase;
+import shardproof.rules.custody.ErasureRule;
 import shardproof.rules.custody.Heir;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.Provable;
 import shardproof.rules.custody.Remainder;
+import shardproof.rules.custody.SurplusRule;
 import shardproof.task.ProofSums;
 import shardproof.task.ProofTask;
 import shardproof.task.SelectedSums;
@@ -42,7 +49,7 @@ public final class ErasedRows {
     private final Custody custody;
     private final ScannedFiles files;
     private final Readings readings;
-    private final Map<List<?>, CompletableFuture<SelectedSums>> sums = new HashMap<>();
+    private final PendingRows sums;
     /** Records with the same rows share their remainder. */
     private final Map<List<?>, Made> made = new LinkedHashMap<>();
 
@@ -53,7 +60,11 @@ public final class ErasedRows {
     public record Made(Heir remainder, Provable parent, TenantSums taken) {}
 
     /** The records that stand for some obligations today, and the obligations for which none was found. */
-    public record Found(List<Picked> records, List<Obligation> unproved) {}
+    public record Found(List<Picked> records, List<Obligation> unproved) {
+        public boolean hasRows() {
+            return records.stream().anyMatch(each -> ErasureRule.hasRows(each.record()));
+        }
+    }
 
     /** The records need not be those of the job that has scanned the archive. */
     public ErasedRows(ScanStage sides, ScanStage.Archive archive, OpenErasures open) {
@@ -64,6 +75,7 @@ public final class ErasedRows {
         custody = open.custody();
         files = ScannedFiles.ofArchive(sides, archive);
         readings = new Readings(job.job());
+        sums = new PendingRows(files, open);
     }
 
     /** The remainders that have been made so far, each after those that it stands in for. */
@@ -78,17 +90,18 @@ public final class ErasedRows {
 
     /** The same among the rows that have none of these keys. */
     public CompletableFuture<SelectedSums> pendingBeside(SourceKeys keys) {
-        return sum(new ProofTask.Pick(scanned(), null, new ProofTask.Keys(keys, true), List.of()), open.selectors());
+        return sums.sum(
+                new ProofTask.Pick(scanned(), null, new ProofTask.Keys(keys, true), List.of()), open.selectors());
     }
 
     /** The same for any erasures. */
     public CompletableFuture<SelectedSums> selectedBy(List<StoredSelector> selectors) {
-        return sum(new ProofTask.Pick(scanned(), null), selectors);
+        return sums.sum(new ProofTask.Pick(scanned(), null), selectors);
     }
 
     /** What a new erasure selects. It shares its read with {@link #subtract}. */
     public CompletableFuture<SelectedSums> selectedAnew(StoredSelector added) {
-        return sum(new ProofTask.Pick(scanned(), null).erasing(open.selectors()), List.of(added));
+        return sums.sum(new ProofTask.Pick(scanned(), null).erasing(open.selectors()), List.of(added));
     }
 
     /** The reading of the job's own scans. */
@@ -98,9 +111,16 @@ public final class ErasedRows {
 
     /** Looks for these obligations. A record that has come since an open erasure gets its remainder on the way. */
     public CompletableFuture<Found> find(List<Obligation> obligations) {
-        Prover any = new Prover(obligations.stream().map(custody::lineage).toList(), open);
+        Prover any =
+                new Prover(obligations.stream().map(custody::lineage).toList(), open).accepting(this::mayHaveRemainder);
         Prover bases = new Prover(
-                obligations.stream().filter(this::mayBeBase).map(this::ownLine).toList(), open);
+                        obligations.stream()
+                                .filter(this::mayBeBase)
+                                .map(this::ownLine)
+                                .toList(),
+                        open)
+                .accepting(this::mayHaveRemainder);
+        Set<Prover.Proof> unfit = new HashSet<>();
         Map<Integer, Comparison> compared = new HashMap<>();
         return Futures.each(
                         obligations.stream()
@@ -118,11 +138,17 @@ public final class ErasedRows {
                         Stream.concat(any.proofs().stream(), bases.proofs().stream())
                                 .distinct()
                                 .toList(),
-                        this::catchUp))
+                        proof -> catchUp(proof).thenApply(picked -> {
+                            if (picked.isEmpty()) {
+                                unfit.add(proof);
+                            }
+                            return picked;
+                        })))
                 .thenApply(records -> new Found(
-                        records,
+                        records.stream().flatMap(Optional::stream).toList(),
                         obligations.stream()
-                                .filter(each -> any.proofOf(each.id()) == null)
+                                .filter(each ->
+                                        any.proofOf(each.id()) == null || unfit.contains(any.proofOf(each.id())))
                                 .toList()));
     }
 
@@ -130,14 +156,31 @@ public final class ErasedRows {
     public CompletableFuture<?> subtract(List<Picked> records, StoredSelector added) {
         return Futures.each(
                 records,
-                picked -> sum(picked.pick(), List.of(added))
-                        .thenAccept(selected -> remainderOf(picked.record(), selected)));
+                picked -> sums.after(
+                                Remainder.of(picked.record()), picked.record().shard(), picked.pick(), added)
+                        .thenCombine(
+                                sums.sum(picked.pick(), List.of(added)),
+                                (resting, selected) -> remainderOf(picked.record(), selected, resting, Set.of())));
     }
 
     /** All rows in a record's scope as they are now, under its own terms, with the open erasures applied. */
     public CompletableFuture<ProofSums> inScopeOf(Provable record) {
         var pick = new ProofTask.Pick(readings.own(record).getFirst(), null);
-        return files.sum(pick, List.of(record)).thenCombine(sum(pick, open.selectors()), ProofSums::less);
+        return files.sum(pick, List.of(record)).thenCombine(sums.sum(pick, open.selectors()), ProofSums::less);
+    }
+
+    /** What the open erasures take from those rows. */
+    public CompletableFuture<Remainder> pendingInScopeOf(Provable record) {
+        return sums.afterAll(
+                Remainder.NONE,
+                record.shard(),
+                new ProofTask.Pick(readings.own(record).getFirst(), null));
+    }
+
+    /** The same for all rows of some of the job's shards. */
+    public CompletableFuture<Remainder> pendingIn(List<Integer> shards) {
+        return Futures.each(shards, shard -> sums.afterAll(Remainder.NONE, shard, new ProofTask.Pick(scanned(), null)))
+                .thenApply(each -> each.stream().reduce(Remainder.NONE, Remainder::plus));
     }
 
     private CompletableFuture<Void> search(Prover prover, ScannedSums known) {
@@ -145,30 +188,78 @@ public final class ErasedRows {
         return prover.byReading(files, Prover.Picks.BOTH, readings::own, known.sums());
     }
 
-    private CompletableFuture<Picked> catchUp(Prover.Proof proof) {
+    /** A top-up with uncompared rows gets one, which lacks them. */
+    private boolean mayHaveRemainder(Provable record) {
+        var surplus = new SurplusRule(custody);
+        return surplus.admits(record) || ErasedBase.of(custody, record) != null;
+    }
+
+    /** Empty if the open erasures leave rows that nothing has compared. */
+    private CompletableFuture<Optional<Picked>> catchUp(Prover.Proof proof) {
         ProofTask.Pick pick = requireNonNullElse(proof.pick(), new ProofTask.Pick(scanned(), null));
         if (!pick.erased().isEmpty()) {
-            return completedFuture(new Picked(proof.by(), pick));
+            return completedFuture(Optional.of(new Picked(proof.by(), pick)));
         }
-        return sum(pick, open.selectors()).thenApply(selected -> {
-            Digest rest = restOf(proof.by(), selected);
-            Provable remainder = ownLine(proof.by()).stream()
-                    .filter(each -> rest.equals(each.digest()))
-                    .reduce((_, later) -> later)
-                    .orElseGet(() -> remainderOf(proof.by(), selected));
-            return new Picked(remainder, pick.erasing(open.selectors()));
+        ErasedBase base = ErasedBase.of(custody, proof.by());
+        return sums.sum(pick, open.selectors())
+                .thenCompose(
+                        selected -> base == null ? catchUp(proof.by(), pick, selected) : catchUp(base, pick, selected))
+                .thenApply(remainder -> remainder.map(found -> new Picked(found, pick.erasing(open.selectors()))));
+    }
+
+    private CompletableFuture<Optional<Provable>> catchUp(Provable record, ProofTask.Pick pick, SelectedSums selected) {
+        Digest rest = restOf(record, selected);
+        Optional<Provable> known =
+                Streams.findLast(ownLine(record).stream().filter(each -> rest.equals(each.digest())));
+        return known.isPresent()
+                ? completedFuture(known)
+                : sums.afterAll(Remainder.of(record), record.shard(), pick)
+                        .thenApply(resting -> Optional.of(remainderOf(record, selected, resting, Set.of())));
+    }
+
+    /** A withdrawal is to add back what was taken from the base and from the later rows, whatever the archive held. */
+    private CompletableFuture<Optional<Provable>> catchUp(ErasedBase base, ProofTask.Pick pick, SelectedSums selected) {
+        Provable record = base.record();
+        SourceKeys keys = requireNonNull(record.basis()).keys();
+        CompletableFuture<Remainder> ofLaterRows = keys == null
+                ? completedFuture(Remainder.NONE)
+                : sums.afterAll(
+                        Remainder.NONE,
+                        record.shard(),
+                        new ProofTask.Pick(pick.reading(), pick.only(), new ProofTask.Keys(keys, false), List.of()));
+        return ofLaterRows.thenCompose(later -> {
+            if (!base.compared().minus(restOf(record, selected)).equals(later.takenBy(later.erasures()))) {
+                return new SurplusRule(custody).admits(record)
+                        ? catchUp(record, pick, selected)
+                        : completedFuture(Optional.empty());
+            }
+            Optional<Heir> link = base.unerased();
+            link.ifPresent(
+                    heir -> made.putIfAbsent(List.of(heir.id()), new Made(heir, heir, SelectedSums.NONE.tenants())));
+            Remainder resting = base.resting()
+                    .plus(later)
+                    .plus(Remainder.untouchedBy(
+                            selected.changeOf(record.shard()).by()));
+            return completedFuture(Optional.of(remainderOf(
+                    record,
+                    selected,
+                    resting,
+                    link.map(heir -> Set.of(heir.id())).orElse(Set.of()))));
         });
     }
 
-    /** The record itself, if none of its rows changes. */
-    private Provable remainderOf(Provable record, SelectedSums selected) {
-        SelectedSums.Change change = selected.changeOf(record.shard());
-        if (change.by().isEmpty()) {
+    /** The record itself, if no erasure concerns it. Otherwise the remainder also stands in for the records {@code alsoOf}. */
+    private Provable remainderOf(Provable record, SelectedSums selected, Remainder resting, Set<String> alsoOf) {
+        if (selected.changeOf(record.shard()).by().isEmpty() && resting.equals(Remainder.of(record))) {
             return record;
         }
-        Remainder resting = Remainder.of(record).after(change.by(), change.taken(), change.overlapping());
         Heir heir = Heir.remainder(
-                sides.session().environment.randomId(), record, restOf(record, selected), record.home(), resting);
+                        sides.session().environment.randomId(),
+                        record,
+                        restOf(record, selected),
+                        record.home(),
+                        resting)
+                .alsoOf(alsoOf);
         return made.merge(
                         List.of(heir.rowsId(), heir.terms(), resting),
                         new Made(heir, record, selected.tenants()),
@@ -195,9 +286,5 @@ public final class ErasedRows {
                 .filter(heir -> heir.remainder() != null || heir.hasRowsOf(each))
                 .toList());
         return ImmutableList.copyOf(heirs.breadthFirst(first));
-    }
-
-    private CompletableFuture<SelectedSums> sum(ProofTask.Pick pick, List<StoredSelector> added) {
-        return sums.computeIfAbsent(List.of(pick, added), _ -> files.sumSelected(pick, added));
     }
 }

@@ -158,7 +158,7 @@ public final class HomeProofs {
                             && here.pages().isEmpty();
                     Map<String, String> pin = home.place() == null ? Map.of() : Map.of(home.folder(), home.place());
                     var files = new ListedFiles(session, layout, new PlaceRule(layout, pin).of(FileRole.ARCHIVE), here);
-                    var prover = new Prover(records, OpenErasures.at(home, custodyOf(group.getFirst()), custodies));
+                    var prover = new Prover(records, OpenErasures.of(custodyOf(group.getFirst())));
                     return prover.byUnchangedFiles(files, record -> byVersions && !doubted.contains(record.id()))
                             .thenCompose(done ->
                                     prover.byReading(files, Prover.Picks.BOTH, new Readings(layout)::own, Map.of()))

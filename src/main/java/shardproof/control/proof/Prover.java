@@ -37,6 +37,7 @@ import shardproof.task.StoredSelector;
 final class Prover {
     private final Map<String, Search> searches = new LinkedHashMap<>();
     private final OpenErasures erasures;
+    private Predicate<Provable> accepted = _ -> true;
     private Map<ProofTask.Pick, ProofSums> scanned = Map.of();
 
     /**
@@ -152,6 +153,12 @@ final class Prover {
         lineages.forEach(lineage -> searches.put(lineage.getFirst().id(), new Search(lineage)));
     }
 
+    /** Lets no other records give a proof by their digests. */
+    Prover accepting(Predicate<Provable> records) {
+        accepted = records;
+        return this;
+    }
+
     /** Null while the record of this id is not proved. */
     @Nullable
     Proof proofOf(String id) {
@@ -173,7 +180,7 @@ final class Prover {
     void byDigest(Predicate<Provable> known) {
         for (Search search : open()) {
             Lists.reverse(search.lineage).stream()
-                    .filter(known)
+                    .filter(known.and(accepted))
                     .findFirst()
                     .ifPresent(record -> search.proof = new Proof(record, Way.DIGEST, List.of(), Meanings.TODAY));
         }
@@ -224,14 +231,14 @@ final class Prover {
         return read(files);
     }
 
-    private static void plan(
+    private void plan(
             Search search,
             Provable record,
             Function<Provable, List<ProofTask.Reading>> readings,
             ProofTask.@Nullable EarlierPaths only,
             ProofTask.@Nullable Keys keys,
             List<List<StoredSelector>> erasings) {
-        if (record.digest() != null) {
+        if (record.digest() != null && accepted.test(record)) {
             readings.apply(record)
                     .forEach(reading -> erasings.forEach(erased ->
                             search.attempts.add(new Attempt(record, new ProofTask.Pick(reading, only, keys, erased)))));

@@ -33,6 +33,10 @@ import shardproof.workstore.EvidenceStore;
 public record ScannedArchive(ScanStage sides, ScanStage.Archive archive, OpenErasures open, long fence) {
     /** Reads only the files that no kept scan has. */
     public static CompletableFuture<ScannedArchive> of(Session session, ListingSnapshot listing) {
+        return scan(session, listing).thenCompose(ScannedArchive::withAllErasures);
+    }
+
+    private static CompletableFuture<ScannedArchive> scan(Session session, ListingSnapshot listing) {
         var sides = new ScanStage(session, listing, new TaskFailures(), new ManifestInspector(session), new Meter());
         return forgettingLosses(sides, sides.archive()).thenApply(archive -> {
             if (!sides.coverage(archive).isComplete(0)) {
@@ -45,20 +49,34 @@ public record ScannedArchive(ScanStage sides, ScanStage.Archive archive, OpenEra
     /** What the open erasures leave of obligations that are about to be recorded on this listing. */
     public static CompletableFuture<List<Heir>> remaindersOf(
             Session session, ListingSnapshot listing, List<Obligation> added) {
-        return session.ledger.openErasures(session.state()).all().isEmpty()
+        return !session.ledger.hasOpenErasures()
                 ? completedFuture(List.of())
-                : of(session, listing).thenCompose(scanned -> {
+                : scan(session, listing).thenCompose(own -> own.reached(true)).thenCompose(scanned -> {
+                    if (scanned.open.all().isEmpty()) {
+                        return completedFuture(List.of());
+                    }
                     ErasedRows rows = scanned.search(scanned.open.custody().plus(added));
                     return scanned.watch(rows.find(added))
                             .thenApply(found -> Lists.transform(rows.made(), ErasedRows.Made::remainder));
                 });
     }
 
-    /** For an archive that a round has scanned. */
+    /** For an archive that a round has scanned, with only the erasures that its job keeps. */
     public static ScannedArchive of(ScanStage sides, ScanStage.Archive archive) {
         Session session = sides.session();
         long fence = session.ledger.fence().obligations();
         return new ScannedArchive(sides, archive, session.ledger.openErasures(session.state()), fence);
+    }
+
+    /** With the erasures that are open now, and also those of other jobs that apply here. */
+    public CompletableFuture<ScannedArchive> withAllErasures() {
+        return reached(false);
+    }
+
+    private CompletableFuture<ScannedArchive> reached(boolean atGate) {
+        ScannedArchive now = of(sides, archive);
+        return watch(new ErasureReach(sides, archive, atGate).beside(now.open))
+                .thenApply(all -> new ScannedArchive(sides, archive, all, now.fence));
     }
 
     /** Fails as {@code step} does, but first drops the results whose objects it has missed, so that a new attempt makes them again. */

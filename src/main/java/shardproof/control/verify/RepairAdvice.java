@@ -230,25 +230,25 @@ final class RepairAdvice {
                 .forEach(home -> Stream.ofNullable(home.node()).forEach(node -> nodes.put(home.folder(), node)));
         return Owing.overlapping(session, folder(), owed.values()).thenCompose(overlapping -> {
             Set<String> sharing = new TreeSet<>(overlapping);
-            return Futures.each(Sets.difference(nodes.keySet(), overlapping), home -> {
-                        var task = new CustodyTask.Recognize(
-                                List.of(),
-                                List.copyOf(nodes.get(home)),
-                                archive.written(),
-                                CustodyTask.Recognize.By.CONTENT);
-
-                        return TaskFailures.ifLost(
-                                        session.run(task)
-                                                .thenApply(
-                                                        found -> !found.paths().isEmpty()),
-                                        () -> {
-                                            unknown.add(home);
-                                            return completedFuture(false);
-                                        })
-                                .thenAccept(shares -> sharing.addAll(shares ? Set.of(home) : Set.of()));
-                    })
+            return Futures.each(
+                            Sets.difference(nodes.keySet(), overlapping),
+                            home -> sharesBytes(List.copyOf(nodes.get(home)), archive, () -> unknown.add(home))
+                                    .thenAccept(shares -> sharing.addAll(shares ? Set.of(home) : Set.of())))
                     .thenApply(done -> sharing);
         });
+    }
+
+    /** A lost node hides none of the others, as after a restore, which brings only those of releases. */
+    private CompletableFuture<Boolean> sharesBytes(List<String> nodes, ScanStage.Scans archive, Runnable ifLost) {
+        var task = new CustodyTask.Recognize(List.of(), nodes, archive.written(), CustodyTask.Recognize.By.CONTENT);
+        return TaskFailures.ifLost(
+                session.run(task).thenApply(found -> !found.paths().isEmpty()), () -> {
+                    ifLost.run();
+                    return nodes.size() == 1
+                            ? completedFuture(false)
+                            : Futures.each(nodes, node -> sharesBytes(List.of(node), archive, ifLost))
+                                    .thenApply(each -> each.contains(true));
+                });
     }
 
     /** An operator may have deleted source files on a VERIFIED alone. */

@@ -1,21 +1,26 @@
 package shardproof.rules.custody;
 
+import com.google.common.base.Splitter;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.job.Job;
+import shardproof.job.Locations;
 import shardproof.job.RangeBounds;
 import shardproof.job.Selection;
 import shardproof.job.Selector;
 import shardproof.job.ShardRule;
+import shardproof.job.SkipGlobs;
+import shardproof.reconcile.Digest;
 import shardproof.row.Column;
 import shardproof.row.Values;
-import shardproof.rules.Decision;
 import shardproof.rules.Placing;
 import shardproof.rules.Terms;
-import shardproof.rules.TopUp;
 
 /** When an erasure is refused, and which obligations it concerns. */
 public final class ErasureRule {
@@ -63,17 +68,36 @@ public final class ErasureRule {
         return true;
     }
 
-    /**
-     * Whether a record is a top-up with rows that nothing has compared, since an erasure was about to take them. If that is
-     * withdrawn, any of them may be surplus.
-     */
-    public static boolean hasUncomparedRows(Custody custody, Provable record) {
-        Decision.Basis basis = record.basis();
-        TopUp topUp = basis == null ? null : basis.source().topUp();
-        return topUp != null
-                && topUp.erased() != null
-                && custody.lineage(custody.open(record.shard())).stream()
-                        .noneMatch(other -> topUp.whole().minus(topUp.later()).equals(other.digest()));
+    /** Only such a record can tell one archive from another. */
+    public static boolean hasRows(Provable record) {
+        Digest rows = record.digest();
+        return rows != null && rows.count() > 0;
+    }
+
+    /** Whether the job's archive has the record's key columns, so that it is worth a search for its rows. */
+    public static boolean mayBeTableOf(Job job, Provable record) {
+        List<String> names = job.columns().stream()
+                .flatMap(column -> job.archiveSettings().namesInFiles(column.name()).stream())
+                .toList();
+        return record.terms().key().stream()
+                .noneMatch(column ->
+                        Collections.disjoint(names, record.home().settings().namesInFiles(column)));
+    }
+
+    /** Whether the job reads some of this archive as a source. A folder that the archive skips is no part of it. */
+    public static boolean isSourceOf(Job job, Home archive) {
+        String folder = archive.folder();
+        var skipped = new SkipGlobs(archive.settings().skip());
+        return job.sources().stream()
+                .flatMap(source -> Stream.ofNullable(source.path()))
+                .distinct()
+                .map(Locations::topFolder)
+                .anyMatch(source -> folder.startsWith(source)
+                        || (source.startsWith(folder)
+                                && Splitter.on('/')
+                                        .omitEmptyStrings()
+                                        .splitToStream(source.substring(folder.length()))
+                                        .noneMatch(skipped::matches)));
     }
 
     /** Subtracting from rows that are not there would accept their loss. */
@@ -83,6 +107,14 @@ public final class ErasureRule {
                 "the archive does not hold the rows of " + ObligationText.describe(owed)
                         + ". Audit that job and put back what is lost, or accept what has happened with erase --gone"
                         + (owed.kind() == Obligation.Kind.RELEASE ? "" : " or withdraw"));
+    }
+
+    public static Refusal misplaced(int shard) {
+        return new Refusal(
+                Code.RELEASED_ROWS_DIFFER,
+                "the archive has rows of shard " + shard
+                        + " that contradict their files' paths, so no audit could pass it."
+                        + " Move them to their own folders first");
     }
 
     /** Without a tally, nothing tells the named tenants' rows from the others'. */

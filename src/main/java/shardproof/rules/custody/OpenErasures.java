@@ -1,10 +1,8 @@
 package shardproof.rules.custody;
 
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import shardproof.task.StoredSelector;
 
 /**
@@ -15,20 +13,18 @@ import shardproof.task.StoredSelector;
 public record OpenErasures(List<Erasure> all, Custody custody) {
     public static final OpenErasures NONE = new OpenErasures(List.of(), Custody.NONE);
 
-    /** The job's own, wherever its archive has moved, and any job's that were announced for this archive. */
-    public static OpenErasures at(Home archive, Custody own, List<Custody> custodies) {
-        Map<String, Erasure> found = new LinkedHashMap<>();
-        Stream.concat(
-                        own.erasures().stream(),
-                        custodies.stream()
-                                .flatMap(custody -> custody.erasures().stream())
-                                .filter(erasure -> archive.hasFolderOf(erasure.archive())))
-                .forEach(erasure -> found.putIfAbsent(erasure.id(), erasure));
-        return new OpenErasures(List.copyOf(found.values()), own);
+    /** Those that a job keeps, wherever its archive has moved. */
+    public static OpenErasures of(Custody custody) {
+        return new OpenErasures(custody.erasures(), custody);
     }
 
     public List<StoredSelector> selectors() {
         return all.stream().map(Erasure::selector).toList();
+    }
+
+    /** The ids of those that keep their rows. */
+    public Set<String> redactions() {
+        return all.stream().filter(Erasure::redacts).map(Erasure::id).collect(Collectors.toSet());
     }
 
     /**

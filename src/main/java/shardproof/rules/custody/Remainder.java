@@ -2,44 +2,75 @@ package shardproof.rules.custody;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import shardproof.reconcile.Digest;
-import shardproof.rules.Decision;
 import shardproof.rules.TopUp;
 
 /**
  * What sets an heir apart that lacks erased rows.
  *
  * @param erasures the ids of the open ones on which it rests
- * @param taken what each of those has subtracted, where adding that back would give the digest of real rows again
+ * @param taken what comes back if one of those is withdrawn, where that is known to give the digest of real rows again
  * @param uniqueKeys whether a verdict has shown that no key repeats among its rows
+ * @param shared what comes back, beyond that, only once several have all been withdrawn
  */
-public record Remainder(Set<String> erasures, Map<String, Digest> taken, boolean uniqueKeys) {
+public record Remainder(
+        Set<String> erasures,
+        Map<String, Digest> taken,
+        boolean uniqueKeys,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Shared> shared) {
+    /** That of rows which are taken as they are. */
+    public static final Remainder NONE = new Remainder(Set.of(), Map.of(), false, List.of());
 
     public Remainder {
         erasures = ImmutableSortedSet.copyOf(erasures);
         taken = ImmutableSortedMap.copyOf(taken);
+        shared = ImmutableList.sortedCopyOf(
+                Comparator.comparing(each -> each.erasures().toString()),
+                requireNonNullElse(shared, List.<Shared>of()));
     }
+
+    /** Rows that each of several erasures selects. */
+    public record Shared(Set<String> erasures, Digest rows) {
+        public Shared {
+            erasures = ImmutableSortedSet.copyOf(erasures);
+        }
+    }
+
+    /** What some open erasures have yet to take from an archive beyond what the others take, before and after one is added to those. */
+    public record Pending(Digest before, Digest after) {}
 
     /** That of a record which is no remainder rests on nothing. */
     public static Remainder of(Provable record) {
-        Decision.Basis basis = record.basis();
-        TopUp topUp = basis == null ? null : basis.source().topUp();
+        TopUp topUp = TopUpRule.partsOf(record);
         return requireNonNullElse(
                 record.remainder(),
-                new Remainder(Set.of(), Map.of(), basis != null && (topUp == null || topUp.erased() == null)));
+                new Remainder(
+                        Set.of(),
+                        Map.of(),
+                        record.basis() != null && (topUp == null || topUp.erased() == null),
+                        List.of()));
     }
 
-    /** Of rows that are taken as they are. */
-    public static Remainder accepted(Set<String> erasures) {
-        return new Remainder(erasures, Map.of(), false);
+    /** One that rests on these erasures, although none has taken an owed row. */
+    public static Remainder untouchedBy(Set<String> erasures) {
+        return new Remainder(erasures, Maps.toMap(erasures, _ -> Digest.EMPTY), false, List.of());
     }
 
     /** Whether the record is a remainder that no withdrawal can drop. */
@@ -47,24 +78,101 @@ public record Remainder(Set<String> erasures, Map<String, Digest> taken, boolean
         return record.remainder() != null && of(record).erasures.isEmpty();
     }
 
-    /**
-     * After further erasures have together subtracted {@code rows}.
-     *
-     * @param overlapping the redactions whose rows they have changed again
-     */
-    public Remainder after(Set<String> further, Digest rows, Set<String> overlapping) {
-        Map<String, Digest> known = new HashMap<>(taken);
-        known.keySet().removeAll(Sets.union(further, overlapping));
-        if (further.size() == 1 && !erasures.containsAll(further)) {
-            known.put(Iterables.getOnlyElement(further), rows);
-        }
-        return new Remainder(Sets.union(erasures, further), known, uniqueKeys);
+    /** Both {@link #taken} and {@link #shared}, by the erasures that all have to be withdrawn. Smaller sets come first. */
+    public Map<Set<String>, Digest> parts() {
+        Map<Set<String>, Digest> parts = new LinkedHashMap<>();
+        taken.forEach((erasure, rows) -> parts.put(Set.of(erasure), rows));
+        shared.stream()
+                .sorted(Comparator.comparingInt(each -> each.erasures.size()))
+                .forEach(each -> parts.put(each.erasures, each.rows));
+        return parts;
     }
 
-    Remainder without(String erasure) {
-        return new Remainder(
-                Sets.difference(erasures, Set.of(erasure)),
-                Maps.filterKeys(taken, id -> !erasure.equals(id)),
-                uniqueKeys);
+    /** What comes back if all of these are withdrawn; null if that is not known. */
+    public @Nullable Digest takenBy(Set<String> withdrawn) {
+        return taken.keySet().containsAll(withdrawn) ? within(parts(), withdrawn) : null;
+    }
+
+    /** After one more erasure has subtracted {@code rows}. */
+    public Remainder after(String further, Digest rows) {
+        return plus(new Remainder(Set.of(further), Map.of(further, rows), true, List.of()));
+    }
+
+    /** That of the rows of both. */
+    public Remainder plus(Remainder other) {
+        Map<Set<String>, Digest> parts = parts();
+        other.parts().forEach((by, rows) -> parts.merge(by, rows, Digest::plus));
+        return ofParts(Sets.union(erasures, other.erasures), parts, uniqueKeys && other.uniqueKeys)
+                .forgetting(Sets.union(unknown(), other.unknown()));
+    }
+
+    /**
+     * Lets a further erasure keep the rows that it selects too. That is done for each part whose rows are all in the archive
+     * and have no other beside them, since a sum with a negative row would let a top-up pass without that row.
+     *
+     * @param pending by the keys of {@link #parts}
+     * @param overlapping those of the {@code redactions} whose rows the further erasure may change again
+     */
+    public Remainder sharing(
+            String further, Map<Set<String>, Pending> pending, Set<String> redactions, Set<String> overlapping) {
+        Map<Set<String>, Digest> before = new HashMap<>();
+        Map<Set<String>, Digest> after = new HashMap<>();
+        Map<Set<String>, Digest> parts = parts();
+        Set<Set<String>> changed = new HashSet<>();
+        Set<String> unknown = new HashSet<>();
+        parts().forEach((by, rows) -> {
+            Pending found = pending.getOrDefault(by, new Pending(Digest.EMPTY, Digest.EMPTY));
+            Digest stored = found.before.minus(within(before, by));
+            Digest own = found.after.minus(within(after, by));
+            before.put(by, stored);
+            after.put(by, own);
+            if (!stored.equals(rows)) {
+                changed.add(by);
+            } else if (!own.equals(rows)) {
+                parts.merge(by, own.minus(rows), Digest::plus);
+                parts.merge(Sets.union(by, Set.of(further)), rows.minus(own), Digest::plus);
+            }
+            if (changed.stream().anyMatch(by::containsAll)) {
+                unknown.addAll(Sets.intersection(by, by.size() == 1 ? overlapping : redactions));
+            }
+        });
+        return ofParts(erasures, parts, uniqueKeys).forgetting(unknown);
+    }
+
+    /** The same, but a withdrawal of any of these erasures drops it. */
+    public Remainder forgetting(Set<String> some) {
+        return ofParts(erasures, Maps.filterKeys(parts(), by -> Collections.disjoint(by, some)), uniqueKeys);
+    }
+
+    Remainder closing(String erasure) {
+        return forgetting(Set.of(erasure)).withdrawing(erasure);
+    }
+
+    /** What the erasure has shared is left to the others. */
+    Remainder withdrawing(String erasure) {
+        Map<Set<String>, Digest> parts = new HashMap<>();
+        parts().forEach((by, rows) -> parts.merge(Sets.difference(by, Set.of(erasure)), rows, Digest::plus));
+        return ofParts(Sets.difference(erasures, Set.of(erasure)), parts, uniqueKeys);
+    }
+
+    private Set<String> unknown() {
+        return Sets.difference(erasures, taken.keySet());
+    }
+
+    private static Digest within(Map<Set<String>, Digest> parts, Set<String> some) {
+        return Maps.filterKeys(parts, some::containsAll).values().stream().reduce(Digest.EMPTY, Digest::plus);
+    }
+
+    private static Remainder ofParts(Set<String> erasures, Map<Set<String>, Digest> parts, boolean uniqueKeys) {
+        Map<String, Digest> taken = new HashMap<>();
+        List<Shared> shared = new ArrayList<>();
+        parts.forEach((by, rows) -> {
+            if (by.size() == 1) {
+                taken.put(Iterables.getOnlyElement(by), rows);
+            } else if (!by.isEmpty() && !rows.equals(Digest.EMPTY)) {
+                shared.add(new Shared(by, rows));
+            }
+        });
+        return new Remainder(erasures, taken, uniqueKeys, shared);
     }
 }

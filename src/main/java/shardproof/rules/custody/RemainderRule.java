@@ -23,7 +23,7 @@ final class RemainderRule {
     static List<Heir> afterClosing(List<Heir> heirs, String erasure) {
         return heirs.stream()
                 .map(heir ->
-                        restsOn(heir, erasure) ? heir.with(Remainder.of(heir).without(erasure)) : heir)
+                        restsOn(heir, erasure) ? heir.with(Remainder.of(heir).closing(erasure)) : heir)
                 .toList();
     }
 
@@ -66,7 +66,7 @@ final class RemainderRule {
                         heir,
                         heir.digest().plus(taken),
                         heir.home().withNode(null),
-                        Remainder.of(heir).without(erasure))
+                        Remainder.of(heir).withdrawing(erasure))
                 .standingFor(parents);
         return parents.stream().map(kept::get).allMatch(parent -> parent == null || parent.hasRowsOf(next))
                 ? null

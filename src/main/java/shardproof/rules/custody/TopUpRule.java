@@ -3,12 +3,14 @@ package shardproof.rules.custody;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import shardproof.reconcile.Digest;
 import shardproof.reconcile.Offender;
 import shardproof.rules.Decision;
 import shardproof.rules.Release;
 import shardproof.rules.ShardState;
 import shardproof.rules.Terms;
+import shardproof.rules.TopUp;
 import shardproof.task.SelectedSums;
 
 /**
@@ -48,6 +50,7 @@ public record TopUpRule(Custody custody, Terms terms, String hashKey) {
                 .flatMap(owed -> custody.lineage(owed).stream())
                 .filter(record -> ProofRule.gives(record, terms, hashKey, archive.minus(later))
                         && record.terms().key().equals(terms.key()))
+                .filter(new SurplusRule(custody)::admits)
                 .toList();
     }
 
@@ -58,6 +61,12 @@ public record TopUpRule(Custody custody, Terms terms, String hashKey) {
                 .filter(base -> erasures.allow(base, change.by(), pending.lost()))
                 .toList();
         return remainders.isEmpty() ? bases(shard, archive, later) : remainders;
+    }
+
+    /** Null unless the record is that of a top-up. */
+    public static @Nullable TopUp partsOf(Provable record) {
+        Decision.Basis basis = record.basis();
+        return basis == null ? null : basis.source().topUp();
     }
 
     /** Whether a verdict has shown that no key repeats in the base, so that only the later keys can repeat. */

@@ -1,0 +1,77 @@
+package shardproof.rules.custody;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import shardproof.reconcile.Digest;
+import shardproof.rules.TopUp;
+
+/**
+ * The base of a top-up that was verified during an erasure. The erasure's rows were not compared then, so only the base knows
+ * what a withdrawal has to add back.
+ *
+ * @param forebears the ids of the records from which the open erasures have made the base
+ */
+public record ErasedBase(Provable record, TopUp topUp, Remainder resting, Set<String> forebears) {
+    /** Null for any other record, and for one that has its remainder already. */
+    public static @Nullable ErasedBase of(Custody custody, Provable record) {
+        TopUp topUp = TopUpRule.partsOf(record);
+        if (topUp == null || custody.heirsOf(record).stream().anyMatch(heir -> heir.remainder() != null)) {
+            return null;
+        }
+        List<Heir> bases = custody.heirs().stream()
+                .filter(base ->
+                        base.shard() == record.shard() && base.digest().equals(topUp.base()) && restsOnAny(base))
+                .filter(base -> custody.heirsOf(base).stream().anyMatch(record::hasRowsOf))
+                .toList();
+        if (bases.isEmpty() && !new SurplusRule(custody).hasUncomparedRows(record)) {
+            return null;
+        }
+        Remainder resting = bases.isEmpty() ? Remainder.NONE : Remainder.of(bases.getLast());
+        Traverser<Provable> upwards = Traverser.forGraph(each -> each instanceof Heir heir && restsOnAny(heir)
+                ? heir.of().stream()
+                        .flatMap(id -> Stream.ofNullable(custody.provable(id)))
+                        .toList()
+                : List.of());
+        return new ErasedBase(
+                record,
+                topUp,
+                resting,
+                Streams.stream(upwards.breadthFirst(Iterables.filter(bases, base -> resting.equals(base.remainder()))))
+                        .filter(each -> !restsOnAny(each))
+                        .map(Provable::id)
+                        .collect(Collectors.toSet()));
+    }
+
+    /** The rows that were compared. */
+    public Digest compared() {
+        return topUp.base().plus(topUp.later());
+    }
+
+    /** The heir that the top-up would be without the erasures. Through it, the forebears stay proved after a withdrawal. */
+    public Optional<Heir> unerased() {
+        return Optional.ofNullable(resting.takenBy(resting.erasures()))
+                .map(compared()::plus)
+                .filter(rows -> !forebears.isEmpty() && !rows.equals(record.digest()))
+                .map(rows -> new Heir(
+                        Obligation.idOf(record.rowsId(), rows),
+                        record.shard(),
+                        record.terms(),
+                        record.hashKey(),
+                        rows,
+                        record.reader(),
+                        record.home().withNode(null),
+                        null,
+                        forebears));
+    }
+
+    private static boolean restsOnAny(Provable record) {
+        return !Remainder.of(record).erasures().isEmpty();
+    }
+}

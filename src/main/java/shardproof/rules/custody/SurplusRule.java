@@ -1,0 +1,65 @@
+package shardproof.rules.custody;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import shardproof.reconcile.Digest;
+import shardproof.rules.TopUp;
+
+/**
+ * Which records say what a shard may hold. One with rows that were erased for good, or that nothing has compared, still proves
+ * that no row is lost. But it excuses no surplus row, so it is no base of a top-up and gets no further remainder.
+ */
+public record SurplusRule(Custody custody) {
+    /** Whether the record's shard may hold all of its rows. A later verdict or act can admit the same rows again. */
+    public boolean admits(Provable record) {
+        return isCurrent(record) || recordsWith(record.shard(), record.digest()).anyMatch(this::isCurrent);
+    }
+
+    /** Whether a record is a top-up with rows that nothing has compared, since an erasure was about to take them. */
+    public boolean hasUncomparedRows(Provable record) {
+        TopUp topUp = TopUpRule.partsOf(record);
+        if (topUp == null || topUp.erased() == null) {
+            return false;
+        }
+        return recordsWith(record.shard(), topUp.whole().minus(topUp.later()))
+                .allMatch(base -> isTopUpWithoutRows(base) || hasUncomparedRows(base));
+    }
+
+    /** Whether a remainder lacks some of the record's rows, and would even if all open erasures were withdrawn. */
+    public boolean isSuperseded(Provable record) {
+        Digest rows = record.digest();
+        Traverser<Provable> twins = Traverser.forGraph(each ->
+                Iterables.filter(custody.heirsOf(each), heir -> heir.digest().equals(rows)));
+        return rows != null
+                && Streams.stream(twins.breadthFirst(record))
+                        .flatMap(twin -> custody.heirsOf(twin).stream())
+                        .filter(heir -> heir.remainder() != null)
+                        .flatMap(heir -> {
+                            Remainder resting = Remainder.of(heir);
+                            return Stream.ofNullable(resting.takenBy(Sets.difference(
+                                            resting.erasures(),
+                                            Remainder.of(record).erasures())))
+                                    .map(heir.digest()::plus);
+                        })
+                        .anyMatch(left -> !left.equals(rows) && left.count() <= rows.count());
+    }
+
+    private boolean isCurrent(Provable record) {
+        return !isSuperseded(record) && !hasUncomparedRows(record);
+    }
+
+    /** It has the digest of its own base, and so cannot vouch for that. */
+    private static boolean isTopUpWithoutRows(Provable record) {
+        TopUp topUp = TopUpRule.partsOf(record);
+        return topUp != null && topUp.later().count() == 0;
+    }
+
+    private Stream<Provable> recordsWith(int shard, @Nullable Digest rows) {
+        return custody.lineage(custody.open(shard)).stream().filter(other -> Objects.equals(rows, other.digest()));
+    }
+}

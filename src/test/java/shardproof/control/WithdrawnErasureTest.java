@@ -1,0 +1,104 @@
+package shardproof.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static shardproof.control.Site.archive;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import shardproof.certificate.ActRecord;
+import shardproof.job.Selection;
+
+/** After a withdrawal, the archive owes what it would if that erasure had never been announced. */
+class WithdrawnErasureTest extends OnErasures {
+    private static final List<Selection> OVERLAPPING = List.of(tenants(3), idsBefore(3), matching("id", 2, 3));
+
+    /** The bits of {@code redacting} say which erasures keep their rows. */
+    @ParameterizedTest
+    @CsvSource({"0, 0", "0, 1", "0, 2", "1, 2", "2, 0", "2, 2", "3, 2", "4, 2", "5, 1", "6, 1", "7, 2"})
+    void oneOfThreeOverlappingErasuresIsCarriedOut(int redacting, int kept) throws Exception {
+        releaseAll();
+        List<ActRecord> acts = new ArrayList<>();
+        for (Selection rows : OVERLAPPING) {
+            acts.add(erase(((redacting >> acts.size()) & 1) == 0 ? rows : setting(rows, "body", null)));
+        }
+        Predicate<Row> selected = List.<Predicate<Row>>of(
+                        row -> row.workspace() == 3, row -> row.id() < 3, row -> row.id() > 1)
+                .get(kept);
+        for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
+            site.write(
+                    archive(workspace),
+                    Row.all(workspace).stream()
+                            .filter(selected.negate().or(_ -> ((redacting >> kept) & 1) == 1))
+                            .map(row -> selected.test(row) ? row.withBody(null) : row)
+                            .toList());
+        }
+        assertThat(new Auditor(site).findings()).isEqualTo(PASSED);
+
+        acts.remove(kept);
+        for (ActRecord mistake : acts) {
+            recorded(withdraw(mistake));
+            assertThat(new Auditor(site).findings()).isEqualTo(PASSED);
+        }
+
+        passes();
+        site.delete(archive(0));
+        assertThat(damaged()).hasSize(1);
+    }
+
+    @Test
+    void twoOverlappingErasuresAreBothWithdrawn() throws Exception {
+        releaseAll();
+        passes();
+        for (ActRecord mistake : List.of(erase(tenants(3)), erase(matching("body", "body 3/1")))) {
+            recorded(withdraw(mistake));
+        }
+        passes();
+
+        site.write(archive(3), Row.range(3, 2, 3));
+
+        assertThat(damaged()).containsExactly("3 3 2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "1, 3", "0, 0", "0, 3"})
+    void topUpsWereReleasedWhileItsRowsWereGoing(int left, int lateTenant) throws Exception {
+        releaseAll();
+        ActRecord mistake = erase(tenants(3, 4));
+        site.write(archive(3), Row.range(3, 1, left));
+        for (int id : List.of(4, 5)) {
+            writeLate(lateTenant, id);
+            releaseAll();
+        }
+        recorded(withdraw(mistake));
+        assertThat(new Auditor(site).findings()).startsWith("0 released-rows-differ");
+
+        for (int workspace : List.of(0, 3)) {
+            site.delete("archive/workspace=" + workspace);
+            site.write(archive(workspace), Row.range(workspace, 1, workspace == lateTenant ? 5 : 3));
+        }
+
+        passes();
+        site.write(archive(lateTenant), Row.range(lateTenant, 1, 4));
+        assertThat(damaged()).containsExactly(lateTenant + " 5 4");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void aLossWasAcceptedMeanwhile(boolean overlapping, boolean wholeShard) throws Exception {
+        releaseAll();
+        passes();
+        ActRecord mistake = erase(overlapping ? idsBefore(2) : tenants(3));
+        site.delete(archive(0));
+        recorded(wholeShard ? ask(null, true, false, 0) : ask(tenants(0), true, false));
+
+        recorded(withdraw(mistake));
+
+        passes();
+        site.write(archive(3), Row.range(3, 2, 3));
+        assertThat(damaged()).containsExactly("3 3 2");
+    }
+}
