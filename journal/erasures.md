@@ -46,6 +46,38 @@ an owed NULL, so `OpenErasures.allow` then requires that the record rests on it.
 
 While an erasure is open, a record before it keeps the files of its last proof. Otherwise files that hold only the remainder would prove it after a withdrawal, merely by being unchanged.
 
+## An erasure follows its rows
+
+An erasure first applied to whatever lay at its path. After a move, the next archive there passed the loss of the selected rows. A copy, or a job that began at the new path, got no remainder and failed once the rows went.
+
+| Option | Why it lost or won |
+|---|---|
+| Leave the path once the erasing job has | It was built first. It is wrong until that job is verified at the new path. |
+| Name the archive by its folder's inode, or by its files' checksums | S3 has no inode, and carrying an erasure out rewrites the files. |
+| Reach any archive in which an obligation of the erasure is proved | It would reach a second archive of the same export, such as one under a legal hold. |
+| **The same, but elsewhere only once the rows have left their home** | Chosen, as `ErasureReach`. A job whose source is the home is reached at its gate. |
+
+A job keeps an erasure from its first remainder on, and proofs use only the erasures that their job keeps. While another job's erasure is open, a job with the same key columns pays for one listing of that home in each run and gate,
+and for a read of its smallest obligation if files have changed. One with other key columns pays nothing.
+
+Closing used to end an erasure for all jobs, which would have left a half-erased copy without its selector. It now spares the jobs whose rows lie elsewhere.
+
+## Rows that come back
+
+An heir never ends an obligation, so the obligation's own digest still accounted for a whole shard after its erasure had closed. So did the digest of a top-up with rows that an erasure had hidden.
+`SurplusRule` treats both alike: such a record still proves that nothing is lost, but is no whole shard, no base, and no parent of a remainder. Marking its remainders instead lost, since a wider erasure would have inherited the mark.
+
+## Withdrawals
+
+A remainder knew what each erasure had taken *after the earlier ones*. So a withdrawal added back rows that a later erasure had selected too. It now keeps a digest for each set of erasures that share rows.
+Withdrawing one leaves its shared rows to the others, and closing one drops them. Redactions fit in by inclusion and exclusion.
+
+- **Correcting only each erasure's own digest** lost. Withdrawing both of two would then have passed the loss of their common rows.
+- **A remainder for every subset of the open erasures** lost, since privacy requests come in dozens.
+- A part is split only if the archive still gives exactly its digest. Otherwise a late row could be subtracted, and a top-up would pass without it. So a half-done erasure keeps its rows, which is a known limit.
+
+A top-up's remainder takes those digests from its base and its later rows, never from the archive. So a half-done erasure and a hidden surplus row both drop out. An accepted loss measures them in the archive, or keeps those of its tally's record.
+
 ## Tallies
 
 An audit that lacks a tally has its scans sum up by tenant too, so the archive is still read once. Ordinary scans do not, since they are the main job. An audit that finds damage reads the damaged shards'
@@ -66,14 +98,11 @@ With the history filled earlier, the snapshot stays within 5% of its peak around
 - A selector's column that another job does not compare crashed the worker. The random operator found it.
 - After an erasure, a new export's list called the erased keys `missing` without a word, and repairing by it brought the tenant back. Such lists now warn of that.
 - Giving a top-up the digest of the rows that are there made it vouch for rows that the erasure had hidden from the comparison. After a withdrawal, a tester's audit passed a duplicate and an altered late row.
-  Later rows are now compared as stored, all keys are joined, and such a digest accounts for no surplus row once no erasure is open. It can still be a base, or get a later erasure's remainder, so the design's
-  digest would be the safer choice wherever no base fits the stored rows.
+  Later rows are now compared as stored, all keys are joined, and such a digest accounts for no surplus row.
 - An erasure applied to whatever lay at or below the path at which it was announced. A tester put another job's archive there, after a move and in a skipped folder, and its audit passed a loss.
-  It now needs the same top folder, and leaves that with its job.
+  Requiring the same top folder mended only half of that.
 - Repeats of one request that ran together each signed an act of their own under one id.
 
 ## Not built
-
-A withdrawal adds back the rows that a later erasure selected too. Taking them off again needs proof that the first erasure had subtracted them, and that they are no late rows.
 
 Footers are fetched one after the other within a task, which is slow on S3 for a selector that no path narrows. A table's own file statistics are not used.
