@@ -28,7 +28,8 @@ Since version 16 a standby can have logical slots. In `DecodingSlotsTest` one re
 | There is no physical slot, and `pg_stat_replication` is empty. | A standby may be disconnected, or replay archived WAL. |
 | **`wal_level` is not `logical`, or the version is older.** | This does rule it out, and any role may ask. |
 
-Otherwise the evidence cannot be had, so the operator must allow `standby-slots`. Allowing each visible standby by name would guard no more, since a slot can be added to an allowed one, and most are called `walreceiver`.
+The first fix (772a2275) asked for `standby-slots` on every other server, which refused sound ones that have no standby. It is now needed on any sign of one: a physical slot or sender,
+`archive_mode`, `wal_keep_size`, or being in recovery. A standby that is disconnected throughout, and for which the primary keeps nothing, leaves no sign. Allowing each visible standby by name would guard no more, since a slot can be added to an allowed one, and most are called `walreceiver`.
 
 ## Still not guarded
 

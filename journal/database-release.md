@@ -50,7 +50,10 @@ The command took 24.6 s, where the rate alone needs 19. It counted 20 finished t
 
 ## A writable replica
 
-`read_only` is only a habit of MySQL's replicas, so a release without a script now asks for the server's channels. That needs one more right than the design's SELECT, and the refusal prints the `GRANT`.
+`read_only` is only a habit of MySQL's replicas, so a release without a script now asks for the server's channels. That needs one more right than the design's SELECT. The first fix (772a2275) demanded it, and so refused sound primaries.
+Now the refusal, which prints the `GRANT`, needs a sign that any user sees. We compared all variables and counters of a restarted MySQL 9.6 replica with its primary's. The counters of replication commands
+start again at 0, but foreign ids stay in `gtid_executed`, and `SOURCE_POS_WAIT` answers anybody who knows the name of the source's log. `Open_files` was 5 against 3, but other logs and a primary's own replicas raise that too.
+So a MySQL replica without GTIDs is unseen after a restart if its applier does not run, or its source's log has an unusual name. MariaDB always keeps `gtid_slave_pos`.
 
 | Evidence | Outcome |
 |---|---|

@@ -54,11 +54,6 @@ class ExchangePartitionTest {
             sql.execute(statements.getFirst().strip());
             Manual.bash("shardproof cluster up --dir cluster", work, environment)
                     .expect(0);
-            Result unasked = Manual.bash(release, work, environment).expect(ExitCode.FAILED);
-            assertThat(unasked.err()).as("it may be a replica").contains(Code.DATABASE_UNSUPPORTED.toString());
-
-            sql.execute("GRANT " + (product == Product.MYSQL ? "REPLICATION CLIENT" : "REPLICA MONITOR")
-                    + " ON *.* TO reader@'127.0.0.1'");
             Result rounded = Manual.bash(release, work, environment).expect(ExitCode.FAILED);
             assertThat(rounded.err()).contains(Code.DATABASE_DIFFERS.toString());
 

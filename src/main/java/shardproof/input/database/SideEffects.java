@@ -16,13 +16,15 @@ final class SideEffects {
     private static final String STANDBYS = "standby-slots";
 
     /**
-     * Since version 16, a standby can decode a logical WAL. The primary sees neither its slots nor, while it is disconnected or
-     * replays archived WAL, the standby itself. So only the WAL's level rules that out.
+     * Since version 16, a standby can decode a logical WAL. No server sees another's slots, so any sign of a standby counts.
      */
     private static final String OF_STANDBYS = """
             UNION ALL SELECT 'the unseen ', '%s'
             WHERE current_setting('server_version_num')::int >= 160000
               AND 'logical' IN (current_setting('wal_level'), current_setting('effective_wal_level', true))
+              AND (pg_is_in_recovery() OR current_setting('archive_mode') <> 'off' OR current_setting('wal_keep_size', true) <> '0'
+                OR EXISTS (SELECT FROM pg_replication_slots WHERE slot_type = 'physical')
+                OR EXISTS (SELECT pid FROM pg_stat_replication EXCEPT SELECT active_pid FROM pg_replication_slots))
             """.formatted(STANDBYS);
 
     /** A partition is published through its parents too. Plug-ins other than pgoutput need no publication. */

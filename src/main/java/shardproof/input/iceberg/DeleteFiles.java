@@ -1,13 +1,15 @@
 package shardproof.input.iceberg;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
+import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,6 +25,8 @@ import org.apache.iceberg.types.Comparators;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.ContentFileUtil;
 import org.apache.iceberg.util.PartitionMap;
+import org.apache.iceberg.util.PartitionSet;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import shardproof.format.FileContent;
 import shardproof.format.RowReader;
@@ -43,7 +47,9 @@ final class DeleteFiles {
     private static final TableBinding POSITIONS =
             new TableBinding(TableSettings.Format.ICEBERG, TableBinding.Match.IDS, List.of(PATH, POSITION));
 
-    private final Set<String> paths = new HashSet<>();
+    /** About what the index takes for each delete file. */
+    static final int ENTRY_BYTES = 1000;
+
     private final ListMultimap<String, DeleteFile> byDataFile = ArrayListMultimap.create();
     private final PartitionMap<List<DeleteFile>> byPartition;
 
@@ -52,7 +58,15 @@ final class DeleteFiles {
 
     private final Map<Integer, PartitionSpec> specs;
 
-    DeleteFiles(TableFolder folder, Map<Integer, PartitionSpec> specs, List<ManifestFile> deleteManifests)
+    /** The data files for which deletes will be sought. */
+    record Targets(Set<String> locations, PartitionSet partitions) {}
+
+    /** Leaves out the deletes of all but the {@code targets}, unless that is null. */
+    DeleteFiles(
+            TableFolder folder,
+            Map<Integer, PartitionSpec> specs,
+            List<ManifestFile> deleteManifests,
+            @Nullable Targets targets)
             throws IOException {
         this.specs = specs;
         byPartition = PartitionMap.create(specs);
@@ -61,14 +75,16 @@ final class DeleteFiles {
                 if (file.dataSequenceNumber() == null) {
                     throw TableFaults.damaged(manifest.path(), "a delete file has no sequence number");
                 }
-                paths.add(folder.pathOf(file.location()));
+                var _ = folder.pathOf(file.location());
                 String target = ContentFileUtil.referencedDataFileLocation(file);
                 if (target != null) {
-                    byDataFile.put(target, file.copyWithoutStats());
+                    if (targets == null || targets.locations().contains(target)) {
+                        byDataFile.put(target, file.copyWithoutStats());
+                    }
                 } else if (isEquality(file)
                         && Objects.requireNonNull(specs.get(file.specId())).isUnpartitioned()) {
                     global.add(file.copyWithoutStats());
-                } else {
+                } else if (targets == null || targets.partitions().contains(file.specId(), file.partition())) {
                     byPartition
                             .computeIfAbsent(file.specId(), file.partition(), ArrayList::new)
                             .add(file.copyWithoutStats());
@@ -77,23 +93,32 @@ final class DeleteFiles {
         }
     }
 
-    Set<String> paths() {
-        return paths;
+    boolean isEmpty() {
+        return byDataFile.isEmpty() && byPartition.isEmpty() && global.isEmpty();
     }
 
-    /** Reads the deleted positions for one part, on any threads. A delete file that serves a whole partition is read once. */
+    /** Reads the deleted positions for one part, on any threads. A delete file that serves a whole partition is read once, if its positions fit the budget. */
     final class Reader {
         private final TableFolder folder;
 
-        private final Map<String, Map<String, RoaringBitmap>> shared = new HashMap<>();
+        private final Cache<String, Map<String, RoaringBitmap>> shared;
 
-        Reader(TableFolder folder) {
+        Reader(TableFolder folder, long budgetBytes) {
+            shared = CacheBuilder.newBuilder()
+                    .concurrencyLevel(1)
+                    .maximumWeight(budgetBytes)
+                    .<String, Map<String, RoaringBitmap>>weigher((_, positions) -> Ints.saturatedCast(Math.min(
+                            budgetBytes,
+                            positions.values().stream()
+                                    .mapToLong(rows -> ENTRY_BYTES + rows.getLongSizeInBytes())
+                                    .sum())))
+                    .build();
             this.folder = folder;
         }
 
         RoaringBitmap of(DataFile data) throws IOException {
             RoaringBitmap deleted = new RoaringBitmap();
-            if (paths.isEmpty()) {
+            if (isEmpty()) {
                 return deleted;
             }
             if (data.dataSequenceNumber() == null) {
@@ -157,7 +182,7 @@ final class DeleteFiles {
         }
 
         private synchronized Map<String, RoaringBitmap> sharedPositions(DeleteFile file) throws IOException {
-            Map<String, RoaringBitmap> positions = shared.get(file.location());
+            Map<String, RoaringBitmap> positions = shared.getIfPresent(file.location());
             if (positions == null) {
                 positions = positions(file);
                 shared.put(file.location(), positions);

@@ -2,6 +2,7 @@ package shardproof.input.iceberg;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -9,6 +10,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.ManifestFile;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,7 @@ public final class IcebergInput implements TableInput<IcebergInput.ManifestRun> 
 
     private final @Nullable RestCatalog catalog;
     private final long partBytes;
+    private final long deleteBytes;
 
     /** A worker plans many parts of one state, and reads what they share once. */
     private @Nullable IcebergState last;
@@ -47,6 +50,13 @@ public final class IcebergInput implements TableInput<IcebergInput.ManifestRun> 
      * @param catalog null for a table that its folder alone describes
      */
     public IcebergInput(TableProjection projection, Store store, @Nullable RestCatalog catalog, long partBytes) {
+        this(projection, store, catalog, partBytes, Runtime.getRuntime().maxMemory() / 8);
+    }
+
+    /** The index of all delete files may take {@code deleteBytes}, and so may the positions that all cores together keep. */
+    IcebergInput(
+            TableProjection projection, Store store, @Nullable RestCatalog catalog, long partBytes, long deleteBytes) {
+        this.deleteBytes = deleteBytes;
 
         this.projection = projection;
         this.store = store;
@@ -91,11 +101,13 @@ public final class IcebergInput implements TableInput<IcebergInput.ManifestRun> 
         TableFolder folder = folder();
         IcebergState state = state(folder, part);
 
-        DeleteFiles.Reader deletes = state.deletes(folder).new Reader(folder);
-        ReadAhead ahead =
-                state.deletes(folder).paths().isEmpty() ? new ReadAhead(1, 0) : ReadAhead.forPath(folder.root());
+        List<ManifestFile> manifests = state.dataManifests().subList(part.from(), part.to());
+        DeleteFiles index = state.deletes(folder, manifests, deleteBytes);
+        DeleteFiles.Reader deletes =
+                index.new Reader(folder, deleteBytes / Runtime.getRuntime().availableProcessors());
+        ReadAhead ahead = index.isEmpty() ? new ReadAhead(1, 0) : ReadAhead.forPath(folder.root());
         var wanted = new AtomicBoolean(true);
-        for (ManifestFile manifest : state.dataManifests().subList(part.from(), part.to())) {
+        for (ManifestFile manifest : manifests) {
             List<DataFile> files = new ManifestReading(folder, state.specs()).dataFiles(manifest);
             ahead.forEach(files, _ -> 0, deletes::of, (file, deleted) -> {
                 String path = folder.pathOf(file.location());
@@ -122,8 +134,14 @@ public final class IcebergInput implements TableInput<IcebergInput.ManifestRun> 
                 manifests.add(TableFolder.named(folder.pathOf(manifest.path()), manifest.length()));
             }
             files.addAll(folder.locate(manifests));
+            Set<String> deletes = new HashSet<>();
+            for (ManifestFile manifest : state.deleteManifests()) {
+                for (DeleteFile file : new ManifestReading(folder, state.specs()).deleteFiles(manifest)) {
+                    deletes.add(folder.pathOf(file.location()));
+                }
+            }
             // One that applies to no data file may be gone. Planning refuses the absence of any other.
-            files.addAll(folder.find(state.deletes(folder).paths()).values());
+            files.addAll(folder.find(deletes).values());
         }
         return files;
     }

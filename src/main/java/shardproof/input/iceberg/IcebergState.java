@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.PartitionSpec;
@@ -18,6 +20,7 @@ import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.util.PartitionSet;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Json;
 import shardproof.input.InputException;
@@ -108,10 +111,31 @@ final class IcebergState {
         return manifests(ManifestContent.DATA).toList();
     }
 
-    synchronized DeleteFiles deletes(TableFolder folder) throws IOException {
+    /** All parts share one index if that fits the budget. Otherwise each reads all delete manifests for its own. */
+    DeleteFiles deletes(TableFolder folder, List<ManifestFile> part, long budgetBytes) throws IOException {
+        long files = deleteManifests().stream()
+                .mapToLong(manifest -> Objects.requireNonNullElse(ManifestReading.liveFiles(manifest), 0L))
+                .sum();
+        if (files <= budgetBytes / DeleteFiles.ENTRY_BYTES) {
+            return allDeletes(folder);
+        }
+        var targets = new DeleteFiles.Targets(new HashSet<>(), PartitionSet.create(specs()));
+        for (ManifestFile manifest : part) {
+            for (DataFile file : new ManifestReading(folder, specs()).dataFiles(manifest)) {
+                targets.locations().add(file.location());
+                targets.partitions().add(file.specId(), file.partition());
+            }
+        }
+        return new DeleteFiles(folder, specs(), deleteManifests(), targets);
+    }
+
+    List<ManifestFile> deleteManifests() {
+        return manifests(ManifestContent.DELETES).toList();
+    }
+
+    private synchronized DeleteFiles allDeletes(TableFolder folder) throws IOException {
         if (deletes == null) {
-            deletes = new DeleteFiles(
-                    folder, specs(), manifests(ManifestContent.DELETES).toList());
+            deletes = new DeleteFiles(folder, specs(), deleteManifests(), null);
         }
         return deletes;
     }

@@ -44,6 +44,7 @@ public final class DatabaseServer implements AutoCloseable {
     final Path folder = Files.createTempDirectory("database-server");
     private final Thread stopAtExit = new Thread(this::stop);
     private Process process;
+    private List<String> started;
     private String walLevel = "replica";
 
     private DatabaseServer(Product product) throws IOException, InterruptedException {
@@ -81,6 +82,21 @@ public final class DatabaseServer implements AutoCloseable {
         server.walLevel = "logical";
         server.createPostgres();
         return server;
+    }
+
+    /** A MySQL or MariaDB server of the caller's own. */
+    static DatabaseServer ownMysql(Product product) throws Exception {
+        var server = new DatabaseServer(shared(product).product);
+        server.createMysql();
+        return server;
+    }
+
+    void restartMysql() throws Exception {
+        try (Connection admin = admin("")) {
+            new Sql(admin).execute("SHUTDOWN");
+        }
+        process.waitFor();
+        start(started, "");
     }
 
     /** A standby of this PostgreSQL server, which cancels a query as soon as that holds up the replay. */
@@ -174,9 +190,9 @@ public final class DatabaseServer implements AutoCloseable {
                     .expect(0);
         }
         Files.writeString(folder.resolve("users.sql"), """
-                CREATE USER admin@'127.0.0.1';
+                CREATE USER IF NOT EXISTS admin@'127.0.0.1';
                 GRANT ALL ON *.* TO admin@'127.0.0.1' WITH GRANT OPTION;
-                CREATE USER reader@'127.0.0.1' IDENTIFIED BY '%s';
+                CREATE USER IF NOT EXISTS reader@'127.0.0.1' IDENTIFIED BY '%s';
                 SET GLOBAL sql_select_limit = 3;
                 """.formatted(PASSWORD));
         server.addAll(words("--bind-address=127.0.0.1 --skip-name-resolve --socket=socket --port=" + port
@@ -190,6 +206,7 @@ public final class DatabaseServer implements AutoCloseable {
     }
 
     private void start(List<String> command, String database) throws Exception {
+        started = command;
         Path log = folder.resolve("server.log");
         process = asOwner(command)
                 .redirectErrorStream(true)

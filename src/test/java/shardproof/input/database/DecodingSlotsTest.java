@@ -10,6 +10,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import shardproof.cli.Result;
+import shardproof.common.Code;
 
 /** Change capture that needs no publication, on a server whose WAL can be decoded. */
 class DecodingSlotsTest extends OnNotes {
@@ -40,11 +41,14 @@ class DecodingSlotsTest extends OnNotes {
         jobWithSource(
                 "body: string", "table: notes, database: '" + url("postgres", "127.0.0.1", "?sslmode=disable") + "'");
         certify();
+        await(
+                admin,
+                "SELECT WHERE NOT EXISTS (SELECT FROM pg_replication_slots UNION ALL SELECT FROM pg_stat_replication)");
     }
 
     @Test
     void aSlotStopsADeleteUnlessItIsAllowed() throws Exception {
-        release(0, "--sql=delete", "--sql-allow=standby-slots", "--sql-allow=it's $guard$");
+        release(0, "--sql=delete", "--sql-allow=it's $guard$");
         admin.execute(CREATE_SLOT);
 
         assertThat(Result.of(server.psql(name, script))
@@ -52,9 +56,9 @@ class DecodingSlotsTest extends OnNotes {
                         .err())
                 .contains("ERROR:  shardproof:", "slot side");
         assertThat(rowsLeft()).isEqualTo(250);
-        assertThat(refusal("--sql=delete", "--sql-allow=standby-slots")).isEqualTo("database-side-effect");
+        assertThat(refusal("--sql=delete")).isEqualTo("database-side-effect");
 
-        release(0, "--sql=delete", "--sql-allow=standby-slots", "--sql-allow=side");
+        release(0, "--sql=delete", "--sql-allow=side");
         runScript(0);
         assertThat(rowsLeft()).isZero();
     }
@@ -71,6 +75,10 @@ class DecodingSlotsTest extends OnNotes {
             assertThat(slot.get()).hasSize(1);
             assertThat(admin.rows("SELECT 1 FROM pg_replication_slots")).isEmpty();
 
+            var selection = new RowSelection(database.inspect("notes"), null);
+            assertRefused(
+                    Code.DATABASE_SIDE_EFFECT,
+                    () -> database.requireSafe(selection, new ScriptOptions(ScriptOptions.Action.DELETE, List.of())));
             assertThat(refusal("--sql=delete")).isEqualTo("database-side-effect");
 
             release(0, "--sql=delete", "--sql-allow=standby-slots");
@@ -81,6 +89,9 @@ class DecodingSlotsTest extends OnNotes {
 
     @Test
     void aStandbyThatIsNotConnectedCountsTooButDecodesNoDrop() throws Exception {
+        release(0, "--sql=delete");
+        admin.execute("SELECT pg_create_physical_replication_slot('away', temporary => true)");
+        runScript(PSQL_SCRIPT_FAILED);
         assertThat(refusal("--sql=delete")).isEqualTo("database-side-effect");
         release(0, "--sql=drop");
         runScript(0);

@@ -2,10 +2,12 @@ package shardproof.input.database;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
 import shardproof.common.Code;
+import shardproof.common.Refusal;
 import shardproof.input.database.DatabaseServer.Product;
 
 @ParameterizedClass
@@ -22,32 +24,47 @@ class MysqlReplicaTest extends OnDatabase {
         return product;
     }
 
-    @Test
-    void aWritableServerIsBelievedOnlyIfItShowsThatItHasNoChannel() throws Exception {
-        admin.execute("CREATE TABLE notes (id int PRIMARY KEY); CREATE USER `o'dd@`@'127.0.0.1' IDENTIFIED BY 'open';"
-                + " GRANT SELECT ON notes TO `o'dd@`@'127.0.0.1'");
-        String channel = product == Product.MYSQL ? " FOR CHANNEL 'second'" : "";
-        String connection = product == Product.MYSQL ? "" : " 'second'";
-        try (Database own = open(url("o'dd%40", "127.0.0.1", "?sslmode=disable"), "open", LIMITS)) {
-            DatabaseTable table = own.inspect("notes");
-            String advice = own.unguardedRefusal(table).reason();
-            admin.execute(advice.substring(advice.indexOf("GRANT")));
-            own.close();
-            assertThat(own.unguardedRefusal(table)).isNull();
+    @Override
+    DatabaseServer server() throws Exception {
+        return DatabaseServer.ownMysql(product);
+    }
 
-            admin.execute((product == Product.MYSQL
-                            ? "CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_PORT = "
-                            : "CHANGE MASTER 'second' TO MASTER_HOST = '127.0.0.1', MASTER_PORT = ")
-                    + server.port
-                    + channel);
-            try {
-                assertThat(own.position().readOnly()).isFalse();
-                assertThat(own.unguardedRefusal(table).code()).isEqualTo(Code.DATABASE_UNSUPPORTED);
-                assertThat(own.unguardedRefusal(table).reason()).contains("replicates from");
-            } finally {
-                admin.execute("RESET REPLICA" + connection + " ALL" + channel);
-            }
-            assertThat(own.unguardedRefusal(table)).isNull();
+    @Test
+    void aWritableReplicaIsKnownByItsSignsOrElseByItsChannel() throws Exception {
+        boolean mysql = product == Product.MYSQL;
+        try (var _ = server) {
+            admin.execute("CREATE TABLE notes (id int PRIMARY KEY)");
+            assertThat(refusal()).as("SELECT is enough on a plain primary").isNull();
+
+            admin.execute(
+                    "SET GLOBAL " + (mysql ? "gtid_purged = '+" + new UUID(1, 1) + ":1'" : "gtid_slave_pos = '0-9-1'"));
+            assertThat(refusal().reason()).as("it has another server's writes").contains("GRANT");
+            admin.execute(mysql ? "RESET BINARY LOGS AND GTIDS" : "SET GLOBAL gtid_slave_pos = ''");
+            assertThat(refusal()).isNull();
+
+            String source =
+                    "@_HOST = '127.0.0.1', @_USER = 'nobody', @_LOG_FILE = 'binlog.000007', @_PORT = " + server.port;
+            admin.execute(
+                    mysql
+                            ? "CHANGE REPLICATION SOURCE TO " + source.replace("@", "SOURCE")
+                            : "CHANGE MASTER 'second' TO " + source.replace("@", "MASTER"));
+            assertThat(refusal().reason()).as("it was given a channel").contains("GRANT");
+
+            server.restartMysql();
+            admin = new Sql(server.admin(name));
+            String advice = refusal().reason();
+            admin.execute(advice.substring(advice.indexOf("GRANT")));
+            assertThat(database.position().readOnly()).isFalse();
+            assertThat(refusal().code()).isEqualTo(Code.DATABASE_UNSUPPORTED);
+            assertThat(refusal().reason()).doesNotContain("GRANT");
+
+            admin.execute(mysql ? "STOP REPLICA; RESET REPLICA ALL" : "STOP SLAVE 'second'; RESET SLAVE 'second' ALL");
+            assertThat(refusal()).as("the channels outweigh old signs").isNull();
         }
+    }
+
+    private Refusal refusal() throws Exception {
+        database.close();
+        return database.unguardedRefusal(database.inspect("notes"));
     }
 }

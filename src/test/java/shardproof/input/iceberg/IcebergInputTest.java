@@ -16,21 +16,25 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import shardproof.input.InputContract;
 import shardproof.input.Inputs;
+import shardproof.input.table.TableProjection;
 import shardproof.job.Job;
 
 /** Version 2 deletes rows with files of positions, and version 3 with vectors. No data file ever changes. */
 @ParameterizedClass
-@ValueSource(ints = {2, 3})
+@CsvSource({"2, 1000000", "3, 1000000", "2, 0", "3, 0"})
 class IcebergInputTest extends InputContract<IcebergInput.ManifestRun> {
     private final Map<Long, Place> places = new HashMap<>();
     private final Map<String, DeleteFile> vectors = new HashMap<>();
     private final Map<String, Set<Long>> deleted = new HashMap<>();
 
-    @Parameter
+    @Parameter(0)
     private int version;
+
+    @Parameter(1)
+    private long deleteBytes;
 
     @TempDir
     private Path folder;
@@ -51,7 +55,7 @@ class IcebergInputTest extends InputContract<IcebergInput.ManifestRun> {
 
     @Override
     protected IcebergInput input() {
-        return IcebergFolder.input(job());
+        return new IcebergInput(TableProjection.of(job()), Inputs.LOCAL, null, 1, deleteBytes);
     }
 
     @Override
