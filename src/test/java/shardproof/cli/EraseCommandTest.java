@@ -99,7 +99,7 @@ class EraseCommandTest {
         assertThat(erase("--match", match).expect(1).json().required("code").asString())
                 .isEqualTo("released-rows-differ");
 
-        erase("--gone", "--match", match, "--despite-source").expect(0);
+        erase("--gone", "--match", match).expect(0);
 
         audit(0);
     }

@@ -129,7 +129,10 @@ public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns
                                     ? acceptance.ofShards(request.shards())
                                     : acceptance.ofTenants(Lists.transform(selection.lines(), List::getFirst)));
                 })
-                .thenCompose(done -> request.despiteSource() || total.losing.isEmpty() || !total.refusals.isEmpty()
+                .thenCompose(done -> request.despiteSource()
+                                || selection != null
+                                || total.losing.isEmpty()
+                                || !total.refusals.isEmpty()
                         ? Futures.done()
                         : turns.take(
                                         request.job().name(),
