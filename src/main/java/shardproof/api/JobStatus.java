@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param auditedAt when the last audit started that passed for all shards at the job's own archive
  * @param lastAudit the last one that has ended, wherever it read and whatever it found; in an audit's result, that audit
  * @param erasures only in an audit's result: those that are still open
+ * @param unmappedRows under {@code unmapped: ignore}, the rows of the archive that belong to no shard
  */
 public record JobStatus(
         String job,
@@ -39,7 +40,8 @@ public record JobStatus(
         Map<String, Long> counters,
         @Nullable String auditedAt,
         @Nullable Audit lastAudit,
-        @Nullable List<OpenErasure> erasures) {
+        @Nullable List<OpenErasure> erasures,
+        @Nullable Long unmappedRows) {
     /** One that is no audit's result. */
     public JobStatus(
             String job,
@@ -75,6 +77,7 @@ public record JobStatus(
                 counters,
                 auditedAt,
                 lastAudit,
+                null,
                 null);
     }
 
@@ -99,7 +102,30 @@ public record JobStatus(
                 counters,
                 passedAt,
                 last,
-                erasures);
+                erasures,
+                unmappedRows);
+    }
+
+    public JobStatus withUnmappedRows(long rows) {
+        return new JobStatus(
+                job,
+                shards,
+                comparedAt,
+                finishedRun,
+                notedRun,
+                progress,
+                note,
+                doubt,
+                restored,
+                warnings,
+                faults,
+                strays,
+                strayCount,
+                counters,
+                auditedAt,
+                lastAudit,
+                erasures,
+                rows);
     }
 
     /** With these after its own. */
@@ -124,7 +150,8 @@ public record JobStatus(
                 counters,
                 auditedAt,
                 lastAudit,
-                erasures);
+                erasures,
+                unmappedRows);
     }
 
     public JobStatus withShards(List<ShardStatus> others) {
@@ -149,7 +176,8 @@ public record JobStatus(
                 counters,
                 auditedAt,
                 lastAudit,
-                erasures);
+                erasures,
+                unmappedRows);
     }
 
     /**
@@ -196,6 +224,7 @@ public record JobStatus(
                 counters,
                 auditedAt,
                 lastAudit,
-                found);
+                found,
+                unmappedRows);
     }
 }

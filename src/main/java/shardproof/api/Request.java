@@ -106,6 +106,8 @@ public sealed interface Request<R> {
      * @param shards null for all that are released
      * @param detached record nothing and list no released source, even if the archive is the kept job's own
      * @param places as in {@link Verify}
+     * @param first the id of the first audit of the same command. Files that it or a later one of them has read are skipped if
+     *     they cannot touch this job's range.
      */
     @SuppressWarnings("ArrayRecordComponent")
     @Route("/v1/audit")
@@ -114,18 +116,19 @@ public sealed interface Request<R> {
             byte @Nullable [] map,
             @Nullable List<Integer> shards,
             boolean detached,
-            @JsonInclude(NON_EMPTY) Map<String, Place> places)
+            @JsonInclude(NON_EMPTY) Map<String, Place> places,
+            @Nullable String first)
             implements Request<Reply.Auditing> {
         public Audit {
             places = requireNonNullElse(places, Map.of());
         }
 
         public Audit(Job job, byte @Nullable [] map, @Nullable List<Integer> shards, boolean detached) {
-            this(job, map, shards, detached, Map.of());
+            this(job, map, shards, detached, Map.of(), null);
         }
 
         public Audit withPlaces(Map<String, Place> own) {
-            return new Audit(job, map, shards, detached, own);
+            return new Audit(job, map, shards, detached, own, first);
         }
     }
 

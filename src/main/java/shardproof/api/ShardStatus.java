@@ -29,6 +29,8 @@ import shardproof.reconcile.Verdict;
  * @param voided under VOID, the verdict that was voided; the counts, manifest and offenders are then its own
  * @param obligations what the archive owes or has owed of the shard, oldest first
  * @param damaged only in an audit: the first tenants that differ from the closest tally
+ * @param sourceRowsOutside under a range, the source's rows that lie outside it
+ * @param sourceRowsNull those of them with NULL in the range's column, which no range covers
  */
 public record ShardStatus(
         int shard,
@@ -52,7 +54,9 @@ public record ShardStatus(
         @Nullable Verdict voided,
         long generation,
         List<Owed> obligations,
-        @Nullable List<DamagedTenant> damaged) {
+        @Nullable List<DamagedTenant> damaged,
+        @Nullable Long sourceRowsOutside,
+        @Nullable Long sourceRowsNull) {
 
     public ShardStatus {
         obligations = List.copyOf(Objects.requireNonNullElse(obligations, List.of()));
@@ -96,7 +100,9 @@ public record ShardStatus(
                 voided,
                 generation,
                 owed,
-                damaged);
+                damaged,
+                sourceRowsOutside,
+                sourceRowsNull);
     }
 
     public ShardStatus withVerdict(
@@ -127,7 +133,9 @@ public record ShardStatus(
                 null,
                 generation,
                 obligations,
-                damaged);
+                damaged,
+                null,
+                null);
     }
 
     /** This shard with no more of its verdict than its name. */
@@ -154,7 +162,9 @@ public record ShardStatus(
                 null,
                 generation,
                 obligations,
-                damaged);
+                damaged,
+                null,
+                null);
     }
 
     public ShardStatus refused(Refusal refusal) {
@@ -188,6 +198,8 @@ public record ShardStatus(
                 voided,
                 generation,
                 obligations,
-                found);
+                found,
+                sourceRowsOutside,
+                sourceRowsNull);
     }
 }

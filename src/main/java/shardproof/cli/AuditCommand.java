@@ -3,6 +3,7 @@ package shardproof.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,9 @@ final class AuditCommand extends Subcommand {
             description = "Save the audit's signed record there, as audit-ID.json.")
     private @Nullable Path folder;
 
+    /** The id of the first audit that this command has seen end. */
+    private @Nullable String first;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (all) {
@@ -114,9 +118,13 @@ final class AuditCommand extends Subcommand {
 
     private int auditKept(Connection service, JobFile file, @Nullable EvidenceFolder records)
             throws IOException, InterruptedException {
-        AuditRun audit = AuditRun.complete(service, file, chosen(file), false, err());
+        AuditRun audit = AuditRun.complete(
+                service, new Request.Audit(file.job(), file.map(), chosen(file), false, Map.of(), first), err());
         int exitCode = report(file.job(), audit);
         JobStatus.Audit ended = audit.ended().status().lastAudit();
+        if (first == null && ended != null) {
+            first = ended.id();
+        }
         if (records != null && ended != null) {
             Reply.Content record =
                     service.call(new Request.AuditRecord(audit.job().name()));

@@ -64,6 +64,7 @@ public final class Main {
 
         // Preparing a job
         commands.put("init", InitCommand.class);
+        commands.put("map", MapCommand.class);
         commands.put("plan", PlanCommand.class);
 
         // Verifying

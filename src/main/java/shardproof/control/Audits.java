@@ -97,7 +97,7 @@ final class Audits {
                 && AuditTerms.answers(kept.job(), request.job(), toKept);
 
         Job job = own ? kept.job() : copy(kept, request);
-        var audit = new Run.Audit(environment.randomId(), request.shards() == null);
+        var audit = new Run.Audit(environment.randomId(), request.shards() == null, request.first());
         Command.Stamp stamp = environment.stamp(caller.name());
         return (own ? Futures.done() : requireReleasedTerms(kept, request, shards))
                 .thenCompose(agreed -> own

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,6 +26,7 @@ import shardproof.control.service.ShardViews;
 import shardproof.job.Job;
 import shardproof.job.TopFolders;
 import shardproof.ledger.JobState;
+import shardproof.ledger.KeptResult;
 import shardproof.ledger.Ledger;
 import shardproof.reconcile.OffenderList;
 import shardproof.rules.Bindings;
@@ -32,6 +34,8 @@ import shardproof.rules.Decision;
 import shardproof.rules.Release;
 import shardproof.rules.ShardState;
 import shardproof.rules.Trail;
+import shardproof.task.Chunk;
+import shardproof.task.ScanResult;
 import shardproof.workstore.EvidenceStore;
 
 /** Answers the requests that only read, each within a bound. The caller has made sure that the ledger is current. */
@@ -117,7 +121,25 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
         }
         JobState state = request.job() == null ? ledger.state(request.name()) : ledger.find(request.name());
         JobStatus status = ShardViews.ofJob(recorded(request, state));
+        if (state != null && state.job().ignoresUnmapped() && !status.shards().isEmpty()) {
+            status = status.withUnmappedRows(unmappedRows(state.job()));
+        }
         return state == null ? status : ShardViews.withCustody(status, state, ledger.custodies());
+    }
+
+    /** A chunk has two scans for a while, as during an audit. */
+    private long unmappedRows(Job job) {
+        Map<Chunk, Long> byChunk = new HashMap<>();
+        for (KeptResult kept : ledger.results(job.name()).values()) {
+            if (kept.result() instanceof ScanResult.Scanned scan
+                    && scan.unmappedRows() != null
+                    && scan.unmappedRows().map().equals(job.mapSha256())) {
+                byChunk.put(scan.chunk(), scan.unmappedRows().rows());
+            }
+        }
+        return ledger.chunks(job.name()).stream()
+                .mapToLong(chunk -> byChunk.getOrDefault(chunk, 0L))
+                .sum();
     }
 
     /** The verdicts as the ledger has them. */
@@ -161,11 +183,7 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
                 job.name(),
                 shards.stream()
                         .map(shard -> sameJob || Bindings.agree(job, state.job(), shard)
-                                ? ShardViews.of(
-                                        shard,
-                                        state.shown(shard),
-                                        state.trails().of(shard),
-                                        request.offenders() ? limit : null)
+                                ? ShardViews.of(shard, state, request.offenders() ? limit : null)
                                 : ShardViews.ofOtherJob(
                                         shard,
                                         shard < state.shards().size() ? state.shard(shard) : ShardState.initial(0),

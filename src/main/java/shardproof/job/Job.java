@@ -240,6 +240,14 @@ public record Job(
                 || columns.stream().anyMatch(own -> own.name().equals(column) && own.defaultValue() != null);
     }
 
+    /**
+     * Whether an archive row whose value the map lacks belongs to no shard. Only a live archive's verdicts are bound to
+     * each shard's own files, and so notice when the map gives such a row a shard.
+     */
+    public boolean ignoresUnmapped() {
+        return archiveSettings.unmapped() != null && live && mapSha256 != null;
+    }
+
     public int shardCount() {
         return sources.size();
     }

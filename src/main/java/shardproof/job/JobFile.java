@@ -5,6 +5,7 @@ import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Sha256;
 import shardproof.row.Column;
@@ -19,6 +20,10 @@ import shardproof.row.ColumnType;
 public record JobFile(Job job, byte @Nullable [] map) {
     /** Throws a {@code BadInputException} that names the file, the line and the cause. */
     public static JobFile load(Path file) {
+        return load(file, ShardSection::loadMap);
+    }
+
+    static JobFile load(Path file, Function<ShardSection, byte @Nullable []> loadMap) {
         Setting root = Setting.load(file)
                 .withKeys(
                         "name",
@@ -40,7 +45,7 @@ public record JobFile(Job job, byte @Nullable [] map) {
         ShardSection shards = ShardSection.read(root.get("shards"), columns, key);
         List<Job.Source> sources = SourceSection.read(root.get("source"), shards, columns, key);
         Setting archive = root.get("archive")
-                .withKeys(SideSection.keysWith("path", "live", "keptUntil", "format", "catalog", "signAs"));
+                .withKeys(SideSection.keysWith("path", "live", "unmapped", "keptUntil", "format", "catalog", "signAs"));
         String archivePath = pattern(archive.get("path"));
         archive.get("path").check(() -> JobRules.checkArchive(archivePath, columns, sources));
         int offenderCap = root.find("offenderCap")
@@ -57,15 +62,18 @@ public record JobFile(Job job, byte @Nullable [] map) {
                         given.check(() -> ColumnRules.checkDefaults(optional, columns, key, range, archivePath)));
         boolean live = archive.find("live").map(Setting::flag).orElse(false);
         LocalDate keptUntil = archive.find("keptUntil").map(JobFile::keptUntil).orElse(null);
-        SideSettings archiveSettings =
-                SideSection.read(archive::find, columns, key, true).withTable(SideSection.table(archive));
+        SideSettings archiveSettings = SideSection.read(archive::find, columns, key, true)
+                .withTable(SideSection.table(archive))
+                .withUnmapped(archive.find("unmapped")
+                        .map(given -> SideSection.unmapped(given, live))
+                        .orElse(null));
         archive.find("format")
                 .ifPresent(given -> given.check(() -> TableSettings.checkArchive(archivePath, archiveSettings.skip())));
         archive.find("nulls")
                 .ifPresent(given ->
                         given.check(() -> ColumnRules.checkArchiveNulls(archiveSettings, columns, archivePath)));
 
-        byte[] map = shards.loadMap();
+        byte[] map = loadMap.apply(shards);
         String mapSha256 = map == null ? null : Sha256.hex(map);
         return new JobFile(
                 new Job(

@@ -104,8 +104,7 @@ final class JobRules {
             }
             String folder = pattern.folderOf(shard, 0);
             // {shard} matches any number of leading zeros, so folders that differ only in those count as one.
-            String unpadded =
-                    shardNames.isEmpty() ? LEADING_ZEROS.matcher(folder).replaceAll("") : folder;
+            String unpadded = shardNames.isEmpty() ? unpadded(folder) : folder;
             String below = folders.ceilingKey(unpadded);
             String above = folders.floorKey(unpadded);
             String other = below != null && below.startsWith(unpadded)
@@ -119,6 +118,11 @@ final class JobRules {
             folders.put(unpadded, shard);
         }
         sourceProfiles(sources);
+    }
+
+    /** The text without the leading zeros of its numbers. */
+    static String unpadded(String text) {
+        return LEADING_ZEROS.matcher(text).replaceAll("");
     }
 
     static void checkArchive(String path, List<Column> columns, List<Job.Source> sources) {

@@ -41,6 +41,7 @@ public final class Layout {
     private final PathPattern archive;
     private final FolderValues archiveFolders;
     private final String archiveRoot;
+    private final boolean seesPartOfArchive;
     private final List<String> sourceRoots;
     private final SourceFolders sourceFolders;
 
@@ -65,6 +66,7 @@ public final class Layout {
         archive = PathPattern.archive(job);
         archiveFolders = new FolderValues(job, job.archiveSettings(), archive);
         archiveRoot = archive.root();
+        seesPartOfArchive = seesPartOfArchive(job);
         sourceRoots = PathPattern.roots(job.sources());
         sourceFolders = new SourceFolders(job.sources(), job.shardScheme().names());
         Map<List<String>, SkipGlobs> compiled = new HashMap<>();
@@ -99,6 +101,16 @@ public final class Layout {
                 || pattern.names().stream()
                         .flatMap(name -> name.placeholders().stream())
                         .anyMatch(Placeholder.Shard.class::isInstance);
+    }
+
+    /** Whether the job has a range, and its archive's pattern spells out a folder {@code name=value} below a placeholder. */
+    public static boolean seesPartOfArchive(Job job) {
+        return job.range() != null && PathPattern.archive(job).names().stream().anyMatch(NamePattern::spellsOutValue);
+    }
+
+    /** Whether a file lies under another value of such a folder, and so is no part of the job. */
+    public boolean liesOutside(StoredFile file) {
+        return seesPartOfArchive && file.path().startsWith(archiveRoot) && archive.leadsToOtherValue(file.path());
     }
 
     /** The archive's top folder, which ends in a slash. */
@@ -187,6 +199,9 @@ public final class Layout {
     private FileRole classifyArchive(StoredFile file) {
         if (job.archiveSettings().table() != null) {
             return FileRole.Data.inTable();
+        }
+        if (liesOutside(file)) {
+            return new PassedOver(ARCHIVE);
         }
         String path = file.path();
         FileRole special = special(file, ARCHIVE);

@@ -86,7 +86,7 @@ final class MapFile {
         lines.add(Ints.saturatedCast(line));
     }
 
-    private static BadInputException tooLong() {
+    static BadInputException tooLong() {
         return new BadInputException("a value has at most " + (MAX_VALUE_BYTES - Encoding.HEADER_BYTES) + " bytes");
     }
 

@@ -87,6 +87,19 @@ record NamePattern(String text, List<String> literals, List<Placeholder> placeho
         return column.equals("shard") ? "column.shard" : column;
     }
 
+    /** Whether this is a folder {@code name=value} without a placeholder. */
+    boolean spellsOutValue() {
+        return placeholders.isEmpty() && text.indexOf('=') > 0;
+    }
+
+    /** Whether a folder has this one's name and another value. Query engines take {@code 01}, {@code 1} and {@code %31} for one. */
+    boolean hasOtherValue(String folder) {
+        String own = literals.getFirst();
+        return spellsOutValue()
+                && folder.startsWith(own.substring(0, own.indexOf('=') + 1))
+                && !JobRules.unpadded(NamedFolder.decoded(folder)).equals(JobRules.unpadded(NamedFolder.decoded(own)));
+    }
+
     boolean hasWildcard() {
         return placeholders.contains(ANY);
     }

@@ -231,6 +231,15 @@ record PathPattern(String root, List<NamePattern> names) {
         return end;
     }
 
+    /** Whether a path fits down to a folder {@code name=value} that the pattern spells out, and has another value there. */
+    boolean leadsToOtherValue(String path) {
+        Walk walk = walk(path, false);
+        int slash = path.indexOf('/', walk.start);
+        return walk.matches.isEmpty()
+                && slash >= 0
+                && names.get(walk.depth).hasOtherValue(path.substring(walk.start, slash));
+    }
+
     /** Why a path below the top folder does not fit. */
     String explain(String path) {
         Walk walk = walk(path, false);

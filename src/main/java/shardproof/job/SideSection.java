@@ -62,7 +62,7 @@ final class SideSection {
         List<Assumption> assume = section.apply("assume")
                 .map(given -> assumptions(given, archive))
                 .orElse(List.of());
-        return new SideSettings(profileName, names, uncomparedNames, globs, at, assume, units, nulls, null);
+        return new SideSettings(profileName, names, uncomparedNames, globs, at, assume, units, nulls, null, null);
     }
 
     /** The archive's keys that make it a table; null if it has none. */
@@ -76,6 +76,16 @@ final class SideSection {
         TableSettings.Format format = archive.get("format").locate(() -> TableSettings.Format.parse(word));
         archive.find("catalog").ifPresent(given -> given.locate(() -> new TableSettings(format, catalog, null)));
         return archive.find("signAs").orElse(archive).locate(() -> new TableSettings(format, catalog, signAs));
+    }
+
+    static SideSettings.Unmapped unmapped(Setting given, boolean live) {
+        if (!given.word().equals("ignore")) {
+            throw given.fault("unmapped takes only 'ignore'; leave it out to have such rows refused");
+        }
+        if (!live) {
+            throw given.fault("'unmapped: ignore' is for an archive that gains tenants, so it needs 'live: true'");
+        }
+        return SideSettings.Unmapped.IGNORE;
     }
 
     private static List<Assumption> assumptions(Setting given, boolean archive) {

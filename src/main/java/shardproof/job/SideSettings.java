@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param units for a job's column, what its stored values count where a file does not say
  * @param nulls for a job's column, the text that is read as NULL
  * @param table null for plain folders, as every source is
+ * @param unmapped see {@link Job#ignoresUnmapped}
  */
 public record SideSettings(
         @Nullable String profile,
@@ -41,7 +43,14 @@ public record SideSettings(
         @JsonInclude(NON_EMPTY) List<Assumption> assume,
         @JsonInclude(NON_EMPTY) Map<String, Unit> units,
         @JsonInclude(NON_EMPTY) Map<String, String> nulls,
-        @Nullable TableSettings table) {
+        @Nullable TableSettings table,
+        @Nullable Unmapped unmapped) {
+    /** What becomes of an archive row whose value the shard map lacks, if it is not to refuse the job. */
+    public enum Unmapped {
+        @JsonProperty("ignore")
+        IGNORE
+    }
+
     public static final SideSettings NONE = new SideSettings(null, Map.of(), List.of(), List.of());
 
     public SideSettings {
@@ -66,25 +75,31 @@ public record SideSettings(
                 List.of(),
                 Map.of(),
                 Map.of(),
+                null,
                 null);
     }
 
     public SideSettings withAt(List<String> other) {
-        return new SideSettings(profile, names, uncompared, skip, other, assume, units, nulls, table);
+        return new SideSettings(profile, names, uncompared, skip, other, assume, units, nulls, table, unmapped);
     }
 
     public SideSettings withAssume(List<Assumption> other) {
-        return new SideSettings(profile, names, uncompared, skip, at, other, units, nulls, table);
+        return new SideSettings(profile, names, uncompared, skip, at, other, units, nulls, table, unmapped);
     }
 
     public SideSettings withTable(@Nullable TableSettings other) {
-        return new SideSettings(profile, names, uncompared, skip, at, assume, units, nulls, other);
+        return new SideSettings(profile, names, uncompared, skip, at, assume, units, nulls, other, unmapped);
+    }
+
+    public SideSettings withUnmapped(@Nullable Unmapped other) {
+        return new SideSettings(profile, names, uncompared, skip, at, assume, units, nulls, table, other);
     }
 
     /** The same with other settings for single columns. */
     public SideSettings withColumns(
             Map<String, List<String>> otherNames, Map<String, Unit> otherUnits, Map<String, String> otherNulls) {
-        return new SideSettings(profile, otherNames, uncompared, skip, at, assume, otherUnits, otherNulls, table);
+        return new SideSettings(
+                profile, otherNames, uncompared, skip, at, assume, otherUnits, otherNulls, table, unmapped);
     }
 
     /** The same, where the settings that {@code other} has for single columns count first. */

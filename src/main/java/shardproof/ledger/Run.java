@@ -33,8 +33,19 @@ public record Run(
      * Names an audit's report.
      *
      * @param wholeJob false if it was asked about chosen shards only
+     * @param first the id of the first audit of the same command, if that audits several jobs
      */
-    public record Audit(String id, boolean wholeJob) {}
+    public record Audit(
+            String id, boolean wholeJob, @Nullable String first) {
+        public Audit(String id, boolean wholeJob) {
+            this(id, wholeJob, null);
+        }
+
+        /** The same for all audits of one command. */
+        public String command() {
+            return first == null ? id : first;
+        }
+    }
 
     public Run withAudit(Audit asked) {
         return new Run(shards, afresh, release, stamp, asked, clientPlaces);

@@ -19,6 +19,11 @@ public record BlockChecksums(ByteBuffer stored) {
         return new BlockChecksums(checksums(file));
     }
 
+    /** The same, without holding on to the block of records that it was read from. */
+    public BlockChecksums copy() {
+        return new BlockChecksums(ByteBuffer.wrap(Packer.toArray(stored)));
+    }
+
     /** Whether some whole blocks, of which the file's last may be short, are as they were. */
     public boolean match(long offset, MemorySegment blocks) {
         ByteBuffer now = checksums(blocks);

@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Json;
 import shardproof.common.Refusal;
+import shardproof.scan.Extent;
 import shardproof.workstore.Block;
 import shardproof.workstore.Scratch;
 
@@ -29,12 +30,31 @@ public record FileRecord(
         FileCells cells,
         BlockChecksums checksums,
         List<MisplacedKey> misplaced,
-        @Nullable Refusal deferredFault) {
+        @Nullable Refusal deferredFault,
+        LeftOutRows leftOut) {
     /** The id of the block, which lies before those of the shards. */
     static final int BLOCK = -1;
 
     public static FileRecord withoutRows(int serial, boolean sound) {
-        return new FileRecord(serial, sound, List.of(), FileCells.EMPTY, BlockChecksums.NONE, List.of(), null);
+        return new FileRecord(
+                serial, sound, List.of(), FileCells.EMPTY, BlockChecksums.NONE, List.of(), null, LeftOutRows.NONE);
+    }
+
+    /** For a sound file all of whose rows lie outside the job's range. */
+    public static FileRecord outsideRange(int serial, BlockChecksums checksums, Extent extent) {
+        return new FileRecord(
+                serial,
+                true,
+                List.of(),
+                FileCells.EMPTY,
+                checksums,
+                List.of(),
+                null,
+                new LeftOutRows(extent, 0, List.of()));
+    }
+
+    public FileRecord with(LeftOutRows other) {
+        return new FileRecord(serial, sound, shards, cells, checksums, misplaced, deferredFault, other);
     }
 
     boolean holdsItsDigests() {
@@ -51,6 +71,7 @@ public record FileRecord(
             out.sized(file.checksums.stored());
             writeList(file.misplaced, out, key -> key.write(out));
             out.sized(ByteBuffer.wrap(file.deferredFault == null ? new byte[0] : Json.bytes(file.deferredFault)));
+            file.leftOut.write(out);
         });
         return new Block(BLOCK, out.content());
     }
@@ -67,7 +88,8 @@ public record FileRecord(
                         new FileCells(FileCells.Detail.values()[Packer.readInt(in)], Packer.readSized(in)),
                         new BlockChecksums(Packer.readSized(in)),
                         readList(in, () -> MisplacedKey.read(in)),
-                        refusal(Packer.readSized(in))));
+                        refusal(Packer.readSized(in)),
+                        LeftOutRows.read(in)));
     }
 
     static <T> void writeList(List<T> items, Packer out, Consumer<T> write) {

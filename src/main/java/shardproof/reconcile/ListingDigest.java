@@ -27,11 +27,17 @@ public final class ListingDigest {
         return sum(Lists.transform(files, Span::identity));
     }
 
-    /** The same for files that have been read, whose contents count too. */
-    public Digest ofContents(List<FileEntry> entries) {
+    /**
+     * The same for files that have been read, whose contents count too.
+     *
+     * @param withRows whether their numbers of compared rows do, which a new entry of the map can raise
+     */
+    public Digest ofContents(List<FileEntry> entries, boolean withRows) {
         return sum(Lists.transform(
                 entries,
-                entry -> Bytes.concat(("sha256:" + entry.sha256()).getBytes(UTF_8), Span.identity(entry.file()))));
+                entry -> Bytes.concat(
+                        ((withRows ? entry.rows() + " " : "") + "sha256:" + entry.sha256()).getBytes(UTF_8),
+                        Span.identity(entry.file()))));
     }
 
     private Digest sum(List<byte[]> identities) {

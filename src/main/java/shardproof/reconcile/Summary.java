@@ -183,7 +183,8 @@ public final class Summary {
                 cells,
                 checksums,
                 List.copyOf(fileMisplaced),
-                deferredFault);
+                deferredFault,
+                LeftOutRows.NONE);
     }
 
     /**

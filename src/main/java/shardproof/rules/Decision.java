@@ -180,6 +180,7 @@ public record Decision(
      * @param encoding names the columns and algorithms under which {@code rows} was made
      * @param outsideRows how many rows lay outside the job's range
      * @param topUp null if the source has all of its shard's rows
+     * @param nullRows those of the {@code outsideRows} with NULL in the range's column; null if none lie outside, or they were not counted
      */
     public record Source(
             Job.Source export,
@@ -188,7 +189,8 @@ public record Decision(
             Digest rows,
             String encoding,
             long outsideRows,
-            @Nullable TopUp topUp) {
+            @Nullable TopUp topUp,
+            @Nullable Long nullRows) {
         public Source {
             requireNonNull(export);
             pages = List.copyOf(pages);
@@ -199,7 +201,7 @@ public record Decision(
 
         public Source(
                 Job.Source export, List<Page> pages, Digest files, Digest rows, String encoding, long outsideRows) {
-            this(export, pages, files, rows, encoding, outsideRows, null);
+            this(export, pages, files, rows, encoding, outsideRows, null, null);
         }
 
         /** The rows that the database has, which for a top-up are the later ones. */
@@ -213,11 +215,16 @@ public record Decision(
         }
 
         public Source with(TopUp parts) {
-            return new Source(export, pages, files, rows, encoding, outsideRows, parts);
+            return new Source(export, pages, files, rows, encoding, outsideRows, parts, nullRows);
         }
 
         public Source withPages(List<Page> others) {
-            return new Source(export, others, files, rows, encoding, outsideRows, topUp);
+            return new Source(export, others, files, rows, encoding, outsideRows, topUp, nullRows);
+        }
+
+        public Source withNullRows(long counted) {
+            return new Source(
+                    export, pages, files, rows, encoding, outsideRows, topUp, outsideRows == 0 ? null : counted);
         }
     }
 

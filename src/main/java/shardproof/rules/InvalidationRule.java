@@ -73,7 +73,7 @@ public final class InvalidationRule {
 
     /**
      * Whether an edit could change a shard's comparison. A new entry of the map cannot change a VERIFIED: a row with
-     * its value would have left no shard VERIFIED, or else lies in a late file, which the next listing finds.
+     * its value would have left no shard VERIFIED, or else lies in a late file or was ignored, and the next listing finds it.
      */
     public static boolean byEdit(ShardState state, int shard, Job before, Job after, List<Placing.Move> moves) {
         Placing.Move move = move(before, after, moves);

@@ -9,6 +9,9 @@ import shardproof.row.Encoding;
 
 /** Finds the rows outside a job's range. Payloads of their type's usual length are ordered by their first words. */
 final class RangeFilter {
+    /** Has seen every value that was marked. */
+    final ExtentFinder seen;
+
     private final RangeBounds bounds;
     private final Encoder encoder = new Encoder();
 
@@ -21,6 +24,7 @@ final class RangeFilter {
     RangeFilter(RangeBounds bounds, ColumnType type) {
         this.bounds = bounds;
         int length = type == ColumnType.TIMESTAMP ? Encoding.TIMESTAMP_BYTES : Long.BYTES;
+        seen = new ExtentFinder(length);
         boolean usual = hasLength(bounds.from(), length) && hasLength(bounds.before(), length);
         usualLength = usual ? length : Integer.MIN_VALUE;
         fromWord =
@@ -36,6 +40,7 @@ final class RangeFilter {
 
     /** Writes for each value whether it lies outside, and returns how many do. */
     int markOutside(ColumnVector values, boolean[] outside) {
+        seen.add(values);
         int count = 0;
         for (int row = 0; row < values.size(); row++) {
             long word = values.firstWords()[row];

@@ -71,6 +71,7 @@ public final class RowScanner implements AutoCloseable {
     private boolean ignoresOthers;
     private boolean anyLeftOut;
     private long outsideRows;
+    private long unmappedRows;
 
     /** Chooses the rows of a second read. */
     public interface RowFilter {
@@ -93,12 +94,16 @@ public final class RowScanner implements AutoCloseable {
      * @param rows all rows of the chosen row groups
      * @param outsideRows those that lie outside the job's range
      * @param unmapped the number of rows of each value, as text, that the shard map lacks
+     * @param unmappedRows all rows with such values, even if there were too many values to tell apart
+     * @param extent of all rows; null if the job has no range
      * @param deferredFault see {@link RowReader.Result}
      */
     public record Result(
             long rows,
             long outsideRows,
             Map<String, Long> unmapped,
+            long unmappedRows,
+            @Nullable Extent extent,
             @Nullable FileFault deferredFault) {}
 
     /** For a job in which every column has the slot of its position. */
@@ -178,7 +183,11 @@ public final class RowScanner implements AutoCloseable {
             Consumer<RowBatch> sink)
             throws FileFault {
         unmapped.clear();
+        unmappedRows = 0;
         outsideRows = 0;
+        if (range != null) {
+            range.seen.clear();
+        }
         ReadOptions own = (given != null ? given : ReadOptions.of(job, role.owner())).with(meanings);
         ReadOptions options = ignoresOthers ? own.ignoringOthers() : own;
         try {
@@ -202,8 +211,11 @@ public final class RowScanner implements AutoCloseable {
         if (range == null || !options.archive() || !RangeProbe.mayExcuse(fault)) {
             return null;
         }
+        range.seen.clear();
         RowReader.Result read = new RangeProbe(job, range).whollyOutside(source, options, groups);
-        return read == null ? null : new Result(read.rows(), read.rows(), Map.of(), read.deferredFault());
+        return read == null
+                ? null
+                : new Result(read.rows(), read.rows(), Map.of(), 0, range.seen.extent(), read.deferredFault());
     }
 
     private Result scan(
@@ -218,7 +230,9 @@ public final class RowScanner implements AutoCloseable {
         try {
             RowReader.Result read = source.read(
                     reader, options, groups, filter == null ? null : new Choice(role, filter, sink), batches);
-            return new Result(read.rows(), outsideRows, Map.copyOf(unmapped), read.deferredFault());
+            Extent extent = range == null ? null : range.seen.extent();
+            return new Result(
+                    read.rows(), outsideRows, Map.copyOf(unmapped), unmappedRows, extent, read.deferredFault());
         } finally {
             hash.release();
             rows.release();
@@ -280,14 +294,15 @@ public final class RowScanner implements AutoCloseable {
                 batch.leaveOut(leftOut);
             }
         }
-        assignShards(batch.values(shardColumn), role);
+        assignShards(batch, role);
         for (int i = 0; i < laterKeys.length; i++) {
             laterKeys[i] = batch.column(keyColumns[i + 1]);
         }
         keyMix.mix(rows.key[0], laterKeys, rows.cells, rows.fingerprints);
     }
 
-    private void assignShards(ColumnValues values, FileRole.Data role) {
+    private void assignShards(RowReader.Batch batch, FileRole.Data role) throws FileFault {
+        ColumnValues values = batch.values(shardColumn);
         int[] shards = rows.ruleShards;
         placement.place(values, shards);
         int owner = role.owner();
@@ -299,6 +314,10 @@ public final class RowScanner implements AutoCloseable {
             Arrays.fill(rows.cells, 0, rows.size, shards[0] * RowBatch.BUCKETS);
             return;
         }
+        boolean ignoresUnmapped = owner == FileRole.ARCHIVE && job.ignoresUnmapped();
+        if (ignoresUnmapped) {
+            comparePath(batch, role);
+        }
         for (int row = 0; row < rows.size; row++) {
             int shard = shards[row];
             // The rule need not know the value of a row outside the range.
@@ -308,14 +327,21 @@ public final class RowScanner implements AutoCloseable {
             rows.cells[row] = (owner >= 0 ? owner : shard) * RowBatch.BUCKETS;
             rows.misplaced[row] = expected >= 0 && shard != expected;
         }
+        if (ignoresUnmapped && anyLeftOut) {
+            batch.leaveOut(leftOut);
+        }
     }
 
-    private void leaveOutUnmapped(ColumnVector entries, int entry, int row) {
+    private void leaveOutUnmapped(ColumnVector entries, int entry, int row) throws FileFault {
+        unmappedRows++;
         leftOut[row] = true;
         anyLeftOut = true;
         encoder.clear();
         entries.encode(entry, encoder);
         String value = Values.text(entries.type(), encoder.toByteArray());
+        if (rows.misplaced[row]) {
+            throw new FileFault(Code.UNMAPPED_VALUE, "a row contradicts its folder, and " + noEntryFor(job, value));
+        }
         if (unmapped.size() < MAX_UNMAPPED_VALUES || unmapped.containsKey(value)) {
             unmapped.merge(value, 1L, Long::sum);
         }

@@ -208,7 +208,7 @@ public final class Drafter {
         RuleGuess rule = sharding.rule();
         if (!rule.fits()) {
             warnings.add(
-                    "No rule fits a column. Export each %s with its shard to %s, under the header value,shard, or give the bounds of 'rule: range'."
+                    "No rule fits a column. Have `shardproof map` write each %s with its shard to %s, or give the bounds of 'rule: range'."
                             .formatted(rule.column(), JobDraft.MAP_FILE));
         }
         if (sharding.exported().size() < rule.count()) {

@@ -115,7 +115,7 @@ public final class JobDraft {
             line(text, "  names: " + names, "what {shard} matches, from shard 0 on");
         }
         if (!rule.fits()) {
-            line(text, "  map: " + MAP_FILE, "yours to write, with the header value,shard");
+            line(text, "  map: " + MAP_FILE, "'shardproof map' writes it from the source");
             line(
                     text,
                     "  # bounds: [1000, 5000]",

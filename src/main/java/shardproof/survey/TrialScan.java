@@ -155,7 +155,7 @@ final class TrialScan {
             if (result.deferredFault() != null) {
                 throw result.deferredFault();
             }
-            if (!result.unmapped().isEmpty()) {
+            if (!result.unmapped().isEmpty() && !(role.owner() == FileRole.ARCHIVE && job.ignoresUnmapped())) {
                 throw new FileFault(
                         Code.UNMAPPED_VALUE,
                         RowScanner.noEntryFor(
@@ -167,7 +167,7 @@ final class TrialScan {
             List<FileColumn> columns = ParquetReader.describe(item.content()).columns();
             return new Outcome(
                     item,
-                    result.rows() - result.outsideRows(),
+                    result.rows() - result.outsideRows() - result.unmappedRows(),
                     result.outsideRows(),
                     misplaced.sum(),
                     columns,

@@ -21,7 +21,7 @@ import shardproof.scan.RowScanner;
  */
 public record JobContext(String id, Job job, String hashKey, List<String> slots, boolean formerMeanings) {
     /** Differs between any two builds that could give a kept task different results. */
-    public static final String RESULTS = Json.sha256("tasks 5", ReaderVersion.CURRENT, RowScanner.ALGORITHMS);
+    public static final String RESULTS = Json.sha256("tasks 6", ReaderVersion.CURRENT, RowScanner.ALGORITHMS);
 
     /** Differs between any two builds of which one could not work for the other. */
     public static final String SOFTWARE = Json.sha256("protocol 10", RESULTS);

@@ -1,5 +1,8 @@
 package shardproof.task;
 
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_DEFAULT;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.google.common.collect.Streams;
 import java.util.List;
@@ -26,6 +29,9 @@ public sealed interface ScanResult extends Result {
      * @param otherContent names a file whose checksum is not the one on the task's earlier page
      * @param splits for a table, the list of the files, which has the details that a second read needs
      * @param tenants the compared rows by tenant, if that was asked for and no file was inherited
+     * @param nullRows those of the {@code outsideRows} that have NULL in the range's column
+     * @param unmappedRows the rows that belong to no shard, where the job ignores such rows
+     * @param extents null if no later scan may skip files by this one
      */
     @JsonTypeName("scanned")
     record Scanned(
@@ -40,10 +46,13 @@ public sealed interface ScanResult extends Result {
             List<Deferred> deferredFaults,
             @Nullable Refusal otherContent,
             @Nullable Ref splits,
-            @Nullable TenantSums tenants)
+            @Nullable TenantSums tenants,
+            @JsonInclude(NON_DEFAULT) long nullRows,
+            @Nullable UnmappedRows unmappedRows,
+            @Nullable ExtentStamp extents)
             implements ScanOutcome {
         public Scanned(Chunk chunk, Digest files, int dataFiles, long rows, String page, Ref summary, List<Ref> index) {
-            this(chunk, files, dataFiles, rows, 0, page, summary, index, List.of(), null, null, null);
+            this(chunk, files, dataFiles, rows, 0, page, summary, index, List.of(), null, null, null, 0, null, null);
         }
 
         @Override
@@ -63,6 +72,9 @@ public sealed interface ScanResult extends Result {
                     Stream.concat(index.stream(), Stream.ofNullable(splits)).map(Ref::sha256));
         }
     }
+
+    /** How many rows hold values that the map with this hash lacks. */
+    record UnmappedRows(long rows, String map) {}
 
     /** A fault of an archive file whose rows were all compared. It concerns {@code shards}, or all if that is null. */
     record Deferred(Refusal fault, @Nullable List<Integer> shards) {}

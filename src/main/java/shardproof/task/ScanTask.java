@@ -14,6 +14,7 @@ public sealed interface ScanTask<R extends Result> extends Task<R> {
      * @param base an earlier scan of some of the same files, which need not be read again
      * @param earlierPage the page of an earlier reading of the very same files, whose checksums should not have changed
      * @param tallies whether it also sums up the rows by tenant
+     * @param skipping null unless these are archive files, and the job has a range
      */
     @JsonTypeName("scan")
     record Scan(
@@ -21,11 +22,24 @@ public sealed interface ScanTask<R extends Result> extends Task<R> {
             Ref files,
             @Nullable Stored base,
             @Nullable String earlierPage,
-            boolean tallies) implements ScanTask<ScanResult.ScanOutcome>, Kept<ScanResult.ScanOutcome> {
+            boolean tallies,
+            @Nullable Skipping skipping)
+            implements ScanTask<ScanResult.ScanOutcome>, Kept<ScanResult.ScanOutcome> {
         public Scan(Chunk chunk, Ref files) {
-            this(chunk, files, null, null, false);
+            this(chunk, files, null, null, false, null);
         }
     }
+
+    /**
+     * Lets a scan skip the files that cannot touch the job's range.
+     *
+     * @param stamp goes into the scan's result
+     * @param earlier the scans whose extents it may believe, the likeliest to know its files first
+     */
+    record Skipping(ExtentStamp stamp, List<EarlierScan> earlier) {}
+
+    /** A scan whose objects lie in the scratch of the job with this id. */
+    record EarlierScan(String jobId, String page, Ref summary) {}
 
     /** Reads the local files of some manifest pages again, and names the first few whose bytes have changed under the same version. */
     @JsonTypeName("reread")

@@ -1,7 +1,10 @@
 package shardproof.worker;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +20,7 @@ import shardproof.manifest.FileEntry;
 import shardproof.reconcile.ArchiveIndex;
 import shardproof.reconcile.FileRecord;
 import shardproof.reconcile.KeyIndex;
+import shardproof.reconcile.LeftOutRows;
 import shardproof.reconcile.SourceIndex;
 import shardproof.reconcile.Summary;
 import shardproof.store.StoredFile;
@@ -46,11 +50,13 @@ final class ChunkScan {
     private final boolean archive;
     private final Summary summary;
     private final KeyIndex index;
+    private final SkippedFiles skipped;
 
     private ChunkScan(TaskContext context, TaskStores stores, ScanTask.Scan task, SpillDirectory own) {
         this.context = context;
         this.stores = stores;
         this.task = task;
+        skipped = new SkippedFiles(task.skipping());
         archive = task.chunk().owner() == FileRole.ARCHIVE;
         summary = context.newScanSummary(own);
         index = archive
@@ -73,22 +79,24 @@ final class ChunkScan {
     }
 
     private ScanResult.ScanOutcome run(InputReader reader, List<Split> splits) throws IOException {
-        Map<StoredFile, ScannedFile> inherited = task.base() == null ? Map.of() : inherit(task.base(), splits);
+        Set<StoredFile> listed = splits.stream().map(Split::identity).collect(Collectors.toSet());
+        Map<StoredFile, ScannedFile> inherited = task.base() == null ? Map.of() : inherit(task.base(), listed);
+        skipped.findAmong(Sets.difference(listed, inherited.keySet()), context);
         ScanFaults faults = new ScanFaults(new ScanFindings(context, stores, task));
         TenantDigests tenants = task.tallies() && inherited.isEmpty() ? new TenantDigests(context.job) : null;
-        List<ScannedFile> all = new FileScans(context, reader, summary, index, tenants, faults).scan(splits, inherited);
+        List<ScannedFile> all =
+                new FileScans(context, reader, summary, index, tenants, faults).scan(splits, inherited, skipped);
         faults.requireAllRead();
         return faults.outcome(store(all, faults.findings.otherContent(), tenants));
     }
 
     /** Takes over the sound files that are unchanged, if the others can be taken out of the summary. */
-    private Map<StoredFile, ScannedFile> inherit(Task.Stored base, List<Split> splits) throws IOException {
-        Set<StoredFile> listed = splits.stream().map(Split::identity).collect(Collectors.toSet());
+    private Map<StoredFile, ScannedFile> inherit(Task.Stored base, Set<StoredFile> listed) throws IOException {
         Scratch.Index stored = stores.scratch().open(base.summary());
         List<ScannedFile> kept = new ArrayList<>();
         List<FileRecord> removed = new ArrayList<>();
         for (ScannedFile file : ScannedFile.read(context.job, stores, base.page(), stored)) {
-            if (file.record().sound() && listed.contains(file.entry().file())) {
+            if (file.record().sound() && listed.contains(file.entry().file()) && !mayGainRows(file)) {
                 kept.add(file);
             } else {
                 removed.add(file.record());
@@ -108,6 +116,13 @@ final class ChunkScan {
         return kept.stream().collect(Collectors.toMap(file -> file.entry().file(), file -> file));
     }
 
+    /** The map may have gained a value that the file holds. */
+    private boolean mayGainRows(ScannedFile file) throws IOException {
+        LeftOutRows rows = file.record().leftOut();
+        return rows.unmappedRows() > 0
+                && rows.mayBePlacedBy(context.rule(), context.job.typeOf(context.job.shardColumn()));
+    }
+
     private ScanResult.Scanned store(
             List<ScannedFile> all, @Nullable Refusal otherContent, @Nullable TenantDigests tenants) throws IOException {
         List<FileEntry> entries = all.stream().map(ScannedFile::entry).toList();
@@ -116,9 +131,17 @@ final class ChunkScan {
                     MultimapBuilder.treeKeys().arrayListValues().build();
             all.forEach(file -> file.record().shards().forEach(shard -> byShard.put(shard, file.entry())));
             for (int shard : byShard.keySet()) {
-                summary.addFiles(shard, byShard.get(shard), context.listingDigest.ofContents(byShard.get(shard)));
+                summary.addFiles(
+                        shard,
+                        byShard.get(shard),
+                        context.listingDigest.ofContents(byShard.get(shard), context.job.ignoresUnmapped()));
             }
         }
+        List<LeftOutRows> leftOut =
+                all.stream().map(file -> file.record().leftOut()).toList();
+        long unmapped = archive && context.job.ignoresUnmapped()
+                ? leftOut.stream().mapToLong(LeftOutRows::unmappedRows).sum()
+                : 0;
         return new ScanResult.Scanned(
                 task.chunk(),
                 context.listingDigest.of(entries.stream().map(FileEntry::file).toList()),
@@ -131,7 +154,10 @@ final class ChunkScan {
                 ScanFaults.deferred(all, context.job.shardCount()),
                 otherContent,
                 hasDetails() ? task.files() : null,
-                tenants == null ? null : tenants.store(stores.scratch()));
+                tenants == null ? null : tenants.store(stores.scratch()),
+                leftOut.stream().mapToLong(LeftOutRows::nullRows).sum(),
+                unmapped == 0 ? null : new ScanResult.UnmappedRows(unmapped, requireNonNull(context.job.mapSha256())),
+                skipped.stamp());
     }
 
     /** Whether a second read needs more of the splits than their manifest page has. */

@@ -73,9 +73,7 @@ record CrossCheck(TaskContext context, Manifests manifests) {
 
     private Optional<List<FileEntry>> entries(Page page, Scratch scratch) throws IOException {
         try {
-            Optional<byte[]> evidence = context.evidence.find(page.sha256());
-            return Optional.of(
-                    FileEntry.parsePage(evidence.isPresent() ? evidence.get() : scratch.readWhole(page.sha256())));
+            return Optional.of(ScanPages.ofAnyJob(context.evidence, scratch, page.sha256()));
         } catch (LostObjectException e) {
             return Optional.empty();
         }

@@ -141,6 +141,10 @@ final class FileParser implements AutoCloseable {
                 left.rows() + right.rows(),
                 left.outsideRows() + right.outsideRows(),
                 unmapped,
+                left.unmappedRows() + right.unmappedRows(),
+                left.extent() == null || right.extent() == null
+                        ? null
+                        : left.extent().plus(right.extent()),
                 secondCounts ? second : first);
     }
 

@@ -14,6 +14,7 @@ import shardproof.manifest.FileEntry;
 import shardproof.reconcile.BlockChecksums;
 import shardproof.reconcile.FileRecord;
 import shardproof.reconcile.KeyIndex;
+import shardproof.reconcile.LeftOutRows;
 import shardproof.reconcile.Summary;
 import shardproof.scan.RowScanner;
 import shardproof.store.StoreAccessException;
@@ -53,8 +54,9 @@ final class FileScans {
         this.faults = faults;
     }
 
-    /** Returns what is known of each file, in order. Those in {@code inherited} are not read. */
-    List<ScannedFile> scan(List<Split> splits, Map<StoredFile, ScannedFile> inherited) throws IOException {
+    /** Returns what is known of each file, in order. Those that are inherited or skipped are not read. */
+    List<ScannedFile> scan(List<Split> splits, Map<StoredFile, ScannedFile> inherited, SkippedFiles skipped)
+            throws IOException {
         nextSerial = inherited.values().stream()
                 .mapToInt(file -> file.record().serial() + 1)
                 .max()
@@ -70,7 +72,12 @@ final class FileScans {
             }
             FileRole role = context.inputOf(split).roleOf(split);
             if (role instanceof FileRole.Data data) {
-                toRead.put(number, data);
+                done[number] = skipped.asIfRead(split.identity(), data, nextSerial);
+                if (done[number] == null) {
+                    toRead.put(number, data);
+                } else {
+                    nextSerial++;
+                }
             } else {
                 done[number] = withoutRows(split, examine(split.file(), role));
             }
@@ -143,13 +150,16 @@ final class FileScans {
                     new FileEntry(file, sha256, 0, FileEntry.ANY_SHARD),
                     summary.endFile(serial, false, BlockChecksums.NONE, null));
         }
-        boolean sound = result.unmapped().isEmpty();
-        FileRecord record = summary.endFile(serial, sound, fetched.blockChecksums(), deferredFault(file, role, result));
+        boolean sound =
+                result.unmapped().isEmpty() || (role.owner() == FileRole.ARCHIVE && context.job.ignoresUnmapped());
+        FileRecord record = summary.endFile(serial, sound, fetched.blockChecksums(), deferredFault(file, role, result))
+                .with(LeftOutRows.of(result));
         faults.findings.read(file, sha256);
-        faults.noteUnmapped(file, result.unmapped());
+        faults.noteUnmapped(file, sound ? Map.of() : result.unmapped());
         int shard = record.shards().size() == 1 ? record.shards().getFirst() : FileEntry.ANY_SHARD;
         long outside = result.outsideRows();
-        return new ScannedFile(new FileEntry(file, sha256, result.rows() - outside, shard, outside), record);
+        long compared = result.rows() - outside - result.unmappedRows();
+        return new ScannedFile(new FileEntry(file, sha256, compared, shard, outside), record);
     }
 
     private static @Nullable Refusal deferredFault(StoredFile file, FileRole.Data role, RowScanner.Result result) {

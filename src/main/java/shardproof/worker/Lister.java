@@ -158,6 +158,9 @@ final class Lister {
     private boolean visit(StoredFile file) {
         // An archive file's role is left to its scan, since reading a path's values is slow.
         FileRole role = file.path().startsWith(context.layout.archiveRoot()) ? null : context.layout.classify(file);
+        if (context.layout.liesOutside(file)) {
+            role = new FileRole.PassedOver(FileRole.NO_SHARD);
+        }
         int owner = role == null ? FileRole.ARCHIVE : role.owner();
         check.visit(file);
         if (role instanceof FileRole.Data) {

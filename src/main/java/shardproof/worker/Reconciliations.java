@@ -126,7 +126,8 @@ record Reconciliations(TaskContext context, Scratch scratch, EvidenceStore evide
                                 evidence.put(FileEntry.page(page)),
                                 Span.of(page.stream().map(FileEntry::file).toList())),
                         (_, page) -> pages.add(page));
-        return new ManifestResult.Paged(pages, context.listingDigest.ofContents(entries));
+        return new ManifestResult.Paged(
+                pages, context.listingDigest.ofContents(entries, context.job.ignoresUnmapped()));
     }
 
     CompareResult.Joined join(CompareTask.Join task) throws IOException {

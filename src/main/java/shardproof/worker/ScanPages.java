@@ -2,9 +2,12 @@ package shardproof.worker;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import shardproof.job.Job;
 import shardproof.manifest.FileEntry;
+import shardproof.workstore.EvidenceStore;
 import shardproof.workstore.LostObjectException;
+import shardproof.workstore.Scratch;
 
 /**
  * Where the pages of scans lie. They are evidence, but for those of a live archive: no manifest names these, and each
@@ -30,5 +33,11 @@ final class ScanPages {
             }
             return FileEntry.parsePage(stores.scratch().readWhole(name));
         }
+    }
+
+    /** The same for a job whose archive may or may not be live. */
+    static List<FileEntry> ofAnyJob(EvidenceStore evidence, Scratch scratch, String name) throws IOException {
+        Optional<byte[]> page = evidence.find(name);
+        return FileEntry.parsePage(page.isPresent() ? page.get() : scratch.readWhole(name));
     }
 }

@@ -15,7 +15,10 @@ record ScannedFile(FileEntry entry, FileRecord record) {
     }
 
     static List<ScannedFile> of(Job job, TaskStores stores, String page, List<FileRecord> records) throws IOException {
-        return Streams.zip(ScanPages.read(job, stores, page).stream(), records.stream(), ScannedFile::new)
-                .toList();
+        return of(ScanPages.read(job, stores, page), records);
+    }
+
+    static List<ScannedFile> of(List<FileEntry> page, List<FileRecord> records) {
+        return Streams.zip(page.stream(), records.stream(), ScannedFile::new).toList();
     }
 }

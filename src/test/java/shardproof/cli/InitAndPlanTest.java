@@ -242,7 +242,7 @@ class InitAndPlanTest {
     void initAsksForAMapWhereModuloDoesNotFit() throws SQLException, IOException {
         write("source", "id, tenant, (tenant - 1000) // 10 AS shard", "shard");
         write("archive", "id, tenant, printf('%06d', tenant) AS t", "t");
-        assertThat(runInit().expect(0).out()).contains("Export each tenant with its shard to shards.csv");
+        assertThat(runInit().expect(0).out()).contains("`shardproof map`");
         assertThat(Result.run("plan", draft).expect(2).err()).contains("shards.csv: no such file");
 
         StringBuilder map = new StringBuilder("value,shard\n");

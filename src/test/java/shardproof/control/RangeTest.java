@@ -29,6 +29,8 @@ class RangeTest extends OnSite {
         site.write(source(4), Row.range(4, 1, 6));
 
         assertThat(site.verifyAs(FIRST).shards()).map(ShardStatus::sourceRows).containsOnly(6L);
+        assertThat(site.status().shards()).map(ShardStatus::sourceRowsOutside).containsExactly(0L, 3L, 0L);
+        assertThat(site.status().shards()).map(ShardStatus::sourceRowsNull).containsOnly(0L);
         assertThat(site.deletable(1)).containsExactly(source(1));
 
         site.delete("source/shard=1");

@@ -109,6 +109,8 @@ final class FilesAnswer {
                 null,
                 0,
                 List.of(),
+                null,
+                null,
                 null);
     }
 

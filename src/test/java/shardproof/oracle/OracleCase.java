@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -50,9 +52,15 @@ final class OracleCase {
             if (run > 1) {
                 change(files);
             }
+            if (job.ignoresUnmapped) {
+                files.addTenant();
+            }
             files.write(folder, writer);
+            if (job.settings.rangeField != null && !dice.oneIn(3)) {
+                verifyAnotherWave();
+            }
             JobStatus status = verify(jobFile);
-            List<SqlAnswer.Shard> answer = SqlAnswer.of(duck, job, files.files());
+            List<SqlAnswer.Shard> answer = SqlAnswer.of(duck, job, Maps.filterKeys(files.files(), job::sees));
             assertThat(status.shards()).hasSameSizeAs(answer);
             for (int shard = 0; shard < answer.size(); shard++) {
                 ShardStatus actual = status.shards().get(shard);
@@ -65,8 +73,26 @@ final class OracleCase {
             if (job.settings.rangeField != null) {
                 seen.accept("range");
             }
+            seen.accept(job.rule == null ? "rule modulo" : "rule " + job.rule.name());
+            seen.accept(job.namesShards ? "named shards" : "numbered shards");
+            seen.accept(job.spellsOutYear ? "spelt-out folder" : "whole archive");
             seen.accept(run == 1 ? "first run" : "later run");
         }
+    }
+
+    /** Its scans let the job skip files. */
+    private void verifyAnotherWave() throws Exception {
+        RandomSettings settings = job.settings;
+        String range =
+                settings.from != null ? "before: '" + Type.text(settings.from) : "from: '" + Type.text(settings.before);
+        verify(JobFile.load(Files.writeString(
+                folder.resolve("wave.yaml"),
+                job.toString()
+                        .replace("name: oracle", "name: wave")
+                        .replaceFirst(
+                                "(?m)^range: .*",
+                                "range: {column: " + settings.rangeField.name() + ", " + range + "'}"))));
+        seen.accept("earlier wave");
     }
 
     private void change(RandomFiles files) {

@@ -54,6 +54,8 @@ class OracleTest {
             assertThat(seen.elementSet())
                     .contains("VERIFIED", "MISMATCH", "REFUSED", "truncated", "later run", "range")
                     .contains("default", "two names", "unit", "text for NULL", "interval")
+                    .contains("rule map", "rule range", "rule crc32", "rule vitess", "named shards")
+                    .contains("new tenant", "earlier wave", "spelt-out folder")
                     .contains("misplaced", "duplicate", "missing", "extra", "altered");
         }
     }

@@ -74,12 +74,23 @@ final class RandomFiles {
         Place place = dice.pick(List.copyOf(files.keySet()));
         List<Object> row = job.newRow();
         Object unmapped = job.shardField.type().nearMiss(job.shardField.of(row), dice);
-        boolean outsideMap = !place.inSource() && !job.map.isEmpty() && !job.map.containsKey(unmapped);
+        boolean outsideMap = !place.inSource() && job.hasMapFile() && !job.map.containsKey(unmapped);
         insert(
                 place,
                 outsideMap
                         ? job.shardField.replace(row, unmapped)
                         : dice.pick(job.key).replace(row, null));
+    }
+
+    /** Gives the archive a row whose value the map lacks, in that row's own folder. */
+    void addTenant() {
+        List<Object> drawn = job.newRow();
+        List<Object> row = job.shardField.replace(
+                drawn, job.shardField.type().values(dice, true).get());
+        if (!job.map.containsKey(job.shardField.of(row))) {
+            insertBeside(newPlace(null, job.pathValues(row)), row);
+            seen.accept("new tenant");
+        }
     }
 
     /** Puts back every file, or about half of them. */
@@ -248,7 +259,10 @@ final class RandomFiles {
                 || (!job.map.isEmpty() && !job.map.containsKey(job.shardField.of(row)))) {
             return;
         }
-        Place fresh = inSource ? newPlace(job.shardOf(row), List.of()) : newPlace(null, job.pathValues(row));
+        insertBeside(inSource ? newPlace(job.shardOf(row), List.of()) : newPlace(null, job.pathValues(row)), row);
+    }
+
+    private void insertBeside(Place fresh, List<Object> row) {
         List<Place> choices = new ArrayList<>(List.of(fresh));
         files.keySet().stream()
                 .filter(place -> Objects.equals(place.shard(), fresh.shard())

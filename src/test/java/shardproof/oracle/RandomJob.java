@@ -28,6 +28,15 @@ final class RandomJob {
     /** Empty under the rule {@code modulo}. */
     final Map<Object, Integer> map = new LinkedHashMap<>();
 
+    /** Null under the rule {@code modulo}. */
+    final RandomRule rule;
+
+    final boolean ignoresUnmapped;
+    final boolean namesShards;
+
+    /** Whether the archive's pattern names one year. */
+    final boolean spellsOutYear;
+
     final List<Field> pathFields;
     final int offenderCap;
     final RandomSettings settings;
@@ -38,7 +47,7 @@ final class RandomJob {
     private final boolean paddedInts;
 
     RandomJob(Dice dice) {
-        boolean mapped = dice.oneIn(3);
+        boolean mapped = !dice.oneIn(3);
         int keySize = 1 + dice.nextInt(3);
         List<Integer> order = dice.shuffled(
                 IntStream.range(0, keySize + dice.nextInt(9)).boxed().toList());
@@ -75,8 +84,9 @@ final class RandomJob {
         key = order.subList(0, keySize).stream().map(fields::get).toList();
         shardField = fields.get(shardIndex);
         shardCount = dice.oneOf(1, 2, 3, 4, 7, 12);
+        rule = mapped ? RandomRule.of(dice, shardField, shardCount) : null;
         if (mapped) {
-            shardField.pool().forEach(value -> map.put(value, dice.nextInt(shardCount)));
+            shardField.pool().forEach(value -> map.put(value, rule.shardOf().applyAsInt(value)));
         }
         pathFields = pathIndexes.stream().map(fields::get).toList();
         offenderCap = dice.oneOf(0, 1, 2, 3, 10, 1000, 1000, 1000);
@@ -87,6 +97,21 @@ final class RandomJob {
         shardDigits = dice.oneOf(1, 3);
         hiveNames = dice.nextBoolean();
         paddedInts = dice.oneIn(4);
+        ignoresUnmapped = hasMapFile() && settings.live;
+        namesShards = dice.oneIn(4);
+        spellsOutYear = settings.wildcard && settings.rangeField != null && dice.oneIn(3);
+    }
+
+    boolean hasMapFile() {
+        return rule != null && rule.name().equals("map");
+    }
+
+    boolean sees(Place file) {
+        return !spellsOutYear || !file.path().contains("/year=2025/");
+    }
+
+    private static String nameOf(int shard) {
+        return "db" + (char) ('z' - shard);
     }
 
     List<Object> newRow() {
@@ -112,7 +137,9 @@ final class RandomJob {
     String sourceFolder(int shard) {
         return sourcePattern
                 .replace("{*}", "2027-01-0" + shard % 3)
-                .replace("{shard}", String.format(Locale.ROOT, "%0" + shardDigits + "d", shard));
+                .replace(
+                        "{shard}",
+                        namesShards ? nameOf(shard) : String.format(Locale.ROOT, "%0" + shardDigits + "d", shard));
     }
 
     String archiveFolder(List<Object> pathValues, String year) {
@@ -125,17 +152,23 @@ final class RandomJob {
                                                 .replace("+", "%20")
                                                 .replace("%2B", "+"))
                         .toList())
-                .replace("{*}", year);
+                .replace("{*}", year)
+                .replace("/year=2026/", "/year=" + year + "/");
     }
 
     private String archivePath(List<String> segments) {
         return IntStream.range(0, segments.size())
                 .mapToObj(level -> (hiveNames ? pathFields.get(level).name() + "=" : "") + segments.get(level) + "/")
-                .collect(Collectors.joining("", settings.wildcard ? "archive/year={*}/" : "archive/", ""));
+                .collect(Collectors.joining(
+                        "",
+                        spellsOutYear
+                                ? "archive/load-{*}/year=2026/"
+                                : settings.wildcard ? "archive/year={*}/" : "archive/",
+                        ""));
     }
 
     Path write(Path folder) throws IOException {
-        if (!map.isEmpty()) {
+        if (hasMapFile()) {
             Files.writeString(
                     folder.resolve("shards.csv"),
                     map.entrySet().stream()
@@ -165,13 +198,19 @@ final class RandomJob {
                 key.stream().map(Field::name).toList(),
                 shardCount,
                 shardField.name(),
-                map.isEmpty() ? "modulo" : "map, map: shards.csv",
+                (rule == null ? "modulo" : rule.name() + rule.settings())
+                        + (namesShards
+                                ? ", names: "
+                                        + IntStream.range(0, shardCount)
+                                                .mapToObj(RandomJob::nameOf)
+                                                .toList()
+                                : ""),
                 sourcePattern,
                 settings.ofSide(true),
                 archivePath(pathFields.stream()
                         .map(field -> "{" + field.name() + (field.type() == Type.INT && paddedInts ? ":05}" : "}"))
                         .toList()),
-                settings.ofSide(false),
+                settings.ofSide(false) + (ignoresUnmapped ? ", unmapped: ignore" : ""),
                 offenderCap,
                 settings.ofJob());
     }

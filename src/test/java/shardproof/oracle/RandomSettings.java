@@ -20,7 +20,7 @@ final class RandomSettings {
     final Object from;
     final Object before;
 
-    private final boolean live;
+    final boolean live;
 
     RandomSettings(Dice dice, List<Field> fields, List<Field> key, List<Field> pathFields) {
         boolean any = dice.nextBoolean();

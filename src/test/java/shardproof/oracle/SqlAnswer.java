@@ -41,10 +41,11 @@ final class SqlAnswer {
                 SELECT *, folder IS NOT NULL AS in_source,
                        coalesce(folder::INT, ruled) AS shard,
                        CASE WHEN in_source THEN ruled IS DISTINCT FROM shard ELSE false %s END AS misplaced,
-                       (shard IS NULL AND inside) %s AS faulty
+                       (shard IS NULL AND inside AND %s) %s AS faulty
                 FROM (SELECT *, (%s)::INT AS ruled, coalesce(%s, false) AS inside FROM stored)
                 """.formatted(
                 join(job.pathFields, " ", field -> "OR path_%1$s IS DISTINCT FROM %1$s".formatted(field.name())),
+                job.ignoresUnmapped ? "misplaced" : "true",
                 join(job.key, " ", field -> "OR " + field.name() + " IS NULL"),
                 rule(job),
                 inside(job.settings)));

@@ -78,7 +78,7 @@ class LaterRowsTest {
                     longs("quantity", 30, 15, NULL, 70).decimal(9, 1).encoded(encoding);
             TestFile compacted = new TestFile(ids, longs("year", 2024, 2026, 2024, 2024), widened);
             assertThat(scan(compacted, null))
-                    .isEqualTo(new Scan(new RowScanner.Result(4, 1, Map.of(), null), released));
+                    .isEqualTo(new Scan(new RowScanner.Result(4, 1, Map.of(), 0, null, null), released));
             assertThat(scan(compacted, (_, _) -> true).hashes).isEqualTo(released);
             TestFile inside = new TestFile(ids, longs("year", 2026, 2024, 2024, 2024), widened);
             assertThatThrownBy(() -> scan(inside, null)).hasMessageContaining("'quantity', row 2");
@@ -89,7 +89,7 @@ class LaterRowsTest {
     void aFileWithOtherColumnsIsAFaultOnlyIfItHoldsAComparedRow() throws FileFault {
         TestColumn added = text("unit", "kg", "g");
         TestFile later = new TestFile(longs("id", 1, 2), longs("year", 2026, NULL), added);
-        Scan nothing = new Scan(new RowScanner.Result(2, 2, Map.of(), null), List.of());
+        Scan nothing = new Scan(new RowScanner.Result(2, 2, Map.of(), 0, null, null), List.of());
         assertThat(scan(later, null)).isEqualTo(nothing);
         assertThat(scan(later, (_, _) -> true)).isEqualTo(nothing);
         for (TestFile file : List.of(
@@ -129,7 +129,8 @@ class LaterRowsTest {
         String values = "if(%s, %s, %s)".formatted(isLater, later, widened);
         MemorySegment compacted = write(folder, rows.formatted(years, values, "true"));
         assertThat(scan(compacted, null))
-                .isEqualTo(new Scan(new RowScanner.Result(5000, 5000 - hashes.size() / 2, Map.of(), null), hashes));
+                .isEqualTo(new Scan(
+                        new RowScanner.Result(5000, 5000 - hashes.size() / 2, Map.of(), 0, null, null), hashes));
         assertThat(scan(compacted, (_, _) -> true).hashes).isEqualTo(hashes);
 
         MemorySegment inside = write(folder, rows.formatted("if(i = 3000, 2024, " + years + ")", values, "true"));
@@ -175,6 +176,14 @@ class LaterRowsTest {
                         hashes.add(batch.hashes()[word]);
                     }
                 });
-        return new Scan(result, hashes);
+        return new Scan(
+                new RowScanner.Result(
+                        result.rows(),
+                        result.outsideRows(),
+                        result.unmapped(),
+                        result.unmappedRows(),
+                        null,
+                        result.deferredFault()),
+                hashes);
     }
 }

@@ -2,8 +2,14 @@ package shardproof.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import shardproof.job.RangeBounds;
@@ -40,7 +46,36 @@ class RangeFilterTest {
                 for (int row = 0; row <= count; row++) {
                     assertThat(outside[row]).isEqualTo(row < from || row >= before);
                 }
+                everySubsetHasItsExtent(type, values, bounds, from, before);
             }
+        }
+    }
+
+    private static void everySubsetHasItsExtent(
+            ColumnType type, List<byte[]> values, RangeBounds bounds, int from, int before) {
+        var random = new Random(47);
+        for (Set<Integer> subset : Sets.powerSet(ContiguousSet.closedOpen(0, values.size()))) {
+            List<Integer> shuffled = new ArrayList<>(subset);
+            Collections.shuffle(shuffled, random);
+            List<RangeFilter> threads = List.of(new RangeFilter(bounds, type), new RangeFilter(bounds, type));
+            List<List<Integer>> batches = Lists.partition(shuffled, 1 + random.nextInt(values.size()));
+            for (List<Integer> batch : batches) {
+                ColumnVector vector = new ColumnVector(type, batch.size() + 1);
+                vector.putNull();
+                batch.stream()
+                        .map(values::get)
+                        .forEach(value ->
+                                vector.putBytes(type, value, Encoding.HEADER_BYTES, Encoding.payloadLength(value, 0)));
+                threads.get(random.nextInt(2)).markOutside(vector, new boolean[vector.size()]);
+            }
+            Extent extent =
+                    threads.getFirst().seen.extent().plus(threads.getLast().seen.extent());
+
+            assertThat(extent.nulls()).isEqualTo(batches.size());
+            assertThat(extent.rows()).isEqualTo(subset.size() + batches.size());
+            assertThat(extent.misses(bounds))
+                    .isEqualTo(subset.stream().allMatch(value -> value < from)
+                            || subset.stream().allMatch(value -> value >= before));
         }
     }
 }

@@ -127,7 +127,10 @@ class RowScannerTest {
                 longs("id", 1, 2, 3, 4, 5),
                 longs("year", 2019, 2020, null, 2023, 2024));
 
-        assertThat(scan(mixed, ARCHIVE, 0, 1, null, rows)).isEqualTo(new RowScanner.Result(5, 3, Map.of(), null));
+        assertThat(scan(mixed, ARCHIVE, 0, 1, null, rows))
+                .usingRecursiveComparison()
+                .ignoringFields("extent")
+                .isEqualTo(new RowScanner.Result(5, 3, Map.of(), 0, null, null));
 
         assertThat(rows).hasSize(2).isEqualTo(inside);
         TestFile unmapped = new TestFile(longs("tenant", 9, 9), longs("id", 1, 2), longs("year", 2019, 2020));

@@ -24,12 +24,16 @@ public record AuditRun(Job job, boolean recorded, RunWatcher.Ended ended) {
     /**
      * Starts an audit, and waits for it.
      *
-     * @param shards null for the whole job
-     */
+     * @param shards null for the whole job */
     public static AuditRun complete(
             Connection service, JobFile file, @Nullable List<Integer> shards, boolean detached, PrintWriter err)
             throws InterruptedException {
-        Reply.Auditing audit = service.call(new Request.Audit(file.job(), file.map(), shards, detached));
+        return complete(service, new Request.Audit(file.job(), file.map(), shards, detached), err);
+    }
+
+    public static AuditRun complete(Connection service, Request.Audit request, PrintWriter err)
+            throws InterruptedException {
+        Reply.Auditing audit = service.call(request);
         if (audit.run() == null) {
             throw new UnavailableException("the audit has not started: " + audit.obstacle());
         }
@@ -37,7 +41,7 @@ public record AuditRun(Job job, boolean recorded, RunWatcher.Ended ended) {
         List<ShardStatus> sorted = ended.status().shards().stream()
                 .sorted(Comparator.comparingInt(ShardStatus::shard))
                 .toList();
-        JobStatus status = ended.status().with(file.job().name(), sorted);
+        JobStatus status = ended.status().with(request.job().name(), sorted);
         return new AuditRun(audit.job(), audit.recorded(), new RunWatcher.Ended(status, ended.early()));
     }
 }

@@ -172,6 +172,18 @@ public record StatusReport(Job job, JobStatus status) {
         }
         lines.addAll(Objects.requireNonNullElse(status.warnings(), List.of()));
         lines.add(status.job() + ": " + tally() + ".");
+        count(
+                lines,
+                "Source rows outside the range, which no verdict here covers",
+                total(ShardStatus::sourceRowsOutside));
+        count(
+                lines,
+                "Of those, rows with NULL in the range's column, which no range can cover",
+                total(ShardStatus::sourceRowsNull));
+        count(
+                lines,
+                "Archive rows that were ignored, since the map lacks their " + job.shardColumn(),
+                Objects.requireNonNullElse(status.unmappedRows(), 0L));
         List<Long> filesLeft = status.shards().stream()
                 .map(ShardStatus::releasedFilesLeft)
                 .filter(Objects::nonNull)
@@ -246,6 +258,20 @@ public record StatusReport(Job job, JobStatus status) {
 
     private static String[] cells(String shard, String kind, Stream<String> key, String detail) {
         return Streams.concat(Stream.of(shard, kind), key, Stream.of(detail)).toArray(String[]::new);
+    }
+
+    private long total(Function<ShardStatus, @Nullable Long> rows) {
+        return status.shards().stream()
+                .map(rows)
+                .filter(Objects::nonNull)
+                .mapToLong(Long::longValue)
+                .sum();
+    }
+
+    private static void count(List<String> lines, String what, long count) {
+        if (count > 0) {
+            lines.add(what + ": " + Text.count(count) + ".");
+        }
     }
 
     private static void section(List<String> lines, String heading, List<String> items, long total) {

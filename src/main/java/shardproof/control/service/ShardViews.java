@@ -33,7 +33,20 @@ public final class ShardViews {
 
     /** A shard's status, with no list of keys if {@code limit} is null. */
     public static ShardStatus of(int shard, ShardState state, Trail trail, @Nullable Limit limit) {
-        return view(shard, state, trail, state.verdict(), state.reason(), limit);
+        return view(shard, state, trail, state.verdict(), state.reason(), limit, false);
+    }
+
+    /** The same as clients see it, with what the job's range has left out of the source. */
+    public static ShardStatus of(int shard, JobState job, @Nullable Limit limit) {
+        ShardState state = job.shown(shard);
+        return view(
+                shard,
+                state,
+                job.trails().of(shard),
+                state.verdict(),
+                state.reason(),
+                limit,
+                job.job().range() != null);
     }
 
     /** A shard that the caller's job file defines otherwise than the ledger does. */
@@ -44,7 +57,8 @@ public final class ShardViews {
                 trail,
                 Verdict.PENDING,
                 "the job file, its map or its counts differ from those that were verified",
-                null);
+                null,
+                false);
     }
 
     /** Adds what a job owes, and what its audits have found. */
@@ -89,12 +103,21 @@ public final class ShardViews {
     }
 
     private static ShardStatus view(
-            int shard, ShardState state, Trail trail, Verdict verdict, @Nullable String reason, @Nullable Limit limit) {
+            int shard,
+            ShardState state,
+            Trail trail,
+            Verdict verdict,
+            @Nullable String reason,
+            @Nullable Limit limit,
+            boolean hasRange) {
         Decision decision = verdict == Verdict.PENDING ? null : state.decision();
         Decision.Basis basis = decision == null ? null : decision.basis();
         Decision.Offences offences = decision == null ? null : decision.offences();
         List<Offender> listed =
                 offences == null || limit == null ? null : offences.listed().read(limit.offenders(), limit.bytes());
+        // A table is asked only for the rows in the range.
+        Decision.Source ranged =
+                hasRange && basis != null && !basis.source().export().readsDatabase() ? basis.source() : null;
         TopUp topUp = basis == null ? null : basis.source().topUp();
         // A restored release covers the source until a listing shows otherwise.
         boolean released = state.sourceIsReleased() || (state.release() != null && state.sourceFiles() == null);
@@ -133,6 +156,8 @@ public final class ShardViews {
                 decision != null && verdict == Verdict.VOID ? decision.verdict() : null,
                 state.generation(),
                 List.of(),
-                null);
+                null,
+                ranged == null ? null : ranged.outsideRows(),
+                ranged == null ? null : ranged.outsideRows() == 0 ? Long.valueOf(0) : ranged.nullRows());
     }
 }

@@ -38,6 +38,7 @@ public final class ScanCache {
     private final Session session;
     private final KeptResults results;
     private final JobState state;
+    private final EarlierScans earlier;
     /** Whether an audit is about to build tallies, for which it would otherwise read the archive twice. */
     private final boolean tallies;
 
@@ -59,10 +60,14 @@ public final class ScanCache {
 
     private record Kept(String id, ScanResult.Scanned scan) {}
 
+    /** A scan has skipped files by what a later finding may contradict. */
+    private static final class SkipsInDoubt extends RuntimeException {}
+
     ScanCache(Session session, KeptResults results, JobState state) {
         this.session = session;
         this.results = results;
         this.state = state;
+        earlier = new EarlierScans(session.ledger, state);
         tallies = !state.temporary()
                 && state.runs().values().stream().anyMatch(run -> run.audit() != null)
                 && state.custody().lacksTallies();
@@ -78,6 +83,11 @@ public final class ScanCache {
 
     public void beginRun() {
         contradicted.clear();
+        earlier.refresh();
+    }
+
+    void tick() {
+        earlier.tick();
     }
 
     /** Begins a scan that no round has planned yet. If it fails before one asks for it, it runs again. */
@@ -93,8 +103,8 @@ public final class ScanCache {
 
     public CompletableFuture<ScanResult.ScanOutcome> scan(Task.Files files) {
         Chunk chunk = files.chunk();
-        String id = id(chunk);
-        if (results.find(id) instanceof ScanResult.Scanned scanned) {
+        ScanResult.Scanned scanned = scanned(chunk);
+        if (scanned != null) {
             noteRead(scanned);
             return CompletableFuture.completedFuture(scanned);
         }
@@ -103,18 +113,21 @@ public final class ScanCache {
             return CompletableFuture.failedFuture(new TaskFailedException(new Result.Lost(List.of())));
         }
         Kept base = base(chunk);
+        EarlierScans.Offer offer = earlier.offer(chunk, session.places.of(FileRole.ARCHIVE));
+
         ScanTask.Scan task = new ScanTask.Scan(
                 chunk,
                 list,
                 base == null ? null : base.scan().stored(),
                 earlierPage(chunk),
-                tallies && chunk.owner() == FileRole.ARCHIVE);
+                tallies && chunk.owner() == FileRole.ARCHIVE,
+                offer == null ? null : offer.skipping());
         return session.tasks
-                .runOnce(id, chunk.owner(), task)
+                .runOnce(id(chunk), chunk.owner(), task, result -> keep((ScanResult.ScanOutcome) result, offer))
                 .thenApply(ScanResult.ScanOutcome.class::cast)
                 .whenComplete((outcome, failure) -> {
                     if (failure == null) {
-                        finished(id, outcome, base);
+                        finished(outcome, base);
                     } else if (Futures.cause(failure) instanceof TaskFailedException
                             && TaskFailedException.of(failure) instanceof Result.Refused refused) {
                         report(chunk, refused.refusals());
@@ -122,7 +135,25 @@ public final class ScanCache {
                             unchecked.add(new Task.Files(chunk, null, list));
                         }
                     }
-                });
+                })
+                .exceptionallyCompose(failure -> Futures.cause(failure) instanceof SkipsInDoubt
+                        ? scanAgain(files)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private void keep(ScanResult.ScanOutcome outcome, EarlierScans.@Nullable Offer offer) {
+        if (offer != null && !offer.stillCovers(outcome.scan())) {
+            throw new SkipsInDoubt();
+        }
+        // A faulty file may be sound at the next try, so a partial scan never stands in for its task.
+        if (outcome instanceof ScanResult.Scanned scan) {
+            results.keep(keptId(scan), new KeptResult(scan.chunk().owner(), scan));
+        }
+    }
+
+    private CompletableFuture<ScanResult.ScanOutcome> scanAgain(Task.Files files) {
+        earlier.refreshAfterFinding();
+        return scan(files);
     }
 
     /**
@@ -172,26 +203,49 @@ public final class ScanCache {
     }
 
     public ScanResult.@Nullable Scanned scanned(Chunk chunk) {
-        return results.find(id(chunk)) instanceof ScanResult.Scanned scanned ? scanned : null;
+        return keptIds(chunk)
+                .map(results::find)
+                .filter(ScanResult.Scanned.class::isInstance)
+                .map(ScanResult.Scanned.class::cast)
+                .findFirst()
+                .orElse(null);
     }
 
     /** Tells on any thread whether a chunk has been scanned by now. */
     public Predicate<Chunk> scannedSoFar() {
         Predicate<String> finished = results.finished();
-        return chunk -> finished.test(id(chunk));
+        return chunk -> keptIds(chunk).anyMatch(finished);
     }
 
     public boolean hasBase(Chunk chunk) {
         return base(chunk) != null;
     }
 
-    /** Whether a kept scan, whole or partial, read its files as the job now would. */
+    /** Whether a kept scan, whole or partial, read its files as the job now would, if perhaps under a shorter map. */
     public boolean isCurrent(String id, ScanResult.Scanned scan) {
-        return id.equals(id(scan.chunk())) || id.equals(partialId(scan));
+        return id.equals(keptId(scan)) || id.equals(partialId(scan));
     }
 
     /** Identifies a scan by the files' versions, and by all else that could change its result. */
     public String id(Chunk chunk) {
+        return chunk.owner() == FileRole.ARCHIVE && session.job.ignoresUnmapped()
+                ? Json.sha256(idUnderAnyMap(chunk), Objects.requireNonNull(session.job.mapSha256()))
+                : idUnderAnyMap(chunk);
+    }
+
+    /** A scan that has ignored no row stays true when the map gains entries. */
+    private String keptId(ScanResult.Scanned scan) {
+        String id = idUnderAnyMap(scan.chunk());
+        return scan.unmappedRows() == null
+                ? id
+                : Json.sha256(id, scan.unmappedRows().map());
+    }
+
+    private Stream<String> keptIds(Chunk chunk) {
+        return session.job.ignoresUnmapped() ? Stream.of(idUnderAnyMap(chunk), id(chunk)) : Stream.of(id(chunk));
+    }
+
+    private String idUnderAnyMap(Chunk chunk) {
         String reading = readings.computeIfAbsent(
                 chunk.owner(),
                 owner -> Json.sha256(JobContext.RESULTS, state.context().id(), state.readingOf(owner)));
@@ -199,16 +253,16 @@ public final class ScanCache {
     }
 
     private String partialId(ScanResult.Scanned scan) {
-        return Json.sha256(id(scan.chunk()), scan.summary());
+        return Json.sha256(keptId(scan), scan.summary());
     }
 
-    private void finished(String scanId, ScanResult.ScanOutcome outcome, @Nullable Kept base) {
+    private void finished(ScanResult.ScanOutcome outcome, @Nullable Kept base) {
         ScanResult.Scanned scan = outcome.scan();
         // A chunk that was read again may have gone back to bytes that another job has not seen.
         checkedPages.remove(scan.page());
         noteRead(scan);
         int owner = scan.chunk().owner();
-        String id = outcome instanceof ScanResult.Partial ? partialId(scan) : scanId;
+        String id = outcome instanceof ScanResult.Partial ? partialId(scan) : keptId(scan);
         if (outcome instanceof ScanResult.Partial partial) {
             results.keep(id, new KeptResult(owner, new ScanResult.Partial(scan, List.of(), List.of())));
             report(scan.chunk(), ScanStage.refusals(session.job, List.of(partial)));
@@ -229,14 +283,9 @@ public final class ScanCache {
     /** Of the scans whose paths overlap the chunk's, which the listing therefore no longer has, the one with most files. */
     private @Nullable Kept base(Chunk chunk) {
         Span span = chunk.span();
-        NavigableMap<String, String> byFirst = latest(chunk.owner());
-        Stream<String> within = span.first().compareTo(span.last()) <= 0
-                ? byFirst.subMap(span.first(), true, span.last(), true).values().stream()
-                : Stream.ofNullable(byFirst.get(span.first()));
+
         Kept best = null;
-        for (String id : Stream.concat(
-                        Stream.ofNullable(byFirst.lowerEntry(span.first())).map(Map.Entry::getValue), within)
-                .toList()) {
+        for (String id : around(span, latest(chunk.owner())).toList()) {
             ScanResult.Scanned scan = results.find(id) instanceof ScanResult.ScanOutcome kept ? kept.scan() : null;
             if (scan != null
                     && (span.holds(scan.chunk().span().first())
@@ -247,6 +296,14 @@ public final class ScanCache {
             }
         }
         return best;
+    }
+
+    /** The scans that begin within the span, and the last one before it. */
+    static <T> Stream<T> around(Span span, NavigableMap<String, T> byFirst) {
+        Stream<T> within = span.first().compareTo(span.last()) <= 0
+                ? byFirst.subMap(span.first(), true, span.last(), true).values().stream()
+                : Stream.ofNullable(byFirst.get(span.first()));
+        return Stream.concat(Stream.ofNullable(byFirst.lowerEntry(span.first())).map(Map.Entry::getValue), within);
     }
 
     /** The page of the same archive files under an earlier reading, as before an audit. */

@@ -176,6 +176,7 @@ public final class Session {
     public void tick() {
         alarms.tick();
         results.tick();
+        scans.tick();
         places.tick();
     }
 

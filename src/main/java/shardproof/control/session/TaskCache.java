@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import shardproof.common.Json;
 import shardproof.control.schedule.WorkerChoice;
@@ -65,6 +66,11 @@ public final class TaskCache {
     }
 
     CompletableFuture<Result> runOnce(String id, int owner, Task<?> task) {
+        return runOnce(id, owner, task, result -> results.keep(id, new KeptResult(owner, result)));
+    }
+
+    /** The same for a caller that keeps the result itself. {@code keep} gets a new result once, however many have asked. */
+    CompletableFuture<Result> runOnce(String id, int owner, Task<?> task, Consumer<Result> keep) {
         used.add(id);
         Result known = results.find(id);
         if (known != null) {
@@ -72,8 +78,7 @@ public final class TaskCache {
         }
         Result came = early.remove(id);
         if (came != null) {
-            keep(id, owner, came);
-            return CompletableFuture.completedFuture(came);
+            return CompletableFuture.completedFuture(came).whenComplete((value, _) -> keep.accept(value));
         }
         CompletableFuture<Result> result = underWay.get(id);
         if (result == null) {
@@ -81,7 +86,7 @@ public final class TaskCache {
                     .whenComplete((value, failure) -> {
                         underWay.remove(id);
                         if (failure == null) {
-                            keep(id, owner, value);
+                            keep.accept(value);
                         }
                     });
             if (!result.isDone()) {
@@ -166,13 +171,6 @@ public final class TaskCache {
             } else if (early.size() < MAX_EARLY_RESULTS) {
                 finishedTasks += early.put(report.id(), result) == null ? 1 : 0;
             }
-        }
-    }
-
-    private void keep(String id, int owner, Result result) {
-        // A faulty file may be sound at the next try, so a partial scan never stands in for its task.
-        if (!(result instanceof ScanResult.Partial)) {
-            results.keep(id, new KeptResult(owner, result));
         }
     }
 }

@@ -186,12 +186,13 @@ final class CompareStage {
             Decision.Source kept = released != null
                     ? released
                     : new Decision.Source(
-                            session.job.sources().get(shard),
-                            pages,
-                            listing.digest(shard),
-                            found.comparison().source(),
-                            Bindings.ofEncoding(session.job),
-                            source.scans().outsideRows());
+                                    session.job.sources().get(shard),
+                                    pages,
+                                    listing.digest(shard),
+                                    found.comparison().source(),
+                                    Bindings.ofEncoding(session.job),
+                                    source.scans().outsideRows())
+                            .withNullRows(source.scans().sum(ScanResult.Scanned::nullRows));
             long archiveRows = found.comparison().archive().count();
             ScanStage.ArchiveNode own = node.join();
             return new ShardComparison(

@@ -1,0 +1,92 @@
+package shardproof.job;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVPrinter;
+import org.apache.commons.csv.QuoteMode;
+import shardproof.common.AtomicFiles;
+import shardproof.row.ColumnType;
+import shardproof.row.Values;
+
+/** A job's shard map, to which several threads add entries. None is ever dropped, since a released source may be gone. */
+public final class MapDraft {
+    private final Job job;
+    private final ColumnType type;
+    private final Map<String, Integer> shardsByValue = new ConcurrentHashMap<>();
+
+    private MapDraft(Job job) {
+        this.job = job;
+        type = job.typeOf(job.shardColumn());
+    }
+
+    /** Begins with the entries of the job file's map, which need not exist. */
+    public static MapDraft of(Path jobFile) {
+        JobFile file = JobFile.load(jobFile, MapDraft::loadIfPresent);
+        var draft = new MapDraft(file.job());
+        byte[] map = Objects.requireNonNull(file.map());
+        if (map.length > 0) {
+            for (var entry = new MapCursor(map, draft.type, draft.job.shardCount()); entry.advance(); ) {
+                draft.shardsByValue.put(draft.text(Arrays.copyOf(entry.value, entry.length)), (int) entry.shard);
+            }
+        }
+        return draft;
+    }
+
+    public Job job() {
+        return job;
+    }
+
+    public int size() {
+        return shardsByValue.size();
+    }
+
+    /** Adds an encoded value unless it has an entry, and returns the shard that it has now. */
+    public int add(byte[] value, int shard) {
+        if (value.length > MapFile.MAX_VALUE_BYTES) {
+            throw MapFile.tooLong();
+        }
+        int known = shardsByValue.computeIfAbsent(text(value), _ -> shard);
+        JobRules.require(size() <= MapFile.MAX_ENTRIES, "a map holds at most %d values", MapFile.MAX_ENTRIES);
+        return known;
+    }
+
+    public String text(byte[] value) {
+        return Values.text(type, value);
+    }
+
+    /** Replaces the file in one step. Equal maps give equal files. */
+    public void write(Path file) throws IOException {
+        CSVFormat format = CSVFormat.DEFAULT
+                .builder()
+                .setRecordSeparator('\n')
+                .setQuoteMode(type == ColumnType.STRING ? QuoteMode.NON_NUMERIC : QuoteMode.MINIMAL)
+                .get();
+        String[] values = shardsByValue.keySet().toArray(String[]::new);
+        Arrays.sort(values, Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()));
+        AtomicFiles.replace(file, draft -> {
+            try (CSVPrinter out = format.print(Files.newBufferedWriter(draft))) {
+                out.printRecord("value", "shard");
+                for (String value : values) {
+                    out.printRecord(value, shardsByValue.get(value));
+                }
+            }
+        });
+    }
+
+    private static byte[] loadIfPresent(ShardSection shards) {
+        Setting rule = shards.section().get("rule");
+        if (!rule.word().equals("map")) {
+            throw rule.fault("the rule " + rule.word() + " has no map; write 'rule: map' and 'map: FILE' to use one");
+        }
+        return Files.notExists(shards.section().get("map").sibling())
+                ? new byte[0]
+                : Objects.requireNonNull(shards.loadMap());
+    }
+}

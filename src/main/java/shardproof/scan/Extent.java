@@ -1,0 +1,40 @@
+package shardproof.scan;
+
+import java.util.HexFormat;
+import shardproof.job.RangeBounds;
+
+/**
+ * What some rows hold in the range's column.
+ *
+ * @param rows how many were seen
+ * @param nulls those of them with NULL there
+ * @param least the least other value's encoding, in hexadecimal; empty if there is none
+ */
+public record Extent(long rows, long nulls, String least, String greatest) {
+
+    public Extent plus(Extent other) {
+        return new Extent(
+                rows + other.rows,
+                nulls + other.nulls,
+                outermost(least, other.least, -1),
+                outermost(greatest, other.greatest, 1));
+    }
+
+    /** Whether the rows lie wholly before or wholly after the range, apart from NULLs, which lie in none. */
+    public boolean misses(RangeBounds range) {
+        return nulls == rows
+                || (range.from() != null && RangeBounds.compare(bytes(greatest), 0, range.from()) < 0)
+                || (range.before() != null && RangeBounds.compare(bytes(least), 0, range.before()) >= 0);
+    }
+
+    private static String outermost(String one, String other, int direction) {
+        if (one.isEmpty() || other.isEmpty()) {
+            return one + other;
+        }
+        return Integer.signum(RangeBounds.compare(bytes(one), 0, bytes(other))) == direction ? one : other;
+    }
+
+    private static byte[] bytes(String value) {
+        return HexFormat.of().parseHex(value);
+    }
+}
