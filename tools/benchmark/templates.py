@@ -24,8 +24,10 @@ import pyarrow.parquet as pq
 import values
 from tables import WIDE
 
-SIDE = 32
-CELL_ROWS = 1024
+# A cell has the product of its row's and its column's weight in rows, so files have from 0.3 to 26 MB.
+WEIGHTS = [2, 40, 6, 96, 12, 3, 64, 20, 8, 164, 16, 4, 48, 24, 10, 32]
+WEIGHTS += [5, 80, 14, 2, 28, 128, 7, 18, 36, 3, 56, 9, 22, 44, 11, 12]
+SIDE = len(WEIGHTS)
 WORKSPACE_MARKER = 0x7A5A_1100_0000_0000
 REVISION_MARKER = 0x7A5A_2200_0000_0000
 PATCHED = ["workspace_id", "revision"]
@@ -35,9 +37,10 @@ KINDS = ["altered", "missing", "duplicate", "extra"]
 
 
 def cell(random: Any, row: int, column: int) -> Any:
-    micros = 1_700_000_000_000_000 + row * values.DAY_MICROS + np.sort(random.integers(0, values.DAY_MICROS, CELL_ROWS))
-    numbers = np.arange(CELL_ROWS)
-    rows = values.Rows(random, pa.array(np.full(CELL_ROWS, WORKSPACE_MARKER + column)), numbers, micros)
+    count = WEIGHTS[row] * WEIGHTS[column]
+    micros = 1_700_000_000_000_000 + row * values.DAY_MICROS + np.sort(random.integers(0, values.DAY_MICROS, count))
+    numbers = np.arange(count)
+    rows = values.Rows(random, pa.array(np.full(count, WORKSPACE_MARKER + column)), numbers, micros)
     made = {each.name: each.make(rows) for each in WIDE.columns}
     made["payload"] = pc.binary_join_element_wise(*(make(rows) for make in PAYLOAD), pa.scalar("", pa.large_string()))
     made["revision"] = pa.array(REVISION_MARKER + column * values.REVISIONS + numbers % values.REVISIONS)
@@ -112,7 +115,7 @@ def main(folder: Path, sets: int) -> None:
     index_file = {
         "sets": sets,
         "side": SIDE,
-        "fileRows": SIDE * CELL_ROWS,
+        "tileRows": sum(WEIGHTS) ** 2,
         "revisions": values.REVISIONS,
         "columns": {each.name: each.type for each in WIDE.columns},
         "files": {name: written.result() for name, written in files.items()},

@@ -23,6 +23,7 @@ ZIPF_EXPONENT = 0.8
 OFFENDER_CAP = 1000
 # A full-size shard then has about a thousand bad rows, each in a file of its own.
 FILES_PER_BAD_ROW = 40
+CLEAN_EVERY = 10
 
 
 class Template:
@@ -62,20 +63,21 @@ class Estate:
     """Objects are numbered in the order of their keys: the archive's first, and then the source's."""
 
     def __init__(self, templates: Path, rows: int, workspaces: int, shards: int) -> None:
+        self.repaired = False
         self._folder = templates
         self._index = json.loads((templates / "index.json").read_text())
         self._side: int = self._index["side"]
         ranks = list(range(1, workspaces + 1))
         random.Random(1).shuffle(ranks)
         weights = [rank**-ZIPF_EXPONENT for rank in ranks]
-        scale = rows / self._index["fileRows"] / sum(weights)
+        scale = rows * self._side / self._index["tileRows"] / sum(weights)
         files = [max(1, round(weight * scale)) for weight in weights]
         self._shards = []
         for shard in range(shards):
             own = range(shard, workspaces, shards)
             files[max(own, key=files.__getitem__)] += -sum(files[shard::shards]) % self._side
             starts = [0, *accumulate(files[shard::shards])]
-            bad = min(OFFENDER_CAP, max(1, starts[-1] // FILES_PER_BAD_ROW))
+            bad = 0 if shard % CLEAN_EVERY == 0 else min(OFFENDER_CAP, max(1, starts[-1] // FILES_PER_BAD_ROW))
             self._shards.append(Shard(starts, frozenset(random.Random(shard).sample(range(starts[-1]), bad))))
         self._archive_starts: list[int] = [0, *accumulate(files)]
         self._source_starts = [0, *accumulate(shard.starts[-1] for shard in self._shards)]
@@ -91,6 +93,13 @@ class Estate:
         shard, part = _place(self._source_starts, number - self._side_files)
         return f"source/shard={shard:04}/part-{part:07}.gz.parquet"
 
+    def source_paths(self) -> list[str]:
+        return [f"s3://{BUCKET}/{self.key(number)}" for number in range(self._side_files, len(self))]
+
+    def etag(self, number: int) -> str:
+        """Like that of an upload in parts, which is no MD5 of the content. A repair changes it."""
+        return f"{number:024x}{zlib.crc32(self._locate(number)[0].encode()):08x}-1"
+
     def template(self, number: int) -> Template:
         return self._templates[self._locate(number)[0]]
 
@@ -104,7 +113,7 @@ class Estate:
         sound: list[int] = [each.size for name, each in self._templates.items() if not name.startswith("damaged")]
         return len(self) * sum(sound) // len(sound)
 
-    def job(self, name: str) -> str:
+    def job(self, name: str, places: list[str]) -> str:
         return json.dumps(
             {
                 "name": name,
@@ -114,9 +123,15 @@ class Estate:
                 "source": {
                     "path": f"s3://{BUCKET}/source/shard={{shard}}/",
                     "profile": PROFILE,
-                    "assume": "complete-listing",
+                    "at": places,
+                    "shards": {str(shard): {"rows": self._rows(shard)} for shard in range(len(self._shards))},
                 },
-                "archive": {"path": f"s3://{BUCKET}/archive/workspace={{workspace_id:07}}/", "profile": PROFILE},
+                "archive": {
+                    "path": f"s3://{BUCKET}/archive/workspace={{workspace_id:07}}/",
+                    "profile": PROFILE,
+                    "at": places,
+                    "assume": "visible-expiry",
+                },
                 "offenderCap": OFFENDER_CAP,
             }
         )
@@ -129,19 +144,25 @@ class Estate:
     def _templates(self) -> dict[str, Template]:
         return {name: Template(self._folder / name, facts) for name, facts in self._index["files"].items()}
 
+    def _rows(self, shard: int) -> int:
+        return self._tiles(shard) * int(self._index["tileRows"])
+
+    def _damaged(self, shard: int) -> frozenset[int]:
+        return frozenset() if self.repaired else self._shards[shard].damaged
+
     def _answer(self, shard: int) -> Any:
         offenders = []
-        for file in self._shards[shard].damaged:
+        for file in self._damaged(shard):
             column, tile = divmod(file, self._tiles(shard))
             workspace, part = self._part(shard, tile, column)
             fault = self._index["offenders"][self._name("damaged", tile, column)]
             revision = part * self._index["revisions"] + fault["revision"]
             key = {"workspace_id": str(workspace), "document_id": fault["document"], "revision": str(revision)}
             offenders.append({"kind": fault["kind"], "key": key})
-        rows = self._shards[shard].starts[-1] * self._index["fileRows"]
+        rows = self._rows(shard)
         surplus = sum({"missing": -1, "altered": 0}.get(each["kind"], 1) for each in offenders)
         counts = {"sourceRows": rows, "archiveRows": rows + surplus}
-        return {"shard": shard, "verdict": "MISMATCH", "offenders": offenders} | counts
+        return {"shard": shard, "verdict": "MISMATCH" if offenders else "VERIFIED", "offenders": offenders} | counts
 
     def _locate(self, number: int) -> tuple[str, int, int, range]:
         """An object's template, its shard and tile, and the columns of the tile whose rows it holds."""
@@ -153,7 +174,7 @@ class Estate:
         position, shard = divmod(workspace, len(self._shards))
         file = self._shards[shard].starts[position] + part
         column, tile = divmod(file, self._tiles(shard))
-        kind = "damaged" if file in self._shards[shard].damaged else "archive"
+        kind = "damaged" if file in self._damaged(shard) else "archive"
         return self._name(kind, tile, column), shard, tile, range(column, column + 1)
 
     def _part(self, shard: int, tile: int, column: int) -> tuple[int, int]:

@@ -2,7 +2,7 @@
 
 Usage: estate_store.py PORT PEM TEMPLATES ROWS WORKSPACES SHARDS
 While its working folder has a file named `throttle`, it serves only as many reads a second as that file says, and
-answers the others with SlowDown.
+answers the others with SlowDown. A file named `repaired` there replaces the damaged objects with sound ones.
 """
 
 import base64
@@ -25,6 +25,7 @@ DELAY_SECONDS = 0.03
 PAGE_KEYS = 1000
 PROCESSES = 4
 THROTTLE = Path("throttle")
+REPAIRED = Path("repaired")
 MODIFIED = "2027-01-01T00:00:00.000Z"
 
 
@@ -62,10 +63,15 @@ class Handler(BaseHTTPRequestHandler):
 
     def do_GET(self) -> None:
         time.sleep(DELAY_SECONDS)
+        self.server.estate.repaired = REPAIRED.exists()
         url = urlsplit(self.path)
         bucket, _, key = unquote(url.path)[1:].partition("/")
         if bucket != BUCKET:
             self._fail(404, "NoSuchBucket")
+        elif url.query.startswith("lifecycle"):
+            self._fail(404, "NoSuchLifecycleConfiguration")
+        elif url.query.startswith("versioning"):
+            self._send(200, {}, b"<VersioningConfiguration/>")
         elif not key:
             self._list(dict(parse_qsl(url.query)))
         elif not self.server.admits():
@@ -82,7 +88,7 @@ class Handler(BaseHTTPRequestHandler):
             self._fail(404, "NoSuchKey")
             return
         template, head = estate.template(number), estate.head(number)
-        headers = {"ETag": f'"{number:032x}"', "Last-Modified": "Fri, 01 Jan 2027 00:00:00 GMT"}
+        headers = {"ETag": f'"{estate.etag(number)}"', "Last-Modified": "Fri, 01 Jan 2027 00:00:00 GMT"}
         start, end = 0, template.size
         if wanted := re.fullmatch(r"bytes=(\d+)-(\d*)", self.headers.get("Range", "")):
             start, end = int(wanted[1]), min(end, int(wanted[2] or end) + 1)
@@ -112,7 +118,7 @@ class Handler(BaseHTTPRequestHandler):
             key = estate.key(number).replace("=", quote("=") if encoded else "=")
             parts.append(
                 f"<Contents><Key>{key}</Key><LastModified>{MODIFIED}</LastModified>"
-                f"<ETag>&quot;{number:032x}&quot;</ETag><Size>{estate.template(number).size}</Size>"
+                f"<ETag>&quot;{estate.etag(number)}&quot;</ETag><Size>{estate.template(number).size}</Size>"
                 "<StorageClass>STANDARD</StorageClass></Contents>"
             )
         self._send(200, {}, "".join([*parts, "</ListBucketResult>"]).encode())

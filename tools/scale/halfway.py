@@ -13,14 +13,15 @@ THROTTLE_SECONDS = 120
 
 
 class HalfwayFaults:
-    """Kills the leader and every tenth worker for good, and has the estate's stores throttle for two minutes."""
+    """Kills the leader and every tenth worker for good, and may have the estate's stores throttle for two minutes."""
 
-    def __init__(self, machine: Machine, meetings: Meetings, active: list[str], reads_per_second: float) -> None:
+    def __init__(self, machine: Machine, meetings: Meetings, active: list[str], reads_per_second: float | None) -> None:
         self._machine = machine
         self._meetings = meetings
         self._victims = active[9::10]
         self._reads_per_second = reads_per_second
         self._readings = [core_ticks()]
+        self.last_usage: dict[str, tuple[float, int]] = {}
         self._thread = threading.Thread(target=self._inject, daemon=True)
 
     def watch(self, progress: Any, stored_bytes: int) -> None:
@@ -53,11 +54,16 @@ class HalfwayFaults:
         # Each control node answers before any dies, or the next leader could be killed too.
         self._meetings.meet("chosen")
         if leads:
-            machine.stop("control", signal.SIGKILL)
+            self._kill("control")
         if machine.me in self._victims:
-            machine.stop("worker", signal.SIGKILL)
-        throttle = machine.folder / "throttle"
-        throttle.write_text(str(self._reads_per_second))
-        time.sleep(THROTTLE_SECONDS)
-        throttle.unlink()
+            self._kill("worker")
+        if self._reads_per_second:
+            throttle = machine.folder / "throttle"
+            throttle.write_text(str(self._reads_per_second))
+            time.sleep(THROTTLE_SECONDS)
+            throttle.unlink()
         self._readings.append(core_ticks())
+
+    def _kill(self, program: str) -> None:
+        self.last_usage[program] = self._machine.usage(program)
+        self._machine.stop(program, signal.SIGKILL)

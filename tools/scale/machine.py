@@ -64,6 +64,9 @@ class Machine:
     def router(self) -> str:
         return f"http://127.0.0.1:{self.port(self.me) + ROUTER_OFFSET}"
 
+    def estate_url(self, host: str) -> str:
+        return f"https://127.0.0.1:{self.port(host) + ESTATE_OFFSET}"
+
     def port(self, host: str) -> int:
         """Machines have ports of their own, so that a rehearsal can put them all on one computer."""
         return self.first_port + PORTS_PER_MACHINE * self.everyone.index(host)
@@ -100,8 +103,9 @@ class Machine:
     def start_estate(self, arguments: list[str]) -> None:
         """Starts it anew, since each run may have another size, and returns once it listens."""
         self.stop("estate")
+        (self.folder / "repaired").unlink(missing_ok=True)
         port = self.port(self.me) + ESTATE_OFFSET
-        settings = [f"[profile {PROFILE}]", f"endpoint_url = https://127.0.0.1:{port}", "region = us-east-1"]
+        settings = [f"[profile {PROFILE}]", f"endpoint_url = {self.estate_url(self.me)}", "region = us-east-1"]
         settings += ["aws_access_key_id = unchecked", "aws_secret_access_key = unchecked"]
         (self.folder / "aws-config").write_text("\n".join(settings) + "\n")
         program = [sys.executable, str(TOOLS / "estate_store.py"), str(port), str(self.secrets / "estate.pem")]

@@ -23,6 +23,7 @@ from pathlib import Path
 from typing import Any
 
 from bucket import NAME, WORK, Bucket, Figures, Meetings, until
+from deletion import certify_and_release
 from estate import Estate
 from halfway import HalfwayFaults
 from machine import TOOLS, Machine, RunError, busy_share, core_ticks
@@ -55,7 +56,9 @@ def parse_arguments() -> argparse.Namespace:
     add("--workspaces", default="7000000")
     add("--shards", default="150")
     add("--templates", type=path, metavar="DIR", help="make objects on request, from tools/benchmark/templates.py")
-    add("--faults", type=float, metavar="READS/S", help="halfway, kill nodes, and throttle each machine to this rate")
+    add("--faults", action="store_true", help="halfway, kill the leader and every tenth worker")
+    add("--throttle", type=float, metavar="READS/S", help="then throttle each machine to this rate for two minutes")
+    add("--release", action="store_true", help="at the end, repair the archive, verify, certify and release")
     add("--active", type=int, metavar="N", help="use only N of the workers")
     add("--skip", type=int, default=0, metavar="N", help="leave out the first N workers")
     add("--swap-after", type=float, metavar="SECONDS", help="then kill half of the active workers, and start the rest")
@@ -75,8 +78,10 @@ def parse_arguments() -> argparse.Namespace:
         parser.error("a host may be named once in each role")
     if not arguments.workers[arguments.skip :][: arguments.active]:
         parser.error("--active and --skip leave no worker")
-    if arguments.faults and not arguments.templates:
-        parser.error("--faults needs --templates")
+    if (arguments.faults or arguments.release) and not arguments.templates:
+        parser.error("--faults and --release need --templates")
+    if arguments.throttle and not arguments.faults:
+        parser.error("--throttle needs --faults")
     if not arguments.make_secrets:
         if arguments.me not in everyone or not arguments.dir:
             parser.error("--dir is required, and --me with one of the hosts")
@@ -172,7 +177,7 @@ class Run:
         self.say(f"{len(shares)} workers downloaded {total / 1e9:.1f} GB in {longest:.1f} s")
         self.say(f"MB/s: {sum(rates):.0f} in all, {rates[0]:.0f} to {rates[-1]:.0f} a worker")
 
-    def verify(self, name: str, swap_after: float | None, throttled_rate: float | None) -> None:
+    def verify(self, name: str, swap_after: float | None, faults: HalfwayFaults | None) -> None:
         machine = self.machine
         observer = Observer(machine)
         if machine.me in machine.stores and name == self.meetings.run:
@@ -192,7 +197,6 @@ class Run:
         before = {program: machine.usage(program)[0] for program in PROGRAMS}
         ticks_before = core_ticks()
         observation = None
-        faults = HalfwayFaults(machine, self.meetings, self.active, throttled_rate) if throttled_rate else None
         if machine.conducts:
             job = machine.folder / f"{self.meetings.run}.yaml"
             job.write_text(self.job(name))
@@ -212,15 +216,36 @@ class Run:
 
         figures: Figures = {"busy": busy_share(ticks_before, core_ticks())} | (faults.figures() if faults else {})
         for program in PROGRAMS:
-            cpu_seconds, figures[f"{program} peak"] = machine.usage(program)
+            killed = faults.last_usage.get(program) if faults else None
+            cpu_seconds, figures[f"{program} peak"] = killed or machine.usage(program)
             figures[f"{program} cpu"] = max(0, cpu_seconds - before[program])
         usages = self.meetings.meet("measured", figures)
         if observation:
             self.report(observation, usages)
 
+    def repair_and_release(self, name: str) -> None:
+        machine = self.machine
+        (machine.folder / "repaired").touch()
+        self.meetings.meet("repaired")
+        if not self.estate:
+            return
+        self.estate.repaired = True
+        job = machine.folder / f"{self.meetings.run}-repaired.yaml"
+        job.write_text(self.job(name))
+        observation = Observer(machine).verify(job, name, lambda _: None)
+        if wrong := wrong_shards(self.expected(), observation.status):
+            raise RunError(f"NOT the right answer after the repair, in shards {wrong}")
+        self.say(f"after the repair, every shard was VERIFIED in {observation.seconds:.1f} s")
+        for phase, length, _ in observation.phases():
+            self.say(f"  {phase}: {length:.1f} s")
+        self.say(f"counters: {json.dumps(observation.status['counters'])}")
+        for line in certify_and_release(machine, job, self.estate):
+            self.say(line)
+
     def job(self, name: str) -> str:
         if self.estate:
-            return self.estate.job(name)
+            hosts = dict.fromkeys(self.machine.controls + self.machine.workers)
+            return self.estate.job(name, [self.machine.estate_url(host) for host in hosts])
         text = until("job.yaml", lambda: self.bucket.get(f"{self.data_set}/job.yaml"), 60)
         counts = until("counts.csv", lambda: self.bucket.get(f"{self.data_set}/counts.csv"), 60)
         (self.machine.folder / "counts.csv").write_text(counts)
@@ -256,6 +281,8 @@ class Run:
             cpu_seconds = sum(usage[f"{program} cpu"] for usage in usages.values())
             peak = max(usage[f"{program} peak"] for usage in usages.values())
             self.say(f"  {program}: {cpu_seconds:,.0f} CPU s in all, at most {peak / 1e9:.2f} GB resident")
+        rate = rows / sum(usage["worker cpu"] for usage in usages.values())
+        self.say(f"{rate:,.0f} source rows for each CPU second of the workers")
         for role, hosts in (("worker", self.active), ("store", self.machine.stores)):
             for when in ("busy", "busy before the faults", "busy after the faults"):
                 if busy := [usages[host][when] for host in hosts if when in usages[host]]:
@@ -317,7 +344,10 @@ def main() -> None:
         if given.download:
             run.download(given.download)
         elif not given.generate_only:
-            run.verify(given.resume or given.run, given.swap_after, given.faults)
+            faults = HalfwayFaults(machine, run.meetings, active, given.throttle) if given.faults else None
+            run.verify(given.resume or given.run, given.swap_after, faults)
+            if given.release:
+                run.repair_and_release(given.resume or given.run)
     except RunError as error:
         run.meetings.fail(str(error))
         raise

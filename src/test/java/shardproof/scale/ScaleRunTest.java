@@ -35,17 +35,24 @@ class ScaleRunTest {
     void twoStoresAndTwoWorkersGiveTheGeneratorsAnswer() throws Exception {
         Result.of(Result.process(CHECKOUT, "scripts/install-tools", "seaweedfs"))
                 .expect(0);
-        run(FIRST, "--make-secrets").expect(0);
 
         // Over 1,000 directories, so that the router has to merge and continue listings.
         String options = "--run tiny --rows 20000 --workspaces 1500 --shards 4 -- --narrow";
-        var second = new FutureTask<>(() -> run(SECOND, options));
-        Thread.startVirtualThread(second);
-        Result first = run(FIRST, options);
-
-        assertThat(first.expect(0).out())
+        assertThat(runOnBoth(options))
                 .contains("2 workers", "2 of 4 shards VERIFIED", "exactly the generator's answer");
-        assertThat(second.get().expect(0).out()).isEmpty();
+    }
+
+    @Test
+    void aDamagedEstateIsRepairedCertifiedAndReleased() throws Exception {
+        Result.of(Result.process(CHECKOUT, "scripts/install-tools", "seaweedfs", "writers"))
+                .expect(0);
+        Path templates = folder.resolve("templates");
+        Result.of(Result.process(CHECKOUT, ".tools/writers/bin/python", "tools/benchmark/templates.py", templates))
+                .expect(0);
+
+        assertThat(runOnBoth(
+                        "--run estate --rows 1000000 --workspaces 20 --shards 2 --release --templates " + templates))
+                .contains("1 of 2 shards VERIFIED", "2 certificates", "released exactly the 64 source files");
     }
 
     @Test
@@ -70,6 +77,15 @@ class ScaleRunTest {
         for (String host : List.of(FIRST, SECOND)) {
             run(host, "--stop").expect(0);
         }
+    }
+
+    private String runOnBoth(String options) throws Exception {
+        run(FIRST, "--make-secrets").expect(0);
+        var second = new FutureTask<>(() -> run(SECOND, options));
+        Thread.startVirtualThread(second);
+        Result first = run(FIRST, options).expect(0);
+        assertThat(second.get().expect(0).out()).isEmpty();
+        return first.out();
     }
 
     private Result run(String host, String options) throws IOException, InterruptedException {
