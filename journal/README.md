@@ -12,6 +12,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Top-ups, and picking rows by their keys](top-ups.md)
 - [Advice for an archive that may be a copy](advice-in-copies.md)
 - [How far an act or a cover reaches](reach-of-acts.md)
+- [What a lost manifest does not show](what-a-loss-does-not-show.md)
 - [How long owed rows are kept](owed-lifetimes.md)
 - [Proving obligations](proving-obligations.md)
 - [Erasures](erasures.md)

@@ -44,3 +44,8 @@ Its rule "only scratch is deleted" became "no part of any verdict's manifest is 
 
 - Under `live`, a MISMATCH that cites other shards' files was committed although the listing just before had seen them change.
 - The checker held an audit of a released, deleted source to the job's *new* count of rows. The product rightly uses the released count, under `released-terms-differ`.
+
+## The nodes of an abandoned round
+
+They still stay, at most one for each task that was under way. We weighed three ways to find them, and built none. A note in scratch before each write costs two more requests for every page. A worker that reports what it has written
+is too late for a `forget` just after a `cancel`, and may die. And a search of `evidence/` cannot tell an abandoned root from that of a release which the ledger has lost.
