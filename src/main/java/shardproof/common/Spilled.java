@@ -18,11 +18,9 @@ import org.slf4j.LoggerFactory;
  * JVM closes once nothing refers to it. The log and its snapshots hold the durable copy.
  */
 public final class Spilled {
-    private static final int MOST_HEAP_BYTES = 4096;
+    private static final int MOST_HEAP_BYTES = 256;
     private static final long FILE_BYTES = 32 << 20;
-
-    /** Not a channel, which one interrupted thread would close for all. */
-    private static @Nullable RandomAccessFile filling;
+    private static final Area SHARED = new Area();
 
     private final Supplier<byte[]> content;
 
@@ -32,16 +30,7 @@ public final class Spilled {
 
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     public static Spilled of(byte[] bytes) {
-        if (bytes.length > MOST_HEAP_BYTES) {
-            try {
-                return new Spilled(write(bytes));
-            } catch (IOException e) {
-                // A committed entry must be applied, whatever this machine's disk says.
-                LoggerFactory.getLogger(Spilled.class)
-                        .warn("Keeping {} bytes of the ledger in memory: {}", bytes.length, e.getMessage());
-            }
-        }
-        return new Spilled(() -> bytes);
+        return SHARED.put(bytes);
     }
 
     @JsonValue
@@ -49,26 +38,49 @@ public final class Spilled {
         return content.get();
     }
 
-    private static synchronized Supplier<byte[]> write(byte[] bytes) throws IOException {
-        if (filling == null || filling.length() >= FILE_BYTES) {
-            Path path = Files.createTempFile("shardproof-", ".ledger");
-            filling = new RandomAccessFile(path.toFile(), "rw");
-            Files.delete(path);
+    /** Files for values that live about equally long, since one value keeps a whole file. */
+    public static final class Area {
+        /** Not a channel, which one interrupted thread would close for all. */
+        private @Nullable RandomAccessFile filling;
+
+        public Spilled put(byte[] bytes) {
+            if (bytes.length > MOST_HEAP_BYTES) {
+                try {
+                    return new Spilled(write(bytes));
+                } catch (IOException e) {
+                    // A committed entry must be applied, whatever this machine's disk says.
+                    LoggerFactory.getLogger(Spilled.class)
+                            .warn("Keeping {} bytes of the ledger in memory: {}", bytes.length, e.getMessage());
+                }
+            }
+            return new Spilled(() -> bytes);
         }
-        RandomAccessFile file = filling;
-        long offset = file.length();
-        int length = bytes.length;
-        HashCode checksum = Hashing.crc32c().hashBytes(bytes);
-        file.seek(offset);
-        file.write(bytes);
-        return () -> read(file, offset, length, checksum);
+
+        private synchronized Supplier<byte[]> write(byte[] bytes) throws IOException {
+            if (filling == null || filling.length() >= FILE_BYTES) {
+                Path path = Files.createTempFile("shardproof-", ".ledger");
+                filling = new RandomAccessFile(path.toFile(), "rw");
+                Files.delete(path);
+            }
+            RandomAccessFile file = filling;
+            long offset = file.length();
+            int length = bytes.length;
+            HashCode checksum = Hashing.crc32c().hashBytes(bytes);
+            synchronized (file) {
+                file.seek(offset);
+                file.write(bytes);
+            }
+            return () -> read(file, offset, length, checksum);
+        }
     }
 
-    private static synchronized byte[] read(RandomAccessFile file, long offset, int length, HashCode checksum) {
+    private static byte[] read(RandomAccessFile file, long offset, int length, HashCode checksum) {
         try {
             byte[] bytes = new byte[length];
-            file.seek(offset);
-            file.readFully(bytes);
+            synchronized (file) {
+                file.seek(offset);
+                file.readFully(bytes);
+            }
             if (!Hashing.crc32c().hashBytes(bytes).equals(checksum)) {
                 throw new IOException("it fails its checksum");
             }

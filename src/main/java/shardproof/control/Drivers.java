@@ -1,6 +1,7 @@
 package shardproof.control;
 
-import com.google.common.collect.Maps;
+import com.google.common.base.Suppliers;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 import shardproof.api.JobStatus;
 import shardproof.control.erase.ArchiveTurns;
 import shardproof.control.listing.ChangeDetector;
+import shardproof.control.listing.WorkingSets;
+import shardproof.control.session.HeapBudget;
 import shardproof.control.session.Session;
 import shardproof.ledger.JobState;
 import shardproof.ledger.Ledger;
@@ -19,12 +22,16 @@ import shardproof.ledger.Ledger;
 /** One {@link JobDriver} for each job, replaced when the job's revision changes. Used only on the leader's loop. */
 final class Drivers implements ArchiveTurns {
     private final Ledger ledger;
+    private final WorkingSets workingSets;
     private final Function<JobState, Session> sessions;
     private final Map<String, JobDriver> byJob = new TreeMap<>();
 
     Drivers(Ledger ledger, Function<JobState, Session> sessions) {
         this.ledger = ledger;
         this.sessions = sessions;
+        // Adding up all jobs takes a while, and the sum changes slowly.
+        workingSets = new WorkingSets(
+                Suppliers.memoizeWithExpiration(new HeapBudget(ledger)::freeBytes, Duration.ofSeconds(2))::get);
     }
 
     /** The driver of the job's current revision. */
@@ -51,11 +58,11 @@ final class Drivers implements ArchiveTurns {
 
     /** Cancels all that the old driver began. */
     JobDriver replace(String job) {
-        JobDriver driver = new JobDriver(
-                sessions.apply(ledger.state(job)), () -> Maps.transformValues(byJob, JobDriver::listingHeapBytes));
+        JobDriver driver = new JobDriver(sessions.apply(ledger.state(job)), workingSets);
         JobDriver old = byJob.put(job, driver);
         if (old != null) {
             driver.session.succeed(old.session);
+            old.room.unload();
         }
         driver.resume();
         return driver;
@@ -66,7 +73,9 @@ final class Drivers implements ArchiveTurns {
         Map<String, JobStatus.Progress> progress = new TreeMap<>();
         for (String job : List.copyOf(byJob.keySet())) {
             if (ledger.find(job) == null) {
-                Objects.requireNonNull(byJob.remove(job)).session.end();
+                JobDriver gone = Objects.requireNonNull(byJob.remove(job));
+                gone.session.end();
+                gone.room.unload();
             } else {
                 // The end of a run can start a waiting audit, which needs a new revision.
                 current(job);

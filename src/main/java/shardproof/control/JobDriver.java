@@ -1,12 +1,10 @@
 package shardproof.control;
 
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import shardproof.api.Caller;
@@ -18,8 +16,8 @@ import shardproof.control.erase.ErasureUpkeep;
 import shardproof.control.listing.ChangeDetector;
 import shardproof.control.listing.Findings;
 import shardproof.control.listing.Housekeeping;
-import shardproof.control.listing.ListingPass;
 import shardproof.control.listing.ListingSnapshot;
+import shardproof.control.listing.WorkingSets;
 import shardproof.control.places.PlaceCheck;
 import shardproof.control.release.Forgetting;
 import shardproof.control.release.ReleaseCheck;
@@ -44,15 +42,17 @@ final class JobDriver {
 
     final Session session;
     final Findings findings;
+    final WorkingSets.WorkingSet room;
 
     private final ChangeDetector detector;
     private @Nullable Verification verification;
     private boolean tidying;
     private long ticksSinceListing;
 
-    JobDriver(Session session, Supplier<Map<String, Long>> listingHeaps) {
+    JobDriver(Session session, WorkingSets workingSets) {
+        room = workingSets.new WorkingSet(session);
         this.session = session;
-        this.detector = new ChangeDetector(session, listingHeaps);
+        this.detector = new ChangeDetector(session, room);
         findings = new Findings(session);
         session.onFinding(findings::report);
         session.ledger.listen(JobLog::event);
@@ -69,8 +69,7 @@ final class JobDriver {
         }
         Verification started = new Verification(session, detector, runs);
         verification = started;
-        Futures.done()
-                .thenCompose(now -> started.run(ErasureUpkeep::after))
+        room.during(() -> started.run(ErasureUpkeep::after))
                 .exceptionallyCompose(failure -> abandon(runs.lastKey(), failure))
                 .thenRun(() -> {
                     verification = null;
@@ -79,7 +78,10 @@ final class JobDriver {
     }
 
     CompletableFuture<Reply.Checked> check(Caller caller, Request.Check request) {
-        return PlaceCheck.around(session.places, request, atPin -> ReleaseCheck.run(session, detector, atPin, caller));
+        return PlaceCheck.around(
+                session.places,
+                request,
+                atPin -> room.duringGate(() -> ReleaseCheck.run(session, detector, atPin, caller)));
     }
 
     /** See {@link ArchiveTurns#take}. */
@@ -88,7 +90,7 @@ final class JobDriver {
             return session.alarms.after(1).thenCompose(later -> betweenRuns(step));
         }
         tidying = true;
-        return Futures.done().thenCompose(now -> step.apply(session, detector)).whenComplete((done, failure) -> {
+        return room.during(() -> step.apply(session, detector)).whenComplete((done, failure) -> {
             tidying = false;
             resume();
         });
@@ -100,11 +102,6 @@ final class JobDriver {
 
     FullLists fullLists() {
         return new FullLists(session, detector);
-    }
-
-    long listingHeapBytes() {
-        ListingPass pass = detector.pass();
-        return pass == null ? 0 : pass.heapBytes();
     }
 
     /** Returns the progress of the run under way, if there is one. */
@@ -135,10 +132,12 @@ final class JobDriver {
             return;
         }
         tidying = true;
-        Housekeeping housekeeping = new Housekeeping(session);
-        listForTimer()
-                .thenCompose(listing -> housekeeping.plan(listing, List.of()))
-                .thenCompose(planned -> detector.betweenListings(housekeeping::clear))
+        room.during(() -> {
+                    Housekeeping housekeeping = new Housekeeping(session);
+                    return listForTimer()
+                            .thenCompose(listing -> housekeeping.plan(listing, List.of()))
+                            .thenCompose(planned -> detector.betweenListings(housekeeping::clear));
+                })
                 .whenComplete((done, failure) -> {
                     tidying = false;
                     resume();

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -61,6 +60,7 @@ final class JobLedger {
     /**
      * The form in which a snapshot holds a job. Format 1 has no {@code rosters}.
      *
+     * @param work from format 8, a large job's {@code chunks} and {@code results}, which are then empty
      * @param current false until the job has been migrated to format 3
      * @param obliged false until it has been converted to format 6
      * @param old null from then on
@@ -69,6 +69,7 @@ final class JobLedger {
             JobState state,
             Map<String, Chunk> chunks,
             Map<String, KeptResult> results,
+            TaskLog.@Nullable FrozenCommands work,
             @Nullable Map<String, FingerprintPart> rosters,
             List<Event> history,
             @Nullable List<Integer> historyNumbers,
@@ -76,7 +77,7 @@ final class JobLedger {
             boolean obliged,
             OldPermissions.@Nullable Stored old) {
         Stored with(OldPermissions.Stored found) {
-            return new Stored(state, chunks, results, rosters, history, historyNumbers, current, obliged, found);
+            return new Stored(state, chunks, results, work, rosters, history, historyNumbers, current, obliged, found);
         }
     }
 
@@ -86,6 +87,7 @@ final class JobLedger {
                 initial,
                 Map.of(),
                 Map.of(),
+                null,
                 Map.of(),
                 List.of(),
                 null,
@@ -153,10 +155,12 @@ final class JobLedger {
     }
 
     private Stored stored(boolean migrated) {
+        TaskLog.StoredWork work = tasks.work.stored();
         return new Stored(
                 state(),
-                new LinkedHashMap<>(tasks.chunks),
-                new LinkedHashMap<>(tasks.results),
+                work.chunks(),
+                work.results(),
+                work.commands(),
                 new HashMap<>(tasks.rosters),
                 shards.history.all(),
                 shards.history.storedNumbers(),
@@ -292,7 +296,7 @@ final class JobLedger {
     void revoke(Command.Revoke command, boolean wasWorker) {
         runs.withdrawReleases(run -> run.stamp().by().equals(command.name()));
         if (wasWorker) {
-            tasks.results.clear();
+            tasks.forgetResults();
             definition.readings++;
             distrust("the worker credential " + command.name() + " was revoked", command.stamp());
         }

@@ -1,7 +1,8 @@
 package shardproof.ledger;
 
+import com.google.common.collect.Lists;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -10,18 +11,15 @@ import shardproof.common.Sha256;
 import shardproof.common.Spilled;
 import shardproof.rules.Release;
 import shardproof.rules.ShardState;
-import shardproof.task.Chunk;
 
 /** A job's finished work: its task boundaries, its results, and the fingerprints of its released files. */
 final class JobTasks {
-    final Map<String, Chunk> chunks;
-    final Map<String, KeptResult> results;
+    TaskLog work;
     final Map<String, FingerprintPart> rosters;
     final Map<String, Long> counters;
 
     JobTasks(JobLedger.Stored stored) {
-        chunks = new LinkedHashMap<>(stored.chunks());
-        results = new LinkedHashMap<>(stored.results());
+        work = new TaskLog(new TaskLog.StoredWork(stored.chunks(), stored.results(), stored.work()));
         rosters = new HashMap<>(Objects.requireNonNullElse(stored.rosters(), Map.of()));
         counters = new TreeMap<>(stored.state().counters());
     }
@@ -32,9 +30,11 @@ final class JobTasks {
 
     void apply(TaskCommand any, int shardCount) {
         switch (any) {
-            case TaskCommand.Plan command -> plan(command);
-            case TaskCommand.RecordResults command -> keep(command);
-            case TaskCommand.Forget command -> forget(command);
+            case TaskCommand.Plan _, TaskCommand.Forget _ -> work.apply(any);
+            case TaskCommand.RecordResults command -> {
+                work.apply(command);
+                command.counts().forEach(this::count);
+            }
             case TaskCommand.StoreFingerprints command -> {
                 Objects.checkIndex(command.shard(), shardCount);
                 store(command);
@@ -46,21 +46,9 @@ final class JobTasks {
         counters.merge(name, more, Long::sum);
     }
 
-    private void plan(TaskCommand.Plan command) {
-        command.removedChunks().forEach(chunks::remove);
-        command.addedChunks().forEach(chunk -> chunks.put(chunk.span().id(), chunk));
-    }
-
-    private void keep(TaskCommand.RecordResults command) {
-        command.results().forEach(results::putIfAbsent);
-        command.counts().forEach(this::count);
-    }
-
-    private void forget(TaskCommand.Forget command) {
-        command.tasks().forEach(results::remove);
-        Set<String> lost = Set.copyOf(command.objects());
-        results.values()
-                .removeIf(kept -> !lost.isEmpty() && kept.result().objects().anyMatch(lost::contains));
+    void forgetResults() {
+        Lists.partition(work.read(all -> List.copyOf(all.results.keySet())), FinishedWork.COMMAND_ITEMS)
+                .forEach(some -> work.apply(new TaskCommand.Forget("", some, List.of())));
     }
 
     private void store(TaskCommand.StoreFingerprints command) {

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -224,19 +225,38 @@ public final class Ledger implements Machine {
                 .toList();
     }
 
-    public synchronized List<Chunk> chunks(String job) {
-        return List.copyOf(held.jobs.get(job).tasks.chunks.values());
+    /**
+     * Loads a job's chunks and results, which can take seconds. Until the caller drops what this returns, the next three
+     * methods need not do so each time.
+     */
+    public FinishedWork loadWork(String job) {
+        return work(job).load();
     }
 
-    public synchronized @Nullable KeptResult result(String job, String task) {
+    public List<Chunk> chunks(String job) {
+        return work(job).read(work -> List.copyOf(work.chunks.values()));
+    }
+
+    public @Nullable KeptResult result(String job, String task) {
+        return work(job)
+                .read(work -> Optional.ofNullable(work.results.get(task)))
+                .orElse(null);
+    }
+
+    public Map<String, KeptResult> results(String job) {
+        return work(job).read(work -> new LinkedHashMap<>(work.results));
+    }
+
+    /** The size as JSON of a job's chunks and results, or 0 if they are so few that they stay on the heap. */
+    public long packedWorkBytes(String job) {
+        return work(job).jsonBytes();
+    }
+
+    /** A job that is not kept has none: one job's run reads those of others, which may be forgotten at any moment. */
+    private synchronized TaskLog work(String job) {
         return held.jobs.byName.containsKey(job)
-                ? held.jobs.get(job).tasks.results.get(task)
-                : null;
-    }
-
-    /** Empty if the job is not kept: one job's run reads those of others, which may be forgotten at any moment. */
-    public synchronized Map<String, KeptResult> results(String job) {
-        return held.jobs.byName.containsKey(job) ? new LinkedHashMap<>(held.jobs.get(job).tasks.results) : Map.of();
+                ? held.jobs.get(job).tasks.work
+                : new TaskLog(new TaskLog.StoredWork(Map.of(), Map.of(), null));
     }
 
     public synchronized @Nullable FingerprintPart fingerprintPart(String job, String id) {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.common.Json;
 import shardproof.ledger.upgrade.ForgottenSources;
 import shardproof.ledger.upgrade.OldSnapshot;
+import shardproof.manifest.PageList;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.StreamWriteFeature;
@@ -87,7 +88,11 @@ record LedgerSnapshot(
     }
 
     void write(OutputStream out) {
-        Json.MAPPER.writer().without(StreamWriteFeature.AUTO_CLOSE_TARGET).writeValue(out, this);
+        Json.MAPPER
+                .writer()
+                .withAttribute(PageList.IN_SNAPSHOT, true)
+                .without(StreamWriteFeature.AUTO_CLOSE_TARGET)
+                .writeValue(out, this);
     }
 
     private static int peekVersion(InputStream in) throws IOException {
@@ -120,6 +125,7 @@ record LedgerSnapshot(
     private static <T> T parse(InputStream in, Class<T> type) {
         return Json.MAPPER
                 .readerFor(type)
+                .withAttribute(PageList.IN_SNAPSHOT, true)
                 .without(StreamReadFeature.AUTO_CLOSE_SOURCE)
                 .readValue(in);
     }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ import shardproof.job.Job;
 import shardproof.job.Locations;
 import shardproof.job.SideSettings;
 import shardproof.manifest.Page;
+import shardproof.manifest.PageList;
 import shardproof.manifest.Span;
 import shardproof.row.Column;
 import shardproof.rules.custody.Obligation;
@@ -55,10 +57,9 @@ public record ClearedFileRule(Job job, List<Obligation> covering) {
 
     /** The pages on which an archive file may be listed. Only a local file stays the same under another path. */
     public List<Page> pages() {
-        return allPages()
-                .filter(page -> liesInArchive(page.span())
-                        || !(Stores.isRemote(archive())
-                                || Stores.isRemote(page.span().first())))
+        return pagesIn(folder -> Locations.overlap(folder, archive()) || areLocal(folder))
+                .filter(page ->
+                        liesInArchive(page.span()) || areLocal(page.span().first()))
                 .toList();
     }
 
@@ -113,7 +114,7 @@ public record ClearedFileRule(Job job, List<Obligation> covering) {
      * @param older archive files that were made before the obligations, and so may be their files under other names
      */
     public @Nullable Refusal withoutManifest(List<String> older) {
-        String suspect = allPages().anyMatch(page -> liesInArchive(page.span()))
+        String suspect = pages().stream().anyMatch(page -> liesInArchive(page.span()))
                 ? archive()
                 : older.stream().findFirst().orElse(null);
         return suspect == null
@@ -177,8 +178,14 @@ public record ClearedFileRule(Job job, List<Obligation> covering) {
         }
     }
 
-    private Stream<Page> allPages() {
-        return covers().flatMap(cover -> Stream.ofNullable(cover.pages())).flatMap(List::stream);
+    private Stream<Page> pagesIn(Predicate<String> folders) {
+        return covers().flatMap(cover -> Stream.ofNullable(cover.pages()))
+                .filter(pages -> !pages.isEmpty() && folders.test(PageList.folderOf(pages)))
+                .flatMap(List::stream);
+    }
+
+    private boolean areLocal(String source) {
+        return !Stores.isRemote(archive()) && !Stores.isRemote(source);
     }
 
     private Stream<Obligation.Cover> covers() {

@@ -70,12 +70,12 @@ class FullClusterTest {
     private static void restoresPassTheBudgetButNotTheCeiling(Job model, Ledger ledger, ControlService leader) {
         var budget = new HeapBudget(ledger);
         assertNoRoom(() -> {
-            while (HEAP_BYTES / 2 - budget.freeBytes() < HEAP_BYTES) {
+            while (HEAP_BYTES / 4 * 3 - budget.freeBytes() < HEAP_BYTES) {
                 restore(HeavyJobs.of(model, "job-" + ledger.jobNames().size()), leader);
             }
         });
 
-        assertThat(HEAP_BYTES / 2 - budget.freeBytes()).isBetween(HEAP_BYTES / 8 * 5, HEAP_BYTES / 4 * 3);
+        assertThat(HEAP_BYTES / 4 * 3 - budget.freeBytes()).isBetween(HEAP_BYTES / 8 * 5, HEAP_BYTES / 4 * 3);
         restore(HeavyJobs.of(model, "job-0"), leader);
         List<Integer> blank = ledger.state("job-1").job().shards();
         leader.handle("ann", new Request.Withdraw("job-1", blank, List.of(), "a trial", false))

@@ -86,7 +86,7 @@ class FullServiceTest {
             for (int shard = 0; shard < LARGE_SHARDS; shard++) {
                 site.write("large/" + shard + "/part.parquet", "not read");
             }
-            assertThat(verify(site, large)).isEqualTo(Code.CONTROL_FULL);
+            assertThat(verify(site, large)).as("files count against no budget").isNotEqualTo(Code.CONTROL_FULL);
             serveWhatIsHeld(site);
 
             for (String name : fillers) {
@@ -95,7 +95,7 @@ class FullServiceTest {
                         site, name, IntStream.range(0, FILLER_SHARDS).boxed().toArray(Integer[]::new));
                 site.call(new Request.Forget(name));
             }
-            assertThat(verify(site, large)).isNotEqualTo(Code.CONTROL_FULL);
+            assertThat(verify(site, job(site, "later", FILLER_SHARDS))).isEqualTo(Code.SOURCE_ABSENT);
         }
     }
 

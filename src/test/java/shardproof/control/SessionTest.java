@@ -22,6 +22,7 @@ import shardproof.control.listing.ChangeDetector;
 import shardproof.control.listing.FinerChunks;
 import shardproof.control.listing.FirstRanges;
 import shardproof.control.listing.ListingPass;
+import shardproof.control.listing.WorkingSets;
 import shardproof.control.schedule.Scheduler;
 import shardproof.control.session.Environment;
 import shardproof.control.session.Futures;
@@ -130,7 +131,7 @@ class SessionTest extends OnSite {
             session = next;
         }
 
-        var _ = new ListingPass(session, session::run, List.of(), ChangeDetector.Scope.ALL, new FirstRanges(), Map::of)
+        var _ = new ListingPass(session, session::run, List.of(), ChangeDetector.Scope.ALL, new FirstRanges(), room())
                 .run();
         assertThat(offLoop).isEmpty();
         majority.complete(null);
@@ -176,7 +177,7 @@ class SessionTest extends OnSite {
     @Test
     void aListingsRangesAreCutOffTheLoop() {
         CompletableFuture<Void> listing = new ListingPass(
-                        session, session::run, List.of(), ChangeDetector.Scope.ALL, new FirstRanges(), Map::of)
+                        session, session::run, List.of(), ChangeDetector.Scope.ALL, new FirstRanges(), room())
                 .run();
         Request.Poll poll = new Request.Poll("worker", "worker", "", 1, 4, 4, List.of(), Map.of(), null);
         CompletableFuture<Reply.Assigned> reply = scheduler.poll(poll);
@@ -202,7 +203,7 @@ class SessionTest extends OnSite {
                         List.of(),
                         new ChangeDetector.Scope(false, false),
                         new FirstRanges(),
-                        Map::of)
+                        room())
                 .run();
         offLoop.forEach(Runnable::run);
 
@@ -232,22 +233,52 @@ class SessionTest extends OnSite {
     void aSmallListingGoesOnBesideAnyOther() {
         submit(site.job().withName("other"));
 
-        assertThat(listChunksFor(HeapBudget.STEP_BYTES, Map.of("other", HEAP_BYTES)))
+        assertThat(listChunksFor(HEAP_BYTES / 64, Map.of("other", HEAP_BYTES / 2, "third", HEAP_BYTES / 4 - (1 << 20))))
                 .isCompleted();
     }
 
     @Test
     void slowGrowthPassesTheBudgetButNotTheCeiling() {
         fillLedgerTo(HEAP_BYTES / 2);
-        assertThat(listChunksFor(HeapBudget.STEP_BYTES)).isCompleted();
+        assertThat(listChunksFor(HEAP_BYTES / 64)).isCompleted();
 
         fillLedgerTo(HEAP_BYTES / 4 * 3);
-        assertControlFull(listChunksFor(HeapBudget.STEP_BYTES));
+        assertControlFull(listChunksFor(HEAP_BYTES / 64));
         assertThat(listChunksFor(0)).as("a job that has not grown").isCompleted();
     }
 
+    @Test
+    void largeJobsThatDoNotFitTogetherTakeTurnsButAGateWaitsForNoRun() {
+        IntStream.range(0, 2000).forEach(number -> session.scanAhead(files(number)));
+        // Half of this is the budget, and a job is taken to need twice its packed size.
+        var sets = new WorkingSets(() -> 6 * ledger.packedWorkBytes("notes"));
+        var firstRun = new CompletableFuture<Void>();
+        var _ = sets.new WorkingSet(session).during(() -> firstRun);
+
+        CompletableFuture<Void> secondRun = sets.new WorkingSet(session).during(Futures::done);
+        CompletableFuture<Void> gate = sets.new WorkingSet(session).duringGate(Futures::done);
+        tickAndRead();
+        assertThat(gate).isCompleted();
+        assertThat(secondRun).isNotDone();
+
+        firstRun.cancel(false);
+        tickAndRead();
+        assertThat(secondRun).isCompleted();
+    }
+
+    private void tickAndRead() {
+        session.tick();
+        while (!offLoop.isEmpty()) {
+            offLoop.removeFirst().run();
+        }
+    }
+
+    private WorkingSets.WorkingSet room() {
+        return new WorkingSets(() -> HEAP_BYTES).new WorkingSet(session);
+    }
+
     private void fillLedgerTo(long heapBytes) {
-        while (HEAP_BYTES / 2 - new HeapBudget(ledger).freeBytes() <= heapBytes) {
+        while (HEAP_BYTES / 4 * 3 - new HeapBudget(ledger).freeBytes() <= heapBytes) {
             submit(HeavyJobs.of(site.job(), "filler-" + ledger.jobNames().size()));
         }
     }
@@ -278,8 +309,19 @@ class SessionTest extends OnSite {
     }
 
     private CompletableFuture<Void> listChunksFor(long heapBytes, Map<String, Long> otherListings) {
+        var sets = new WorkingSets(new HeapBudget(ledger)::freeBytes);
+        otherListings.values().forEach(bytes -> {
+            var _ = listChunksFor(bytes, sets);
+        });
+        return listChunksFor(heapBytes, sets);
+    }
+
+    private CompletableFuture<Void> listChunksFor(long heapBytes, WorkingSets sets) {
+        WorkingSets.WorkingSet room = sets.new WorkingSet(session);
+        var _ = room.during(CompletableFuture<Void>::new);
         Task.Files chunk = files("/" + "x".repeat(1 << 20));
-        List<Task.Files> chunks = Collections.nCopies((int) (heapBytes / HeapBudget.bytes(chunk.chunk())), chunk);
+        List<Task.Files> chunks =
+                Collections.nCopies((int) (heapBytes / WorkingSets.bytes(List.of(chunk.chunk()))), chunk);
         var listed =
                 new ListingResult.Listed(chunks, Map.of(), List.of(), 0, List.of(), Map.of(), ListingFindings.NONE);
         CompletableFuture<Void> listing = new ListingPass(
@@ -288,7 +330,7 @@ class SessionTest extends OnSite {
                         List.of(),
                         new ChangeDetector.Scope(false, false),
                         new FirstRanges(),
-                        () -> otherListings)
+                        room)
                 .run();
         while (!offLoop.isEmpty()) {
             offLoop.removeFirst().run();

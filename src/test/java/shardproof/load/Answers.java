@@ -1,5 +1,6 @@
 package shardproof.load;
 
+import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Maps;
 import java.util.HexFormat;
 import java.util.List;
@@ -17,6 +18,7 @@ import shardproof.job.FileRole;
 import shardproof.job.SourceTraits;
 import shardproof.job.TopFolders;
 import shardproof.manifest.Page;
+import shardproof.manifest.Span;
 import shardproof.reconcile.Attempt;
 import shardproof.reconcile.Collisions;
 import shardproof.reconcile.Comparison;
@@ -73,7 +75,8 @@ record Answers(Estate estate, Set<Integer> damaged, Map<String, List<Page>> page
     private static final int ENTRY_BYTES = 40;
     static final int RUN_INDEX_BYTES = 4 + RUN_BLOCKS * ENTRY_BYTES;
     private static final int JOIN_RECORD_BYTES = 100;
-    private static final int ROSTER_FILE_BYTES = 5;
+    private static final int ROSTER_FILE_BYTES = 17;
+    private static final int LIVE_PAGE_FILES = 512;
     private static final int ROWS_DIGITS = 16;
     private static final long ODD = 0x5851_f42d_4c95_7f2dL;
 
@@ -83,6 +86,11 @@ record Answers(Estate estate, Set<Integer> damaged, Map<String, List<Page>> page
 
     static Digest digest(long count) {
         return new Digest(count, count * ~ODD + Math.multiplyHigh(count, ODD), count * ODD);
+    }
+
+    /** A span's id ends in the number of times that its files were rewritten. */
+    static Digest digest(Span span) {
+        return digest(span.files()).plus(new Digest(0, numberIn(span.id()), 0));
     }
 
     /** About how many runs a shard's source leaves: each scan's last one is not full. */
@@ -101,28 +109,22 @@ record Answers(Estate estate, Set<Integer> damaged, Map<String, List<Page>> page
                 new CompareResult.Collected(ref(task, 0, 1 + task.objects().size()));
             case CompareTask.CountCollisions _ -> new CompareResult.Counted(collisions());
             case CompareTask.Merge task -> {
-                Ref sum = ref(
-                        List.of(task.summaries().getFirst(), task.fromShard()),
-                        rows(task.summaries()),
-                        estate.shards());
+                Ref sum = ref(task, rows(task.summaries()), estate.shards());
                 merged.add(sum);
-                yield new CompareResult.Merged(sum, task.fromShard() == 0 ? rows(task.summaries()) : 0);
+                yield new CompareResult.Merged(
+                        sum, task.fromShard() == 0 ? rows(task.summaries()) : 0, filesByShard(task));
             }
             case CompareTask.Compare task -> compared(task);
             case CompareTask.Collect task ->
                 new CompareResult.Collected(ref(task, 0, task.leads().size()));
-            case ProofTask _,
-                    ScanTask.Reread _,
-                    ManifestTask.WritePages _,
-                    CompareTask.Decode _,
-                    CompareTask.SumLater _,
-                    CompareTask.NameKeys _ ->
+            case ProofTask _, ScanTask.Reread _, CompareTask.Decode _, CompareTask.SumLater _, CompareTask.NameKeys _ ->
                 throw new UnsupportedOperationException(
-                        "the load's archive is not live, audited or topped up, and its tables clear");
+                        "the load's archive is not audited or topped up, and its tables clear");
             case ListingTask.ResolveTable _, ListingTask.PlanTable _ ->
                 throw new UnsupportedOperationException("the load's archive is no table");
             case CompareTask.Extract task -> extracted(task);
             case CompareTask.Join task -> joined(task);
+            case ManifestTask.WritePages task -> paged(task.shard());
             case ManifestTask.Seal task -> {
                 String name = Sha256.hex(task.node().bytes());
                 pagesByNode.put(name, task.node().pages());
@@ -148,7 +150,7 @@ record Answers(Estate estate, Set<Integer> damaged, Map<String, List<Page>> page
             case ProbeTask.Expiry _ -> new ProbeResult.Expiries(Map.of(), null, null);
             case ProbeTask.FindTwins _ -> new ProbeResult.Twins(Map.of());
             case CustodyTask.FindTraits _ -> new CustodyResult.Traits(SourceTraits.NONE, true);
-            case CustodyTask.FindTables _ -> new CustodyResult.Tables(Set.of(), false);
+            case CustodyTask.FindTables _ -> new CustodyResult.Tables(Set.of(estate.name()), true);
             case ProbeTask.Identify _ -> new ProbeResult.Identified(List.of(), null);
 
             default -> throw new UnsupportedOperationException("the load has no model of " + any.getClass());
@@ -264,15 +266,38 @@ record Answers(Estate estate, Set<Integer> damaged, Map<String, List<Page>> page
     }
 
     private static Ref ref(Object identity, long rows, int blocks) {
-        return new Ref(
-                Json.sha256(identity).substring(ROWS_DIGITS) + HexFormat.of().toHexDigits(rows),
-                4 + blocks * ENTRY_BYTES);
+        return new Ref(name(identity, rows), 4 + blocks * ENTRY_BYTES);
     }
 
     private static long rows(List<Ref> refs) {
-        return refs.stream()
-                .map(Ref::sha256)
-                .mapToLong(name -> HexFormat.fromHexDigitsToLong(name, name.length() - ROWS_DIGITS, name.length()))
-                .sum();
+        return refs.stream().map(Ref::sha256).mapToLong(Answers::numberIn).sum();
+    }
+
+    static String name(Object identity, long number) {
+        return Json.sha256(identity).substring(ROWS_DIGITS) + HexFormat.of().toHexDigits(number);
+    }
+
+    private static long numberIn(String name) {
+        return HexFormat.fromHexDigitsToLong(name, name.length() - ROWS_DIGITS, name.length());
+    }
+
+    /** Each group has files of every shard, and their digests add up alike however the groups are cut. */
+    private Map<Integer, Digest> filesByShard(CompareTask.Merge task) {
+        long files = rows(task.summaries()) / estate.side(Estate.ARCHIVE_ROOT).fileRows();
+        return estate.live()
+                ? Maps.toMap(
+                        ContiguousSet.closedOpen(task.fromShard(), task.toShard()),
+                        shard -> digest(files * (shard + 1)))
+                : Map.of();
+    }
+
+    private ManifestResult.Paged paged(int shard) {
+        Estate.Side archive = estate.side(Estate.ARCHIVE_ROOT);
+        List<Page> pages = IntStream.rangeClosed(0, archive.files() / estate.shards() / LIVE_PAGE_FILES)
+                .mapToObj(page -> Json.sha256(estate.name(), shard, page))
+                .map(name -> new Page(
+                        name, new Span(name, LIVE_PAGE_FILES, archive.path(0), archive.path(archive.files() - 1))))
+                .toList();
+        return new ManifestResult.Paged(pages, digest(archive.files() * (shard + 1L)));
     }
 }

@@ -3,7 +3,6 @@ package shardproof.load;
 import com.google.common.base.Preconditions;
 import com.google.common.base.Stopwatch;
 import com.google.common.math.Quantiles;
-import com.google.common.util.concurrent.AtomicLongMap;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -16,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -127,8 +125,12 @@ final class ControlPlaneLoad implements Callable<Integer> {
                 LocalCluster.down(cluster());
             }
         }
-        figures.forEach((name, value) -> System.out.println(name + ": " + new DecimalFormat("#,##0.#").format(value)));
+        print(figures);
         return 0;
+    }
+
+    static void print(Map<String, Number> figures) {
+        figures.forEach((name, value) -> System.out.println(name + ": " + new DecimalFormat("#,##0.#").format(value)));
     }
 
     private void drive(String urls, CredentialSet credentials) throws Exception {
@@ -139,7 +141,8 @@ final class ControlPlaneLoad implements Callable<Integer> {
                 .collect(Collectors.toSet());
         Api api = ClusterClient.connect(urls, credentials.of(Role.OPERATOR));
         var costs = new Costs(new Answers(estate, broken), compression);
-        try (var fleet = new Fleet(costs, workPrefixes, urls, credentials.of(Role.WORKER), workers, folder);
+        try (var fleet = new Fleet(
+                        Map.of(job.name(), costs), workPrefixes, urls, credentials.of(Role.WORKER), workers, folder);
                 var reading = new Readers(
                         urls, credentials.of(Role.READER), job.name(), readers, folder.resolve("status.jsonl"))) {
             while (api.call(new Request.Overview()).workers().size() < workers) {
@@ -155,13 +158,13 @@ final class ControlPlaneLoad implements Callable<Integer> {
                     50.0 * (double) status.counters().getOrDefault("bytesRead", 0L) / (double) estate.bytesPerSide());
             figures.put("scans", fleet.scanEndNanos.size());
             figures.put("listings for the run", fleet.listings.size());
-            count(fleet, "run");
+            fleet.count("run", figures);
             reportStatus(reading.finish(), startMillis);
             check(api, job, fleet, broken, gauges);
-            count(fleet, "checks");
+            fleet.count("checks", figures);
             if (release) {
                 release(api, job, broken, gauges);
-                count(fleet, "release");
+                fleet.count("release", figures);
             }
             if (servers == null) {
                 gauges.report(figures);
@@ -206,20 +209,6 @@ final class ControlPlaneLoad implements Callable<Integer> {
             }
             Thread.sleep(WATCH_GAP);
         }
-    }
-
-    /** Reports what the workers have done since the last count. */
-    private void count(Fleet fleet, String step) {
-        Preconditions.checkState(fleet.uncharged.isEmpty(), "Costs has no model of %s", fleet.uncharged);
-        count("tasks for the " + step, fleet.finished);
-        count("listing and probing requests for the " + step, fleet.inputRequests);
-        count("requests to the work store for the " + step, fleet.workRequests);
-    }
-
-    private void count(String name, AtomicLongMap<String> byKind) {
-        System.out.println(name + ": " + new TreeMap<>(byKind.asMap()));
-        figures.put(name, byKind.sum());
-        byKind.clear();
     }
 
     private static void requireVerdicts(JobStatus status, Set<Integer> broken) {

@@ -53,6 +53,22 @@ class ControlPlaneLoadTest {
                 .isBetween(1000, 1700);
     }
 
+    @Test
+    void aWaveIsReleasedBesideOtherJobsWhileItsArchiveTakesWritesAndARestartRepeatsNoScan(@TempDir Path folder) {
+        var load = new YearsLoad();
+        String sizes = "--workers=8 --jobs=3 --files=750000 --shards=4 --live-shards=20 --wave=2 --writes=1";
+
+        assertThat(new CommandLine(load).execute(ObjectArrays.concat("--dir=" + folder, sizes.split(" "))))
+                .isZero();
+
+        assertThat(load.figures.get("scans after the restart").intValue()).isZero();
+        assertThat(load.figures
+                        .get("listing and probing requests for the wave's release")
+                        .intValue())
+                .isBetween(60, 250);
+        assertThat(load.figures.get("tasks for the wave's release").intValue()).isLessThan(150);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {Estate.SOURCE_ROOT, Estate.ARCHIVE_ROOT})
     void theModelledListerCutsAndSplitsLikeTheRealOne(String folder) {

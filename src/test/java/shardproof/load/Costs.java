@@ -57,6 +57,9 @@ record Costs(Answers answers, double compression) {
     /** The same in an archive's scan, which has a 150th of its rows from each shard. */
     private static final int ARCHIVE_SHARD_SUMMARY_BYTES = 200_000;
 
+    /** A chunk of the archive has fewer workspaces than this. */
+    private static final int MOST_SHARDS_PER_SCAN = 150;
+
     private static final int SHARDS_PER_MERGE_PASS = 50;
     private static final int PACK_BYTES = 64 * Answers.RUN_INDEX_BYTES;
     private static final int PACKS_AT_ONCE = 4;
@@ -103,6 +106,23 @@ record Costs(Answers answers, double compression) {
                 onPages(task.pages(), task.now().size());
             case ListingTask.Split _ ->
                 onObjects(2L + ((ListingResult.Parts) result).chunks().size(), 0);
+            case ManifestTask.WritePages task ->
+                onScratch(
+                        2L * task.summaries().size() + result.objects().count(),
+                        (long) task.summaries().size() * SHARD_SUMMARY_BYTES);
+            // One file is read, and the rest of the summary is copied.
+            case ScanTask.Scan task
+            when task.base() != null -> {
+                Cost copy = onObjects(
+                        6 + result.objects().count(),
+                        2L * Math.min(estate.shards(), MOST_SHARDS_PER_SCAN) * ARCHIVE_SHARD_SUMMARY_BYTES);
+                yield new Cost(
+                        copy.waitSeconds(),
+                        copy.coreSeconds()
+                                + onRows(estate.side(Estate.ARCHIVE_ROOT).fileRows(), 0)
+                                        .coreSeconds(),
+                        copy.workRequests());
+            }
             case ScanTask.Scan task ->
                 onRows(answers.rows(task.chunk()), 2 + result.objects().count());
             case CompareTask.CheckUnique task -> {
@@ -154,7 +174,13 @@ record Costs(Answers answers, double compression) {
                 boolean again = answers.merged().contains(task.summaries().getFirst());
                 Cost cost = onScratch(
                         scans * (1 + Math.ceilDiv(shards, SHARDS_PER_MERGE_PASS)),
-                        scans * shards * (again || shards == 1 ? SHARD_SUMMARY_BYTES : ARCHIVE_SHARD_SUMMARY_BYTES));
+                        scans
+                                * shards
+                                * (again || shards == 1
+                                        ? SHARD_SUMMARY_BYTES
+                                        : ARCHIVE_SHARD_SUMMARY_BYTES
+                                                * MOST_SHARDS_PER_SCAN
+                                                / Math.max(MOST_SHARDS_PER_SCAN, estate.shards())));
                 yield again ? cost : cost.over(compression);
             }
             case CompareTask.Compare task -> {
@@ -173,11 +199,8 @@ record Costs(Answers answers, double compression) {
                     CustodyTask.Remains _,
                     CustodyTask.Unlinked _ -> Cost.UNKNOWN;
             case CompareTask.Collect task -> onObjects(2L * task.leads().size(), 0);
-            case ScanTask.Reread _,
-                    ManifestTask.WritePages _,
-                    CompareTask.Decode _,
-                    CompareTask.SumLater _,
-                    CompareTask.NameKeys _ -> Cost.UNKNOWN;
+            case ScanTask.Reread _, CompareTask.Decode _, CompareTask.SumLater _, CompareTask.NameKeys _ ->
+                Cost.UNKNOWN;
             case CompareTask.Pack task ->
                 onObjects(1L + task.objects().size(), 2L * PACK_BYTES).over(task.whole() ? 1 : compression);
             case CompareTask.Join task

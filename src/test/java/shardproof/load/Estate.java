@@ -5,9 +5,11 @@ import java.util.AbstractList;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.RandomAccess;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentSkipListMap;
 import shardproof.common.Json;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
@@ -18,17 +20,48 @@ import shardproof.store.PathRange;
 import shardproof.store.Place;
 import shardproof.store.StoredFile;
 
-/** The stores of a made-up job, of which no file is held: each follows from its number. Files of a side are alike. */
-record Estate(int shards, int sourceFiles, int archiveFiles, long rows, long bytesPerSide) {
+/** The stores of a made-up job, of which no file is held: each follows from its number. Files of a side are alike.
+ *
+ * @param name of its job, and of its folders unless it is the only one
+ * @param versions how often each archive file has been rewritten, if at all
+ */
+record Estate(
+        int shards,
+        int sourceFiles,
+        int archiveFiles,
+        long rows,
+        long bytesPerSide,
+        String name,
+        boolean live,
+        NavigableMap<Integer, Integer> versions) {
+    private static final String ONLY_JOB = "load";
+
     static final Estate TARGET = new Estate(150, 100_000_000, 20_000_000, 2_000_000_000_000L, 300_000_000_000_000L);
 
     static final String SOURCE_ROOT = "s3://tallybook-exports/2027-01-05/";
     static final String ARCHIVE_ROOT = "s3://tallybook-archive/revisions/";
 
-    private static final String ARCHIVE_PATH = ARCHIVE_ROOT + "workspace_id={workspace_id}/";
-
     /** With the place given, no control node is asked for its own, so none looks for keys or for an endpoint. */
     private static final SideSettings AT_AMAZON = SideSettings.NONE.withAt(List.of(Place.AMAZON.name()));
+
+    Estate(int shards, int sourceFiles, int archiveFiles, long rows, long bytesPerSide) {
+        this(shards, sourceFiles, archiveFiles, rows, bytesPerSide, ONLY_JOB, false, new ConcurrentSkipListMap<>());
+    }
+
+    /** The same as one of many, with its own folders and columns. */
+    Estate asTable(String table, boolean isLive) {
+        return new Estate(
+                shards, sourceFiles, archiveFiles, rows, bytesPerSide, table, isLive, new ConcurrentSkipListMap<>());
+    }
+
+    /** Gives an archive file a new version. It is taken to hold no row of a shard that has a verdict. */
+    void rewrite(int file) {
+        versions.merge(file, 1, Integer::sum);
+    }
+
+    private String own(String root) {
+        return name.equals(ONLY_JOB) ? root : root + name + "/";
+    }
 
     /** The same proportions with another number of files. */
     Estate scaledTo(long files, int shardCount) {
@@ -46,12 +79,13 @@ record Estate(int shards, int sourceFiles, int archiveFiles, long rows, long byt
     }
 
     Job job() {
+        String archivePath = own(ARCHIVE_ROOT) + "workspace_id={workspace_id}/";
         List<Column> columns = List.of(
                 new Column("workspace_id", ColumnType.UUID),
                 new Column("revision_id", ColumnType.UUID),
-                new Column("body", ColumnType.STRING));
+                new Column(name.equals(ONLY_JOB) ? "body" : name, ColumnType.STRING));
         return new Job(
-                        "load",
+                        name,
                         columns,
                         List.of("workspace_id", "revision_id"),
                         "workspace_id",
@@ -59,10 +93,10 @@ record Estate(int shards, int sourceFiles, int archiveFiles, long rows, long byt
                         Collections.nCopies(
                                 shards,
                                 new Job.Source(
-                                        SOURCE_ROOT + "shard-{shard}/", "2027-01-05T00:00:00Z", null, AT_AMAZON)),
-                        ARCHIVE_PATH,
+                                        own(SOURCE_ROOT) + "shard-{shard}/", "2027-01-05T00:00:00Z", null, AT_AMAZON)),
+                        archivePath,
                         Job.DEFAULT_OFFENDER_CAP)
-                .withArchive(ARCHIVE_PATH, false, null, AT_AMAZON);
+                .withArchive(archivePath, live, null, AT_AMAZON);
     }
 
     Side side(String path) {
@@ -94,6 +128,14 @@ record Estate(int shards, int sourceFiles, int archiveFiles, long rows, long byt
             return archive ? files() : firstOf(owner(file) + 1);
         }
 
+        long rewrites(int from, int to) {
+            return archive
+                    ? estate.versions.subMap(from, to).values().stream()
+                            .mapToLong(Integer::longValue)
+                            .sum()
+                    : 0;
+        }
+
         StoredFile file(int file) {
             return new StoredFile(path(file), fileBytes(), "e:" + noise(file) + noise(~file), true);
         }
@@ -104,12 +146,13 @@ record Estate(int shards, int sourceFiles, int archiveFiles, long rows, long byt
                 long workspace = file * 7L / 20;
                 long step = Long.divideUnsigned(-1, files() * 7L / 20 + 1);
                 UUID id = new UUID(workspace * step + Long.remainderUnsigned(mix(workspace), step), mix(~workspace));
-                return ARCHIVE_ROOT + "workspace_id=" + id + "/part-"
+                return estate.own(ARCHIVE_ROOT) + "workspace_id=" + id + "/part-"
                         + padded(file - Math.ceilDiv(workspace * 20, 7), 5) + ".zstd.parquet";
             }
             int shard = owner(file);
-            return SOURCE_ROOT + "shard-" + padded(shard, 3) + "/ledger/public.revisions/1/part-"
-                    + padded(file - firstOf(shard), 6) + "-" + new UUID(mix(shard), mix(~shard)) + "-c000.gz.parquet";
+            return estate.own(SOURCE_ROOT) + "shard-" + padded(shard, estate.shards > 1000 ? 5 : 3)
+                    + "/ledger/public.revisions/1/part-" + padded(file - firstOf(shard), 6) + "-"
+                    + new UUID(mix(shard), mix(~shard)) + "-c000.gz.parquet";
         }
 
         int start(PathRange range) {

@@ -1,13 +1,17 @@
 package shardproof.load;
 
+import com.google.common.base.Preconditions;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.util.concurrent.AtomicLongMap;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -62,14 +66,23 @@ final class Fleet implements AutoCloseable {
     /** When each scan first ended, by {@link System#nanoTime}. */
     final Map<String, Long> scanEndNanos = new ConcurrentHashMap<>();
 
-    private final Costs costs;
+    /** Whether tasks end at once. Their requests still count. */
+    volatile boolean skipWaits;
+
+    private final Map<String, Costs> costsByJob;
     private final int workPrefixes;
     private final Store store = Stores.open(Map.of());
     private final List<Worker> workers = new ArrayList<>();
     private final Map<String, AtomicLong> nextRequestNanos = new ConcurrentHashMap<>();
 
-    Fleet(Costs costs, int workPrefixes, String servers, Credential credential, int count, Path folder) {
-        this.costs = costs;
+    Fleet(
+            Map<String, Costs> costsByJob,
+            int workPrefixes,
+            String servers,
+            Credential credential,
+            int count,
+            Path folder) {
+        this.costsByJob = costsByJob;
         this.workPrefixes = workPrefixes;
         for (int number = 0; number < count; number++) {
             AtomicInteger computing = new AtomicInteger();
@@ -83,6 +96,24 @@ final class Fleet implements AutoCloseable {
                     (assignment, taskContext, beforeFile) ->
                             run(assignment, computing, taskContext.counters, beforeFile)));
         }
+    }
+
+    /** Reports what the workers have done since the last count. */
+    void count(String step, Map<String, Number> figures) {
+        Preconditions.checkState(uncharged.isEmpty(), "Costs has no model of %s", uncharged);
+        ImmutableMap.of(
+                        "tasks",
+                        finished,
+                        "listing and probing requests",
+                        inputRequests,
+                        "requests to the work store",
+                        workRequests)
+                .forEach((what, byKind) -> {
+                    String name = what + " for the " + step;
+                    System.out.println(name + ": " + new TreeMap<>(byKind.asMap()));
+                    figures.put(name, byKind.sum());
+                    byKind.clear();
+                });
     }
 
     /** Ends workers without a word to the leader. */
@@ -103,6 +134,7 @@ final class Fleet implements AutoCloseable {
     private Report run(
             Assignment assignment, AtomicInteger computing, ProgressCounters counters, Consumer<String> beforeFile) {
         Task<?> task = assignment.task();
+        Costs costs = Objects.requireNonNull(costsByJob.get(assignment.job()));
         Result result = costs.answers().of(task);
         Costs.Cost cost = costs.of(task, result);
         if (cost.equals(Costs.Cost.UNKNOWN)) {
@@ -140,7 +172,7 @@ final class Fleet implements AutoCloseable {
         try {
             while (left > 0) {
                 double speed = Math.min(1, (double) SLOTS / computing.get());
-                double seconds = Math.min(STEP_SECONDS, left / speed + 0.001);
+                double seconds = Math.min(skipWaits ? Double.MAX_VALUE : STEP_SECONDS, left / speed + 0.001);
                 sleep(seconds);
                 left -= seconds * speed;
                 for (; begun < files * Math.min(1, 1 - left / total); begun++) {
@@ -167,7 +199,7 @@ final class Fleet implements AutoCloseable {
     /** The seconds until a prefix has served these requests, after all that were asked for before. */
     private double queueFor(String folder, double requests) {
         long now = System.nanoTime();
-        long nanos = Math.round(requests / Costs.PREFIX_REQUESTS_PER_SECOND * 1e9);
+        long nanos = skipWaits ? 0 : Math.round(requests / Costs.PREFIX_REQUESTS_PER_SECOND * 1e9);
         long servedAt = nextRequestNanos
                 .computeIfAbsent(folder, _ -> new AtomicLong(now))
                 .updateAndGet(next -> Math.max(next, now) + nanos);
@@ -175,17 +207,17 @@ final class Fleet implements AutoCloseable {
     }
 
     /** A real task counts each page and each read as it arrives. */
-    private static void sleep(double seconds, long amount, LongConsumer count) {
-        int steps = amount == 0 ? 1 : (int) (seconds / STEP_SECONDS) + 1;
+    private void sleep(double seconds, long amount, LongConsumer count) {
+        int steps = (amount == 0 || skipWaits) ? 1 : (int) (seconds / STEP_SECONDS) + 1;
         for (int step = 0; step < steps; step++) {
             sleep(seconds / steps);
             count.accept(amount * (step + 1) / steps - amount * step / steps);
         }
     }
 
-    private static void sleep(double seconds) {
+    private void sleep(double seconds) {
         try {
-            Thread.sleep(Duration.ofNanos(Math.round(seconds * 1e9)));
+            Thread.sleep(Duration.ofNanos(skipWaits ? 0 : Math.round(seconds * 1e9)));
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new CancellationException("the worker has ended");

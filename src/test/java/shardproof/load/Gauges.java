@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -60,6 +61,26 @@ final class Gauges {
         figures.put("busiest node: peak resident MB", peakKilobytes * 1024 / 1_000_000);
         figures.put("busiest node: mean cores", meanCores);
         figures.put("busiest node: cores in its busiest 5 s", peakCores);
+    }
+
+    /** This stops each node for a full collection, so it comes last. Each histogram stays in the cluster's folder. */
+    void reportLiveHeaps(Map<String, Number> figures) throws IOException, InterruptedException {
+        LongSummaryStatistics bytes = new LongSummaryStatistics();
+        for (long pid : cpu.keySet()) {
+            Path histogram = cluster.resolve("heap-" + pid);
+            new ProcessBuilder(
+                            Path.of(System.getProperty("java.home"), "bin", "jcmd")
+                                    .toString(),
+                            Long.toString(pid),
+                            "GC.class_histogram")
+                    .redirectOutput(histogram.toFile())
+                    .start()
+                    .waitFor();
+            String total = Files.readAllLines(histogram).getLast();
+            bytes.accept(Long.parseLong(total.substring(total.lastIndexOf(' ') + 1)));
+        }
+        figures.put("MB of live objects on the fullest heap", bytes.getMax() / 1_000_000);
+        figures.put("MB of live objects on the emptiest heap", bytes.getMin() / 1_000_000);
     }
 
     private static long residentPeakKilobytes(long pid) throws IOException {

@@ -27,6 +27,7 @@ import shardproof.workstore.Ref;
 final class ModelledLister {
     private static final int MAX_NEW_FILES = 7980;
     private static final int REST_PARTS = 16;
+    private static final int MAX_LIVE_CHUNK_FILES = 500;
     static final int MAX_CHUNK_FILES = 2000;
 
     private final Estate.Side side;
@@ -52,7 +53,10 @@ final class ModelledLister {
             stop = Math.min(end, stop + step);
         }
         long chunkBytes = task.chunkBytes((stop - start) * side.fileBytes());
-        int chunkFiles = Math.clamp(chunkBytes / side.fileBytes(), 1, MAX_CHUNK_FILES);
+        int chunkFiles = Math.clamp(
+                chunkBytes / side.fileBytes(),
+                1,
+                side.archive() && side.estate().live() ? MAX_LIVE_CHUNK_FILES : MAX_CHUNK_FILES);
         List<Task.Files> chunks = new ArrayList<>();
         Map<Integer, Digest> digests = new TreeMap<>();
         Map<Integer, Integer> dataFiles = new TreeMap<>();
@@ -65,7 +69,8 @@ final class ModelledLister {
             chunks.add(files(
                     side, from, to, !(whole && known.scanned()) && task.keep().contains(side.owner(from))));
             dataFiles.merge(side.owner(from), to - from, Integer::sum);
-            digests.merge(side.owner(from), Answers.digest(to - from), Digest::plus);
+            digests.merge(
+                    side.owner(from), Answers.digest(chunks.getLast().chunk().span()), Digest::plus);
         }
         return new ListingResult.Listed(
                 chunks,
@@ -92,7 +97,11 @@ final class ModelledLister {
     }
 
     private static Task.Files files(Estate.Side side, int from, int to, boolean wanted) {
-        Span span = new Span(Json.sha256(side.archive(), from, to), to - from, side.path(from), side.path(to - 1));
+        Span span = new Span(
+                Answers.name(List.of(side.path(from), to), side.rewrites(from, to)),
+                to - from,
+                side.path(from),
+                side.path(to - 1));
         Chunk chunk = new Chunk(side.owner(from), span, (to - from) * side.fileBytes());
         return new Task.Files(chunk, null, wanted ? new Ref(Json.sha256("list", span.id()), 44) : null);
     }

@@ -51,7 +51,7 @@ public final class ChangeDetector {
     private final Session session;
     private final RangeDealer dealer;
     private final FirstRanges ranges = new FirstRanges();
-    private final Supplier<Map<String, Long>> listingHeaps;
+    private final WorkingSets.WorkingSet room;
     private final Set<Integer> keep = new TreeSet<>();
     private final Set<String> callers = new TreeSet<>();
     private Scope wanted = new Scope(false, false);
@@ -84,9 +84,8 @@ public final class ChangeDetector {
         }
     }
 
-    /** {@code listingHeaps} gives the {@link ListingPass#heapBytes} of each job's listing. */
-    public ChangeDetector(Session session, Supplier<Map<String, Long>> listingHeaps) {
-        this.listingHeaps = listingHeaps;
+    public ChangeDetector(Session session, WorkingSets.WorkingSet room) {
+        this.room = room;
         this.session = session;
         surveys = new TableSurveys(session);
         dealer = new RangeDealer(session.job.name(), session.scheduler, session.tasks);
@@ -185,7 +184,7 @@ public final class ChangeDetector {
         callers.clear();
         CompletableFuture<Void> ended = new CompletableFuture<>();
         occupy(ended);
-        list(owners, scope, by, 1).whenComplete((listing, failure) -> {
+        room.during(() -> list(owners, scope, by, 1)).whenComplete((listing, failure) -> {
             var _ = failure == null ? served.complete(listing) : served.completeExceptionally(failure);
             pass = null;
             ended.complete(null);
@@ -196,12 +195,7 @@ public final class ChangeDetector {
     private CompletableFuture<ListingSnapshot> list(List<Integer> owners, Scope scope, String by, int attempt) {
         RangeDealer.Deal deal = dealer.new Deal();
         ListingPass started = new ListingPass(
-                session,
-                task -> deal.apply(task).thenCompose(found -> pin(task, found)),
-                owners,
-                scope,
-                ranges,
-                listingHeaps);
+                session, task -> deal.apply(task).thenCompose(found -> pin(task, found)), owners, scope, ranges, room);
         pass = started;
         CompletableFuture<Void> listed = session.places
                 .admitWorkers(scope.sources())
@@ -210,6 +204,7 @@ public final class ChangeDetector {
                 .thenCompose(admitted -> session.job.archiveSettings().table() == null
                         ? started.run()
                         : started.runOnTable(dealer::plan))
+                .whenComplete((_, _) -> room.endListing())
                 .thenRun(deal::remember);
         return listed.thenCompose(done -> record(started, scope, by)).exceptionallyCompose(failure -> {
             Result.Trouble trouble = TaskFailedException.of(failure);

@@ -1,78 +1,57 @@
 package shardproof.control.listing;
 
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
-import shardproof.control.session.HeapBudget;
 import shardproof.control.session.Session;
 import shardproof.control.session.TaskFailedException;
 import shardproof.task.Chunk;
 import shardproof.task.Result;
 
-/** Adds up the heap that one listing's chunks will take, and ends the listing when there is no room for them. */
+/** Adds up the heap that one listing's chunks take, and ends the listing if no waiting would give it room for them. */
 final class ListingMemory {
+    private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+    /** A listing that grows by less is never refused for the sake of other jobs. */
+    private static final long SLIGHT_BYTES = HEAP_BYTES / 64;
+
     private final Session session;
-    private final Supplier<Map<String, Long>> underWay;
+    private final WorkingSets.WorkingSet room;
     private long knownBytes;
     private long listedBytes;
-    private long checkedGrowthBytes;
     private @Nullable String refusal;
 
-    /** {@code underWay} gives the {@link #heldBytes} of each job's listing. */
-    ListingMemory(Session session, Supplier<Map<String, Long>> underWay) {
+    ListingMemory(Session session, WorkingSets.WorkingSet room) {
         this.session = session;
-        this.underWay = underWay;
+        this.room = room;
     }
 
     void begin(Collection<Chunk> known) {
-        knownBytes = HeapBudget.bytes(known);
-    }
-
-    /** How much more the chunks so far need than those that the job has. */
-    long growthBytes() {
-        return listedBytes - knownBytes;
+        knownBytes = WorkingSets.bytes(known);
+        room.resize(knownBytes);
     }
 
     boolean isRefused() {
         return refusal != null;
     }
 
-    /** A listing that was refused leaves its room to the others. */
-    long heldBytes() {
-        return isRefused() ? 0 : listedBytes;
-    }
-
     void add(Collection<Chunk> chunks) {
         throwIfRefused();
-        listedBytes += HeapBudget.bytes(chunks);
-        refusal = HeapBudget.listingRefusal(session.job, growthBytes());
-        if (refusal == null && growthBytes() > checkedGrowthBytes + HeapBudget.STEP_BYTES) {
-            checkedGrowthBytes = growthBytes();
-            refusal = beyondCeiling(underWay.get());
+        listedBytes += WorkingSets.bytes(chunks);
+        long growthBytes = listedBytes - knownBytes;
+        // A lone process that runs out of heap fails only its own command, which may well need less than this sum.
+        if (growthBytes > HEAP_BYTES / 2
+                || (growthBytes > 0
+                        && !session.environment.oneProcess()
+                        && listedBytes > room.mostBytes(growthBytes > SLIGHT_BYTES))) {
+            refusal =
+                    ("there is no memory for the job %s: its files need more than %d MiB of a heap of %d MiB. Check its paths, or"
+                                    + " raise -Xmx in SHARDPROOF_JAVA_OPTS, in a cluster on every control node")
+                            .formatted(session.job.name(), listedBytes >> 20, HEAP_BYTES >> 20);
         }
+        room.resize(isRefused() ? knownBytes : Math.max(knownBytes, listedBytes));
         throwIfRefused();
-    }
-
-    /** Even slight growth adds up, as in a live archive. But it need not wait for other jobs' listings. */
-    void end() {
-        if (growthBytes() > 0) {
-            refusal = beyondCeiling(Map.of());
-        }
-        throwIfRefused();
-    }
-
-    /** A lone process that runs out of heap fails only its own command, which may well need less than the forecast. */
-    private @Nullable String beyondCeiling(Map<String, Long> others) {
-        if (session.environment.oneProcess()) {
-            return null;
-        }
-        Map<String, Long> all = new HashMap<>(others);
-        all.put(session.job.name(), listedBytes);
-        return new HeapBudget(session.ledger).ceilingRefusal(session.job, all);
     }
 
     private void throwIfRefused() {

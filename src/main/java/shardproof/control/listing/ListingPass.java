@@ -16,13 +16,11 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Refusal;
 import shardproof.control.listing.FirstRanges.Part;
 import shardproof.control.session.Futures;
-import shardproof.control.session.HeapBudget;
 import shardproof.control.session.Session;
 import shardproof.job.FileRole;
 import shardproof.job.Layout;
@@ -57,6 +55,7 @@ public final class ListingPass {
     private final Layout layout;
     private final @Nullable SourceScope needed;
     private final String id;
+    private final WorkingSets.WorkingSet room;
     private final ListingMemory memory;
     private final Map<Integer, Integer> dataFiles = new TreeMap<>();
     private final ListingRefusals refusals = new ListingRefusals();
@@ -68,7 +67,7 @@ public final class ListingPass {
     private long knownBytes;
     private long files;
     private long bytes;
-    private long freeHeapBytes;
+
     private int busyRanges;
     private boolean scansAhead;
     private boolean anyPassedOver;
@@ -76,7 +75,7 @@ public final class ListingPass {
     private Consumer<Task.Files> listener = files -> {};
 
     /**
-     * {@code keep} names the owners whose unscanned chunks get a list of files.  {@code underWay} gives the {@link #heapBytes} of each job's listing.
+     * {@code keep} names the owners whose unscanned chunks get a list of files.
      */
     public ListingPass(
             Session session,
@@ -84,8 +83,9 @@ public final class ListingPass {
             List<Integer> keep,
             ChangeDetector.Scope scope,
             FirstRanges ranges,
-            Supplier<Map<String, Long>> underWay) {
-        memory = new ListingMemory(session, underWay);
+            WorkingSets.WorkingSet room) {
+        this.room = room;
+        memory = new ListingMemory(session, room);
         this.lister = lister;
         this.scope = scope;
         this.ranges = ranges;
@@ -131,7 +131,6 @@ public final class ListingPass {
         return session.offLoop(
                         ranges.cutter(folders, known, session.scans.scannedSoFar(), session.scheduler.slots())::get)
                 .thenCompose(cuts -> Futures.each(cuts, cut -> list(cut.folder(), cut.parts(), cut.unplaced())))
-                .thenRun(memory::end)
                 .thenRun(() -> Stream.of(chunks.keySet(), digests.keySet())
                         .forEach(owners -> owners.removeIf(owner -> !isWhole(owner))))
                 // The archive is scanned last, so only its chunks can leave workers idle.
@@ -150,13 +149,11 @@ public final class ListingPass {
 
     /**
      * Tells {@code listener} each chunk that is listed from now on, so that it can scan a new job's sources ahead. Once it
-     * has, the archive's chunks are scanned ahead too while the listing lasts. The ledger keeps each such chunk, so both end
-     * when the listing outgrows the free heap.
+     * has, the archive's chunks are scanned ahead too while the listing lasts.
      */
     public void tell(Consumer<Task.Files> listener) {
         this.listener = listener;
         scansAhead = true;
-        freeHeapBytes = new HeapBudget(session.ledger).freeBytes();
     }
 
     public long files() {
@@ -165,11 +162,6 @@ public final class ListingPass {
 
     public long bytes() {
         return bytes;
-    }
-
-    /** The forecast of the heap that the chunks so far will take. */
-    public long heapBytes() {
-        return memory.heldBytes();
     }
 
     boolean isOutOfRoom() {
@@ -237,14 +229,15 @@ public final class ListingPass {
                         return Futures.done();
                     }
                     PathRange rest = whole(listed.rest());
-                    return list(
-                            folder,
-                            Lists.transform(
-                                    busyRanges < FirstRanges.atOnce(session.scheduler.slots())
-                                            ? listed.rest()
-                                            : List.of(rest),
-                                    range -> new Part(range, List.of())),
-                            startingIn(rest, known));
+                    return room.roomToGrow()
+                            .thenCompose(_ -> list(
+                                    folder,
+                                    Lists.transform(
+                                            busyRanges < FirstRanges.atOnce(session.scheduler.slots())
+                                                    ? listed.rest()
+                                                    : List.of(rest),
+                                            range -> new Part(range, List.of())),
+                                    startingIn(rest, known)));
                 });
     }
 
@@ -267,9 +260,7 @@ public final class ListingPass {
         strayCount += listed.strayCount();
         listed.dataFiles().forEach((shard, count) -> dataFiles.merge(shard, count, Integer::sum));
         refusals.add(listed.findings());
-        if (memory.growthBytes() > freeHeapBytes) {
-            return;
-        }
+
         long fineBytes = FinerChunks.bytes(Math.max(bytes, knownBytes), session.scheduler.slots());
         listed.chunks().forEach(listener);
         // The archive is not read before there is a source to compare it with, nor in chunks that may yet be cut finer.

@@ -1,6 +1,5 @@
 package shardproof.control.release;
 
-import com.google.common.base.Strings;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
@@ -19,6 +18,7 @@ import shardproof.job.FileRole;
 import shardproof.job.Layout;
 import shardproof.job.Locations;
 import shardproof.manifest.Page;
+import shardproof.manifest.PageList;
 import shardproof.rules.ClearedFileRule;
 import shardproof.rules.Decision;
 import shardproof.rules.custody.Obligation;
@@ -74,7 +74,7 @@ public final class ArchiveFolder {
                 .flatMap(owed -> Stream.ofNullable(owed.basis()))
                 .map(Decision.Basis::source)
                 .filter(source -> !source.pages().isEmpty())
-                .forEach(source -> released.put(folderOf(source), source));
+                .forEach(source -> released.put(PageList.folderOf(source.pages()), source));
         List<String> sources = listing.sourcesListed() ? layout.sourceRoots() : List.of();
         List<String> folders = Stream.concat(sources.stream(), released.keySet().stream())
                 .filter(folder ->
@@ -161,14 +161,5 @@ public final class ArchiveFolder {
 
     private static CompletableFuture<List<Refusal>> objection(Code code, String reason) {
         return CompletableFuture.completedFuture(List.of(new Refusal(code, reason)));
-    }
-
-    /** The deepest folder that holds all of a source's files. */
-    private static String folderOf(Decision.Source source) {
-        String common = source.pages().stream()
-                .flatMap(page -> Stream.of(page.span().first(), page.span().last()))
-                .reduce(Strings::commonPrefix)
-                .orElseThrow();
-        return common.substring(0, common.lastIndexOf('/') + 1);
     }
 }

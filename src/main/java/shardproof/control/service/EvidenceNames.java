@@ -1,12 +1,12 @@
 package shardproof.control.service;
 
 import com.google.common.collect.Sets;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import shardproof.api.Event;
 import shardproof.job.FileRole;
 import shardproof.ledger.JobState;
@@ -33,9 +33,10 @@ record EvidenceNames(Set<String> roots, Set<String> archiveNodes, Set<String> pa
         return new EvidenceNames(new LinkedHashSet<>(), new LinkedHashSet<>(), new HashSet<>());
     }
 
-    static EvidenceNames of(Ledger ledger, Collection<JobState> jobs) {
+    /** It loads the job's results. A job that is gone names nothing. */
+    static EvidenceNames of(Ledger ledger, @Nullable JobState state) {
         EvidenceNames names = empty();
-        for (JobState state : jobs) {
+        if (state != null) {
             String job = state.job().name();
             Stream.ofNullable(state.job().mapSha256()).forEach(names.pages::add);
             state.shards().forEach(names::add);
@@ -50,7 +51,12 @@ record EvidenceNames(Set<String> roots, Set<String> archiveNodes, Set<String> pa
                 }
             }
         }
-        ledger.custodies().forEach(names::add);
+        return names;
+    }
+
+    static EvidenceNames of(Custody custody) {
+        EvidenceNames names = empty();
+        names.add(custody);
         return names;
     }
 

@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Ordering;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -72,7 +74,7 @@ public final class EvidenceRemoval {
         this.log = log;
         this.own = own;
         evidence = new EvidenceStore(environment.store(), environment.workFolder());
-        before = EvidenceNames.of(ledger, List.of(own));
+        before = EvidenceNames.of(ledger, own);
     }
 
     /** Records what the job has ceased to name, and removes all that waits, if it can. */
@@ -82,7 +84,9 @@ public final class EvidenceRemoval {
 
     /** Records what the job has ceased to name. Like the other steps, it completes on the loop and never fails. */
     public CompletableFuture<Void> note() {
-        EvidenceNames dropped = before.isEmpty() ? before : before.without(EvidenceNames.of(ledger, ledger.states()));
+        EvidenceNames dropped = before.isEmpty()
+                ? before
+                : before.without(EvidenceNames.of(ledger, ledger.find(own.job().name())));
         CompletableFuture<Void> inherited = lacksInherited(ledger.evidenceLists()) ? noteInherited() : Futures.done();
         String id = dropped.isEmpty() ? null : environment.randomId();
         return orLeave(
@@ -102,14 +106,14 @@ public final class EvidenceRemoval {
             return Futures.done();
         }
         var moment = new Moment(jobs, lists.doubts());
-        EvidenceNames named = EvidenceNames.of(ledger, jobs);
+
         List<String> chosen = lists.unused().stream().limit(MOST_LISTS).toList();
         String removal = environment.randomId();
         return orLeave(environment
                 .onLoop(offLoop(() -> inherited(lists)))
                 .thenCompose(inherited -> inherited.isEmpty()
                         ? noteInherited()
-                        : offLoop(() -> unreachable(read(chosen).without(named), named, inherited.get()))
+                        : offLoop(() -> unreachable(read(chosen), jobs, inherited.get()))
                                 .thenCompose(batches -> requireUnchanged(moment).thenApply(_ -> batches))
                                 .thenCompose(
                                         batches -> Futures.inTurn(batches, batch -> delete(batch, removal, moment)))
@@ -180,7 +184,7 @@ public final class EvidenceRemoval {
     }
 
     /** In batches. An archive's node can have many megabytes, and so is a batch of its own. */
-    private List<List<String>> unreachable(EvidenceNames dropped, EvidenceNames named, String inherited)
+    private List<List<String>> unreachable(EvidenceNames dropped, List<JobState> jobs, String inherited)
             throws IOException {
         if (evidence.servesSeveralClusters()) {
             return List.of();
@@ -188,8 +192,16 @@ public final class EvidenceRemoval {
         Set<String> unused = new LinkedHashSet<>();
         Set<String> archiveNodes = walk(dropped, evidence::find, unused::add, () -> false);
         inherited.lines().forEach(unused::remove);
-        // A named node that is lost ends the removal, since it may have the same pages.
-        walk(named, name -> Optional.of(evidence.get(name)), unused::remove, unused::isEmpty);
+        // All jobs' names would not fit the heap together. The job's own come first, since they seldom leave a
+        // candidate.
+        for (JobState job : Ordering.from(Comparator.comparing(
+                        (JobState each) -> !each.job().name().equals(own.job().name())))
+                .sortedCopy(jobs)) {
+            if (!unused.isEmpty()) {
+                spare(EvidenceNames.of(ledger, job), unused);
+            }
+        }
+        spare(EvidenceNames.of(ledger.custodies().getLast()), unused);
         List<List<String>> batches = new ArrayList<>();
         for (String node : archiveNodes) {
             if (unused.remove(node)) {
@@ -198,6 +210,11 @@ public final class EvidenceRemoval {
         }
         batches.addAll(Lists.partition(List.copyOf(unused), BATCH));
         return batches;
+    }
+
+    /** A named node that is lost ends the removal, since it may have the same pages. */
+    private void spare(EvidenceNames named, Set<String> unused) throws IOException {
+        walk(named, name -> Optional.of(evidence.get(name)), unused::remove, unused::isEmpty);
     }
 
     /** Visits the names and all that they lead to, until {@code done}. Returns the archives' nodes that it has met. */

@@ -3,32 +3,22 @@ package shardproof.control.session;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
-import java.util.Collection;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Event;
 import shardproof.common.Json;
 import shardproof.job.Job;
 import shardproof.ledger.JobState;
-import shardproof.ledger.KeptResult;
 import shardproof.ledger.Ledger;
-import shardproof.task.Chunk;
-import shardproof.task.ScanResult;
 
 /**
- * Forecasts the heap that the ledger's jobs take once every shard is verified and released, and holds it to half the
- * heap. The other half is for listings, requests and the collector. Only a new job, or one that grows by much, is ever
- * refused by that budget, so a job that is kept can be repaired, released and audited. What passes the budget in other ways
- * meets a ceiling of three quarters of the heap, beyond which a cluster would fail all its jobs.
+ * Limits the jobs and shards in the ledger, whose states stay on every control node's heap. Verified and released, they may
+ * take half of it. Only a new job, or one that gains many shards, is refused by that budget, so a job that is kept can be
+ * repaired, released and audited. Restores meet a ceiling of three quarters, beyond which a cluster would fail all its jobs.
  */
 public final class HeapBudget {
     /** A shard's state, its offenders or its release, and the statements' fixed parts. */
     private static final long SHARD_BYTES = 10 << 10;
-
-    /** A chunk, its scan's result and its page of a manifest, without the two paths that bound it. */
-    private static final long CHUNK_BYTES = 2300;
 
     private static final long EVENT_BYTES = 500;
 
@@ -43,9 +33,6 @@ public final class HeapBudget {
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
     private static final long CEILING_BYTES = HEAP_BYTES / 4 * 3;
-
-    /** Adding up all jobs takes a while, so a listing is held against the ceiling only each time that it has grown by this. */
-    public static final long STEP_BYTES = HEAP_BYTES / 64;
 
     private static final LoadingCache<Job, Size> SIZES =
             CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(Size::of));
@@ -74,38 +61,9 @@ public final class HeapBudget {
     public @Nullable String refusal(Job job, long pendingBytes) {
         JobState kept = ledger.find(job.name());
         long growth = growth(job);
-        return kept != null && isSlight(growth, bytes(kept, List.of()))
+        return kept != null && isSlight(growth, bytes(kept))
                 ? null
                 : shortage(job, usedBytes() + pendingBytes + growth);
-    }
-
-    /** Why a kept job cannot have all these chunks scanned. */
-    public @Nullable String refusal(JobState job, Collection<Chunk> listed) {
-        List<Chunk> scanned = ledger.results(job.job().name()).values().stream()
-                .map(KeptResult::result)
-                .filter(ScanResult.ScanOutcome.class::isInstance)
-                .map(result -> ((ScanResult.ScanOutcome) result).scan().chunk())
-                .toList();
-        long growth = bytes(listed) - bytes(scanned);
-        return isSlight(growth, bytes(job, scanned))
-                ? null
-                : shortage(
-                        job.job(), usedBytes() - bytes(ledger.chunks(job.job().name())) + bytes(listed));
-    }
-
-    /** Why a listing must end whose chunks so far need {@code growthBytes} more than those that the job has. */
-    public static @Nullable String listingRefusal(Job job, long growthBytes) {
-        return growthBytes <= HEAP_BYTES / 2
-                ? null
-                : ("there is no memory for the job %s: its new files need a heap of more than %d MiB, and the service has"
-                                + " %d MiB. Check its paths, or raise -Xmx in SHARDPROOF_JAVA_OPTS, in a cluster on every"
-                                + " control node")
-                        .formatted(job.name(), (2 * growthBytes) >> 20, HEAP_BYTES >> 20);
-    }
-
-    /** Why a cluster can take no more of this job, if the named jobs come to have chunks of so many bytes. */
-    public @Nullable String ceilingRefusal(Job job, Map<String, Long> listedBytes) {
-        return beyondCeiling(job, usedBytes(listedBytes));
     }
 
     /** Why a cluster cannot take this job in any way, even from a bundle or as a copy, beside those that need {@code pendingBytes}. */
@@ -123,14 +81,9 @@ public final class HeapBudget {
                         .formatted(Math.ceilDiv(8 * mapBytes, 1 << 20), HEAP_BYTES >> 20);
     }
 
-    /** It is negative if the jobs already take more than they should. */
+    /** What is left below the ceiling for the work on jobs. It may be negative. */
     public long freeBytes() {
-        return HEAP_BYTES / 2 - usedBytes();
-    }
-
-    public static long bytes(Chunk chunk) {
-        return CHUNK_BYTES
-                + 2L * (chunk.span().first().length() + chunk.span().last().length());
+        return CEILING_BYTES - usedBytes();
     }
 
     private static boolean isSlight(long growthBytes, long heldBytes) {
@@ -149,29 +102,17 @@ public final class HeapBudget {
     private static @Nullable String beyondCeiling(Job job, long neededBytes) {
         return neededBytes <= CEILING_BYTES
                 ? null
-                : ("there is no memory for the job %s: with it, all jobs and their listings need a heap of %d MiB, and the"
-                                + " service has %d MiB. Wait for other listings and audits, forget a job, or raise -Xmx in"
+                : ("there is no memory for the job %s: with it, all jobs need a heap of %d MiB, and the"
+                                + " service has %d MiB. Wait for other audits, forget a job, or raise -Xmx in"
                                 + " SHARDPROOF_JAVA_OPTS on every control node")
                         .formatted(job.name(), Math.ceilDiv(2 * neededBytes, 1 << 20), HEAP_BYTES >> 20);
     }
 
     private long usedBytes() {
-        return usedBytes(Map.of());
+        return ledger.states().stream().mapToLong(this::bytes).sum();
     }
 
-    private long usedBytes(Map<String, Long> listedBytes) {
-        // No job may be removed between these reads.
-        synchronized (ledger) {
-            return ledger.states().stream()
-                    .mapToLong(job -> bytes(job, List.of())
-                            + Math.max(
-                                    bytes(ledger.chunks(job.job().name())),
-                                    listedBytes.getOrDefault(job.job().name(), 0L)))
-                    .sum();
-        }
-    }
-
-    private long bytes(JobState state, Collection<Chunk> chunks) {
+    private long bytes(JobState state) {
         Job job = state.job();
         long permissions = (long) state.custody().obligations().size()
                 + state.custody().heirs().size();
@@ -179,7 +120,7 @@ public final class HeapBudget {
                 ledger.history(job.name()).stream().mapToLong(HeapBudget::bytes).sum();
         // Each shard has room for a certificate, a check and a release of one verdict.
         long further = Math.max(0, permissions - 3L * job.shardCount());
-        return bytes(job) + further * shardBytes(job) + bytes(chunks) + history;
+        return bytes(job) + further * shardBytes(job) + history;
     }
 
     private static long bytes(Job job) {
@@ -190,10 +131,6 @@ public final class HeapBudget {
     private static long shardBytes(Job job) {
         Size size = SIZES.getUnchecked(job);
         return SHARD_BYTES + 2 * size.termBytes + 2 * PARSED * size.sourceBytes / job.shardCount();
-    }
-
-    public static long bytes(Collection<Chunk> chunks) {
-        return chunks.stream().mapToLong(HeapBudget::bytes).sum();
     }
 
     private static long bytes(Event event) {

@@ -1,6 +1,6 @@
 package shardproof.control.verify;
 
-import com.google.common.collect.Collections2;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
@@ -31,7 +31,6 @@ import shardproof.control.release.ReleaseCheck;
 import shardproof.control.release.ReleasedShard;
 import shardproof.control.release.TableNames;
 import shardproof.control.session.Futures;
-import shardproof.control.session.HeapBudget;
 import shardproof.control.session.JobLog;
 import shardproof.control.session.ManifestInspector;
 import shardproof.control.session.Meter;
@@ -47,7 +46,6 @@ import shardproof.reconcile.Verdict;
 import shardproof.rules.Decision;
 import shardproof.task.Chunk;
 import shardproof.task.Result;
-import shardproof.task.Task;
 
 /** Serves the runs that were waiting when it began, with as many {@link Round}s as their shards need. */
 public final class Verification {
@@ -64,7 +62,9 @@ public final class Verification {
 
     private final Session session;
     private final ChangeDetector detector;
-    private final Housekeeping housekeeping;
+    /** It reads the job's results, so it is made only once the run begins. */
+    private final Supplier<Housekeeping> housekeeping;
+
     private final long lastRun;
     private final AuditStage audits;
 
@@ -87,7 +87,7 @@ public final class Verification {
     public Verification(Session session, ChangeDetector detector, SortedMap<Long, Run> waiting) {
         this.session = session;
         this.detector = detector;
-        housekeeping = new Housekeeping(session);
+        housekeeping = Suppliers.memoize(() -> new Housekeeping(session));
         lastRun = waiting.lastKey();
         runs = waiting.values();
         audits = new AuditStage(session, runs);
@@ -106,6 +106,7 @@ public final class Verification {
     }
 
     public CompletableFuture<Void> run(Upkeep upkeep) {
+        Housekeeping tidying = housekeeping.get();
         var lists = new ListReview(session, session.state(), caller);
         return Futures.done()
                 .thenRun(() -> session.places.begin(runs))
@@ -113,7 +114,7 @@ public final class Verification {
                 .thenCompose(surveyed -> round(this::findReviews))
                 .thenCompose(done -> reviewLists(lists))
                 .thenCompose(done -> release())
-                .thenCompose(done -> upkeep.after(session, Objects.requireNonNull(lastListing), housekeeping, caller))
+                .thenCompose(done -> upkeep.after(session, Objects.requireNonNull(lastListing), tidying, caller))
                 .thenCompose(done -> catchUp())
                 .thenCompose(done -> new TableNames(session).catchUp())
                 // A doubt concerns only the verdicts that stand.
@@ -121,7 +122,7 @@ public final class Verification {
                         ? Findings.resolve(session, session.state())
                         : Futures.done())
                 .thenRun(() -> meter.phase("tidying"))
-                .thenCompose(done -> detector.betweenListings(housekeeping::clear))
+                .thenCompose(done -> detector.betweenListings(tidying::clear))
                 .exceptionallyCompose(this::giveUp)
                 .thenCompose(done -> audits.record(note))
                 .thenCompose(done -> {
@@ -172,30 +173,12 @@ public final class Verification {
                     lastListing = listing;
                     List<Integer> shards = open(listing.state());
                     Round round = new Round(session, detector, listing, meter, caller, afresh);
-                    requireRoom(listing, shards);
                     return housekeeping
+                            .get()
                             .plan(listing, audits.isWanted() ? concat(shards, FileRole.ARCHIVE) : shards)
-                            // Another job may have planned its chunks meanwhile.
-                            .thenRun(() -> requireRoom(listing, shards))
                             .thenCompose(planned -> round.run(shards, listingTicks, audits))
                             .thenCompose(done -> after(round));
                 });
-    }
-
-    /** A round that only bears out verdicts, or audits released shards, is never refused. */
-    private void requireRoom(ListingSnapshot listing, List<Integer> shards) {
-        JobState state = listing.state();
-        if (shards.stream()
-                .allMatch(shard -> state.shard(shard).standing() != null
-                        || state.shard(shard).sourceIsReleased()
-                        || Long.valueOf(0).equals(state.shard(shard).dataFiles()))) {
-            return;
-        }
-        String refusal = new HeapBudget(session.ledger)
-                .refusal(state, Collections2.transform(listing.chunks().values(), Task.Files::chunk));
-        if (refusal != null) {
-            throw new TaskFailedException(Result.Refused.of(new Refusal(Code.CONTROL_FULL, refusal)));
-        }
     }
 
     /** An audit needs only the archive, so it goes on without sources that are released and cannot be listed. */
