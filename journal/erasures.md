@@ -74,7 +74,7 @@ Withdrawing one leaves its shared rows to the others, and closing one drops them
 
 - **Correcting only each erasure's own digest** lost. Withdrawing both of two would then have passed the loss of their common rows.
 - **A remainder for every subset of the open erasures** lost, since privacy requests come in dozens.
-- A part is split only if the archive still gives exactly its digest. Otherwise a late row could be subtracted, and a top-up would pass without it. So a half-done erasure keeps its rows, which is a known limit.
+- A part is split only if the archive still gives exactly its digest. Otherwise a late row could be subtracted, and a top-up would pass without it. So an erasure that is half done, or selects late rows too, keeps its rows. Trying the picks of earlier files could mend the second case.
 
 A top-up's remainder takes those digests from its base and its later rows, never from the archive. So a half-done erasure and a hidden surplus row both drop out. An accepted loss measures them in the archive, or keeps those of its tally's record.
 
@@ -101,6 +101,7 @@ With the history filled earlier, the snapshot stays within 5% of its peak around
   Later rows are now compared as stored, all keys are joined, and such a digest accounts for no surplus row.
 - An erasure applied to whatever lay at or below the path at which it was announced. A tester put another job's archive there, after a move and in a skipped folder, and its audit passed a loss.
   Requiring the same top folder mended only half of that.
+- Rows that came back still passed where two records had the same rows, because only the one that gave the proof got a remainder. All twins now share it. The random operator found that.
 - Repeats of one request that ran together each signed an act of their own under one id.
 
 ## Not built

@@ -135,18 +135,37 @@ These actions add an invariant: if an audit passes before a sound flow, the flow
 | `erase` passed over its own job's obligation, whose home had not followed `archive.path`. | The next audit failed. |
 | After an erasure, a whole export had fewer rows than were released. | It was refused, and rows were called lost. |
 
-All are fixed. It missed two wrong VERIFIEDs that a tester found, both top-ups during an open erasure, since the model accepts any state of the selected rows.
+All are fixed. It missed two wrong VERIFIEDs that a tester found, both top-ups during an open erasure, as the next section explains.
 
-**Of 20,000 sequences, 9 broke an invariant, and 6 of those are open.** They held 4,499 top-ups, 8,257 erasures, 2,428 accepted losses and 2,259 moves, and took 19 minutes on 4 to 6 cores of a busy machine.
-One failure was the last fault above, and in two the model missed a promise that an erasure rightly reaches. The whole run was not repeated after the last fixes.
+Of 20,000 sequences, 9 broke an invariant. They held 4,499 top-ups, 8,257 erasures, 2,428 accepted losses and 2,259 moves, and took 19 minutes on 4 to 6 cores of a busy machine.
+One failure was the last fault above, and in two the model missed a promise that an erasure rightly reaches. The other six were faults of the product, and are fixed:
 
-| Seed | What happens |
+| Fault | Mended by |
 |---|---|
-| -6022 | After the count of shards has changed, `erase --gone --shards 0` accepts an older check's shard 0, with a tenant that is now in another shard. There the loss still failed the audit. [It has since been fixed](accepting-losses.md). |
-| -2325 | Retired rows that were VERIFIED again are plain `extra` in another job. |
-| -3444 | After a restore, released keys in a byte copy with other columns are listed to be kept, and not refused. |
-| -2021, -9845 | `erase` refuses an archive that does not fit the edited job, although an audit has just passed. |
-| -6343 | `erase --gone --shards` is recorded, but the audit still fails, in an archive with misplaced rows. |
+| After a change of the shard count, `erase --gone --shards` accepted a tenant of another shard. | [accepting-losses.md](accepting-losses.md) |
+| Retired rows that were VERIFIED again were plain `extra` in another job. | The advice now says to keep them. |
+| After a restore, released keys in a byte copy were listed to be kept, and not refused. | A certificate's lost manifest no longer hides that of the release. |
+| In two seeds, a bad edit of another job of the archive made `erase` refuse. | The erasing job reads for it. |
+| `erase --gone --shards` was recorded beside misplaced rows, which no digest proves. | It is refused. |
+
+## A second reader's review of the model
+
+- **The two missed VERIFIEDs were a gap in the actions.** Each needs an open erasure, a top-up and one particular flaw in a selected row, which chance hardly brings together. One action now does that.
+  Planted again, the redacted late row gives a wrong VERIFIED in 10 seeds and the duplicate in 3, in runs that were stopped before they had finished the default 300.
+- **The check of byte copies had become too loose.** It knew a home's files only while the home had its first node and those files were still there. It now takes the checksums of whichever node the home has.
+  It still asks the ledger where the home is, so it cannot see a home that has moved wrongly.
+- **No invariant spoke of surplus rows,** and the model even owed those that an erasure had hidden. A released shard may now pass an audit only with keys that a verdict has compared, an open erasure hides or an act has accepted.
+  That is not checked for a job whose run was paused or killed, since the operator has not read all its verdicts.
+- **A bundle's audit was judged by later withdrawals,** and a restored bundle forgot its own.
+
+A second new action announces two erasures, withdraws one, and restores a backup. Within 2,200 seeds, the changed operator found:
+
+| Fault | Outcome |
+|---|---|
+| Erased rows that came back passed the audit where two records had the same rows. | Fixed |
+| A selected row beyond the range, in a file of another schema, crashed the worker's task. | Fixed |
+| A whole export became the heir of an empty remainder only, so a withdrawal left the release unproved. | Fixed |
+| A withdrawal can fail a sound archive if the erasure had also selected late rows. | Two [known issues](../docs/guarantees.md#known-issues), which the two actions exempt |
 
 ## What it leaves out
 

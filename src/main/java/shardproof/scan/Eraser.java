@@ -108,17 +108,19 @@ public final class Eraser implements AutoCloseable {
         return selectors.get(selector).redactions().keySet().stream().anyMatch(selectors.get(selector)::selectsBy);
     }
 
-    /** The rows of one fate, with the redactions of the {@code applied} selectors. It must be read with a choice. */
+    /** The rows of one fate, with the redactions of the {@code applied} selectors. A read without a choice gets the stored rows. */
     public RowSource rows(RowSource source, Fate fate, Set<Integer> applied) {
         Map<Integer, byte[]> redactions = new HashMap<>();
         applied.forEach(index -> redactions.putAll(selectors.get(index).redactions()));
         List<RowSelector> needed = List.of(selectors.get(Collections.max(fate.selecting)));
-        return (_, options, groups, choice, sink) -> source.read(
-                reader,
-                widened(options),
-                groups,
-                new Choice(requireNonNull(choice), needed, fate::equals),
-                batch -> sink.accept(new Redacted(batch, redactions)));
+        return (probe, options, groups, choice, sink) -> choice == null
+                ? source.read(probe, options, groups, null, sink)
+                : source.read(
+                        reader,
+                        widened(options),
+                        groups,
+                        new Choice(choice, needed, fate::equals),
+                        batch -> sink.accept(new Redacted(batch, redactions)));
     }
 
     @Override

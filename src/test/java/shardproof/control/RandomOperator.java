@@ -142,6 +142,8 @@ final class RandomOperator {
             case ERASE -> count(erasures().erase(job, step.shard() % RandomOperatorData.WORKSPACES, pick));
             case END_ERASURE -> count(erasures().end(pick));
             case ACCEPT_GONE -> count(erasures().acceptGone(job, pick));
+            case TOP_UP_WHILE_ERASING -> count(erasures().topUp(job, shard, step.shard(), pick));
+            case UNDO_ERASURES -> count(erasures().undo(job, step.shard(), pick));
             case GIVE_UP -> giveUp();
             case CHAIN -> open(new RandomOperatorEdits(files, data, model).chained(job, pick));
             case DELETE_PRINTED -> deletePrinted(pick);
@@ -246,7 +248,7 @@ final class RandomOperator {
         return promised;
     }
 
-    private RandomOperatorFlows flows() {
+    RandomOperatorFlows flows() {
         return new RandomOperatorFlows(this, files, data, model);
     }
 
@@ -366,6 +368,7 @@ final class RandomOperator {
     private void pause(int steps, int pick) {
         var _ = service.pause(verifyRequest(job.job().shards()), 1 + pick % 40);
         lastVerified.put(job.name(), new Verified(job, files.changes()));
+        model.unwatched.add(job.name());
         stepsUntilResume = 1 + steps;
         if (pick >= 40) {
             openOtherJob();
@@ -399,6 +402,7 @@ final class RandomOperator {
         long last = service.tasks() + tasks;
         service.interrupt(request, () -> service.tasks() >= last);
         if (!audit) {
+            model.unwatched.add(job.name());
             lastVerified.put(job.name(), new Verified(job, -1));
         }
     }
@@ -534,8 +538,13 @@ final class RandomOperator {
             }
             Custody custody = service.custody(job.name());
             if (!model.open(job.name()).isEmpty()) {
-                bundles.add(
-                        new Bundle(meaning(export.job()), bytes, nodes, model.known(id -> custody.find(id) != null)));
+                bundles.add(new Bundle(
+                        meaning(export.job()),
+                        bytes,
+                        nodes,
+                        model.known(id -> custody.find(id) != null
+                                || custody.acts().stream()
+                                        .anyMatch(act -> act.id().equals(id)))));
                 count("bundled");
             }
         } catch (IOException | BadEvidenceException e) {
@@ -544,10 +553,15 @@ final class RandomOperator {
     }
 
     private void auditBundle(Bundle bundle, boolean withJobFile) {
+        // A bundle knows of no later withdrawal.
+        Known now = model.known();
+        model.knowOnly(bundle.known());
         try (RandomOperatorService temporary = newState()) {
             upload(bundle, temporary);
             boolean given = withJobFile && job.name().equals(bundle.job().name());
             audit(temporary, given ? job : bundle.job(), bundle.known().open(), true);
+        } finally {
+            model.knowOnly(now);
         }
     }
 
@@ -586,8 +600,7 @@ final class RandomOperator {
 
     /** The service cannot protect a release that it has forgotten, so the operator discards that release's list. */
     private void know(Known known) {
-        model.forgetAll();
-        model.learn(known);
+        model.knowOnly(known);
         printed.retainAll(known.covering());
         lastVerified.replaceAll((_, last) -> new Verified(last.job(), -1));
     }

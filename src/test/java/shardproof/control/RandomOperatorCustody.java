@@ -7,8 +7,12 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.ShardStatus;
@@ -16,10 +20,11 @@ import shardproof.common.BadInputException;
 import shardproof.common.Code;
 import shardproof.control.RandomOperatorModel.Promise;
 import shardproof.evidence.ServiceEvidence;
-import shardproof.manifest.Manifest;
-import shardproof.rules.Decision;
+import shardproof.manifest.FileEntry;
+import shardproof.manifest.Node;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.Obligation.Kind;
+import shardproof.workstore.EvidenceStore;
 
 /** How a {@link RandomOperator} passes the gate, ends obligations, and takes the ways out that refusals name. */
 record RandomOperatorCustody(
@@ -150,21 +155,29 @@ record RandomOperatorCustody(
                 .filter(each -> each.id().equals(id))
                 .findFirst()
                 .orElseThrow();
-        Decision.Basis basis = Objects.requireNonNull(owed.basis());
-        List<RandomOperatorFiles.File> known = new ArrayList<>();
-        if (basis.archiveNode().equals(owed.home().node())
-                && files.store.paths(service.workFolder).stream().anyMatch(path -> path.contains(basis.manifest()))) {
-            try {
-                new Manifest(basis.manifest(), new ServiceEvidence(service))
-                        .forEachArchiveFile(entry -> Stream.ofNullable(files.at(entry.path()))
-                                .filter(file -> entry.rows() > 0
-                                        && RandomOperatorFiles.sha256(file).equals(entry.sha256()))
-                                .forEach(known::add));
-            } catch (IOException e) {
-                throw new AssertionError(e);
-            }
-        }
+        Supplier<Set<String>> known = () -> evidence(owed.home().node(), files)
+                .map(Node::parse)
+                .flatMap(node -> node.facts().containsKey(Node.ARCHIVE)
+                        ? evidence(node.facts().get(Node.ARCHIVE), files).map(Node::parse)
+                        : Stream.of(node))
+                .flatMap(node -> node.pages().stream())
+                .flatMap(page -> evidence(page.sha256(), files))
+                .flatMap(page -> FileEntry.parsePage(page).stream())
+                .filter(entry -> entry.rows() > 0)
+                .flatMap(entry -> Stream.ofNullable(entry.sha256()))
+                .collect(Collectors.toSet());
         return new RandomOperatorModel.Home(owed.home().folder(), known);
+    }
+
+    /** Empty if the work store has lost it. */
+    private Stream<byte[]> evidence(@Nullable String name, RandomOperatorFiles files) {
+        try {
+            return name == null
+                    ? Stream.empty()
+                    : new EvidenceStore(files.store, service.workFolder).find(name).stream();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** The ledger holds every obligation that the operator was promised and has not ended. */

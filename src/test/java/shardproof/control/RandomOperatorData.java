@@ -73,10 +73,19 @@ final class RandomOperatorData {
 
     /** A row with a new id reaches the database and both sides. */
     void addRowLike(RandomOperatorJob job, Row like) {
-        Row row = new Row(like.workspace(), ++lastId, like.day(), "later" + lastId, like.note());
+        Row row = rowLike(like);
+        addRow(job, row, row);
+    }
+
+    /** The same for a given row, which the archive may get in another form. */
+    void addRow(RandomOperatorJob job, Row row, Row archived) {
         database.add(row);
         files.add(Objects.requireNonNull(job.sourceFolder(job.shardOf(row))), List.of(row), job.sourceText());
-        archive(job, List.of(row));
+        archive(job, List.of(archived));
+    }
+
+    Row rowLike(Row like) {
+        return new Row(like.workspace(), ++lastId, like.day(), "later" + lastId, like.note());
     }
 
     /** Changes a row in the database, where the next export finds it. */

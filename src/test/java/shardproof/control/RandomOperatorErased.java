@@ -20,10 +20,16 @@ final class RandomOperatorErased {
      * One recorded erasure.
      *
      * @param redacts whether it gives up only the rows' text
+     * @param gone whether it takes the rows as they are, surplus ones too
      * @param promises grows while the erasure is open
      */
     record Announced(
-            String id, RandomOperatorJob job, Predicate<Row> selects, boolean redacts, Set<Promise> promises) {}
+            String id,
+            RandomOperatorJob job,
+            Predicate<Row> selects,
+            boolean redacts,
+            boolean gone,
+            Set<Promise> promises) {}
 
     RandomOperatorErased(Predicate<String> isWithdrawn, Predicate<String> isOpen) {
         this.isWithdrawn = isWithdrawn;
@@ -58,6 +64,16 @@ final class RandomOperatorErased {
 
     boolean selects(RandomOperatorJob job, Row row) {
         return of(job).anyMatch(erasure -> erasure.selects().test(row));
+    }
+
+    /** Whether an open erasure keeps the row from being compared. */
+    boolean hides(RandomOperatorJob job, Row row) {
+        return of(job).anyMatch(erasure ->
+                isOpen.test(erasure.id()) && erasure.selects().test(row));
+    }
+
+    boolean accepts(RandomOperatorJob job, Row row) {
+        return of(job).anyMatch(erasure -> erasure.gone() && erasure.selects().test(row));
     }
 
     /** Whether the job's erasures can have left these rows of an earlier verdict's. */

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.ShardStatus;
+import shardproof.certificate.ActRecord;
 import shardproof.common.Code;
 import shardproof.control.RandomOperatorErased.Announced;
 import shardproof.control.RandomOperatorFiles.File;
@@ -23,6 +24,7 @@ import shardproof.control.RandomOperatorFiles.Row;
 import shardproof.control.RandomOperatorModel.Content;
 import shardproof.control.RandomOperatorModel.Promise;
 import shardproof.job.Selection;
+import shardproof.rules.custody.Obligation;
 
 /** How a {@link RandomOperator} erases rows, in each form of {@code erase}. Each step says what happened. */
 record RandomOperatorErasures(
@@ -36,12 +38,8 @@ record RandomOperatorErasures(
         int misreads = files.misreads();
         boolean sound = pick % 2 == 0 && isAudited(job);
         boolean redacts = pick / 2 % 3 == 0 && job.compares("text");
-        Choice choice =
-                choice(pick / 6 % 4, workspace, redacts ? List.of(new Selection.Value("text", REDACTED)) : List.of());
-        Reply.Acted acted = announce(
-                job,
-                new Request.Erase(job.job(), "asked to", choice.selection(), false, List.of(), false, Map.of()),
-                choice.selects());
+        Choice choice = choice(pick / 6 % 4, workspace, redacts);
+        Reply.Acted acted = announce(job, choice);
         if (acted.act() == null) {
             require(!sound || misreads != files.misreads() || isAboutOthers(job, acted), SOUND, "%s", acted.refusal());
             return "no erasure, " + acted.code();
@@ -56,6 +54,102 @@ record RandomOperatorErasures(
         return redacts ? "redaction announced" : "erasure announced";
     }
 
+    /**
+     * Tops a shard up while one of its tenants is being erased, beside a {@code flaw} that the erasure could hide. The erasure
+     * may then be withdrawn, and its rows put back.
+     */
+    String topUp(RandomOperatorJob job, int shard, int flaw, int pick) {
+        int misreads = files.misreads();
+        Row like = operator.flows().letGo(job, shard, Obligation.Kind.RELEASE, pick);
+        if (like == null) {
+            return "no top-up";
+        }
+        boolean sound = isAudited(job) && job.job().sources().get(shard).rows() == null && flaw > 2;
+        List<File> backup = custody.model().archive(job);
+        boolean redacts = pick % 2 == 0 && job.compares("text");
+        Choice tenant = choice(0, (int) like.workspace(), redacts);
+        ActRecord act = announce(job, tenant).act();
+        if (act == null) {
+            return "no top-up";
+        }
+        Predicate<Row> gone =
+                tenant.selects().and(row -> pick / 2 % 3 == 0 || (pick / 2 % 3 == 1 && !row.sameKey(like)));
+        backup.forEach(file -> carryOut(file, gone, redacts));
+
+        Row late = data.rowLike(like);
+        data.addRow(job, flaw == 0 ? late.withText(REDACTED) : late, late);
+        if (flaw == 1 || flaw == 2) {
+            data.archive(job, List.of(flaw == 1 ? like : data.rowLike(like)));
+        }
+        // The selected rows of a whole export may be late or released ones, so nothing says what a withdrawal adds to
+        // it.
+        boolean whole = RandomOperatorFiles.rowsOf(custody.model().archive(job)).stream()
+                .filter(row -> job.inRange(row) && job.shardOf(row) == shard)
+                .allMatch(row -> Content.of(job, row)
+                        .isIn(RandomOperatorFiles.rowsOf(custody.model().source(job, shard))));
+        boolean released = operator.flows().letGo(job, shard, Obligation.Kind.RELEASE, 0) != null;
+        if (!released) {
+            List<ShardStatus> found = operator.verify(List.of(shard));
+            require(!sound || passes(found) || misreads != files.misreads(), SOUND, "%s", found);
+            return "no top-up";
+        }
+        if (pick / 6 % 3 > 0 && withdraw(act.id())) {
+            putBack(backup);
+            if (pick / 18 % 2 == 0 && job.job().archiveSettings().skip().isEmpty()) {
+                data.compact(job, (int) like.workspace());
+            }
+            List<ShardStatus> audited = operator.audit(job);
+            require(!sound || whole || passes(audited) || misreads != files.misreads(), SOUND, "%s", audited);
+        }
+        return "topped up while erasing";
+    }
+
+    /** Announces two erasures, carries out the second, and withdraws the first. Then a backup brings all rows back. */
+    String undo(RandomOperatorJob job, int variant, int pick) {
+        int misreads = files.misreads();
+        if (!isAudited(job)) {
+            return "no erasure";
+        }
+        int workspace = pick % RandomOperatorData.WORKSPACES;
+        boolean redacts = variant % 2 == 0 && job.compares("text");
+        Choice second = choice(pick / 4 % 4, workspace, redacts);
+        Choice first = choice(pick / 16 % 4, workspace, variant < 2 && job.compares("text"));
+        // WithdrawnErasureTest has the known bug of a first erasure that selects rows which are not owed.
+        boolean sound = RandomOperatorFiles.rowsOf(custody.model().archive(job)).stream()
+                .filter(first.selects().and(job::inRange))
+                .allMatch(row -> {
+                    List<Promise> own = custody.model().open(job.name(), job.shardOf(row));
+                    return own.isEmpty()
+                            || own.stream().anyMatch(promise -> promise.rows().contains(Content.of(job, row)));
+                });
+        ActRecord mistake = announce(job, first).act();
+        if (mistake == null || announce(job, second).act() == null) {
+            return "no erasure";
+        }
+        List<File> backup = custody.model().archive(job);
+        backup.forEach(file -> carryOut(file, second.selects(), redacts));
+        if (pick % 3 == 0) {
+            operator.audit(job);
+        }
+        withdraw(mistake.id());
+        List<ShardStatus> audited = operator.audit(job);
+        require(!sound || passes(audited) || misreads != files.misreads(), SOUND, "%s", audited);
+
+        List<Row> left = RandomOperatorFiles.rowsOf(custody.model().archive(job));
+        if (pick % 5 > 1
+                || !custody.model().erased.open().isEmpty()
+                || RandomOperatorFiles.rowsOf(backup).stream()
+                        .noneMatch(row -> !left.contains(row)
+                                && job.inRange(row)
+                                && custody.model().releasesOf(job.name(), job.shardOf(row)).stream()
+                                        .anyMatch(release -> release.rows().contains(Content.of(job, row))))) {
+            return "one of two erasures withdrawn";
+        }
+        putBack(backup);
+        require(!passes(operator.audit(job)), RandomOperatorModel.SURPLUS, "%s are back", backup);
+        return "erased rows came back";
+    }
+
     /** Finishes an open erasure, or withdraws it. */
     String end(int pick) {
         List<Announced> open = custody.model().erased.open();
@@ -64,14 +158,7 @@ record RandomOperatorErasures(
         }
         Announced erasure = open.get(pick % open.size());
         if (pick / 4 % 3 == 0) {
-            Reply.Acted acted = custody.service()
-                    .call(new Request.Withdraw(null, List.of(), List.of(erasure.id()), "a mistake", false));
-            require(
-                    acted.refusal() == null || !custody.service().isOpenErasure(erasure.id()),
-                    SOUND,
-                    "%s",
-                    acted.refusal());
-            custody.model().ended(acted.refusal() == null ? List.of(erasure.id()) : List.of(), false);
+            withdraw(erasure.id());
             return "erasure withdrawn";
         }
         custody.model().archive(erasure.job()).forEach(file -> carryOut(file, erasure.selects(), erasure.redacts()));
@@ -95,7 +182,7 @@ record RandomOperatorErasures(
         if (pick % 3 == 0) {
             data.damage(job, pick / 3 % 3, pick);
         }
-        Choice tenant = choice(0, (int) lost.workspace(), List.of());
+        Choice tenant = choice(0, (int) lost.workspace(), false);
         int shard = job.shardOf(lost);
         Reply.Acted acted = pick / 3 % 4 == 0 ? null : gone(job, tenant.selection(), List.of(), tenant.selects());
         if (acted == null || acted.code() == Code.TALLY_NEEDED) {
@@ -150,6 +237,29 @@ record RandomOperatorErasures(
                 && passes(operator.audit(job));
     }
 
+    /** Returns whether the erasure was still open. */
+    private boolean withdraw(String id) {
+        Reply.Acted acted =
+                custody.service().call(new Request.Withdraw(null, List.of(), List.of(id), "a mistake", false));
+        require(acted.refusal() == null || !custody.service().isOpenErasure(id), SOUND, "%s", acted.refusal());
+        custody.note().accept("withdraw of an erasure", Objects.requireNonNullElse(acted.refusal(), id));
+        custody.model().ended(acted.refusal() == null ? List.of(id) : List.of(), false);
+        return acted.refusal() == null;
+    }
+
+    private void putBack(List<File> backup) {
+        backup.stream()
+                .filter(file -> !file.equals(files.at(file.path())))
+                .forEach(file -> files.write(file.path(), file.rows(), file.textColumn()));
+    }
+
+    private Reply.Acted announce(RandomOperatorJob job, Choice choice) {
+        return announce(
+                job,
+                new Request.Erase(job.job(), "asked to", choice.selection(), false, List.of(), false, Map.of()),
+                choice.selects());
+    }
+
     private Reply.Acted announce(RandomOperatorJob job, Request.Erase request, Predicate<Row> selects) {
         custody.service().resume();
         Reply.Acted acted = custody.service().call(request);
@@ -170,7 +280,7 @@ record RandomOperatorErasures(
                     .collect(Collectors.toCollection(HashSet::new));
             boolean redacts =
                     request.selection() != null && !request.selection().set().isEmpty();
-            custody.model().erased.add(new Announced(acted.act().id(), job, selects, redacts, reached));
+            custody.model().erased.add(new Announced(acted.act().id(), job, selects, redacts, request.gone(), reached));
             custody.model().erasing(selects);
         }
         return acted;
@@ -190,7 +300,8 @@ record RandomOperatorErasures(
     }
 
     /** By tenant, by another column, by age, or by tenant and age. */
-    private static Choice choice(int form, int workspace, List<Selection.Value> set) {
+    private static Choice choice(int form, int workspace, boolean redacts) {
+        List<Selection.Value> set = redacts ? List.of(new Selection.Value("text", REDACTED)) : List.of();
         List<String> tenant = List.of("workspace");
         List<List<String>> value = List.of(List.of(Integer.toString(workspace)));
         var before = new Selection.Value("day", "1");

@@ -6,6 +6,7 @@ import static shardproof.control.RandomOperatorModel.require;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import shardproof.api.ShardStatus;
 import shardproof.control.RandomOperatorFiles.File;
 import shardproof.control.RandomOperatorFiles.Row;
@@ -21,17 +22,10 @@ record RandomOperatorFlows(
     /** Lets a source go, and verifies a late row by itself. One time in four, the archive is damaged as well. */
     String topUp(RandomOperatorJob job, int shard, int pick) {
         Kind kind = pick % 5 == 0 ? Kind.CERTIFICATE : Kind.RELEASE;
-        List<Promise> promised =
-                passes(operator.verify(List.of(shard))) ? operator.gate(List.of(shard), kind) : List.of();
-        if (promised.isEmpty() || promised.getFirst().rows().isEmpty() || job.sourceFolder(shard) == null) {
+        Row like = letGo(job, shard, kind, pick);
+        if (like == null) {
             return "no top-up";
         }
-        Promise base = promised.getFirst();
-        (kind == Kind.RELEASE ? base.printed().stream().skip(pick / 5 % 2) : base.covered().stream())
-                .forEach(files::remove);
-        data.deleteFromDatabase(
-                rowsOf(base.covered()).stream().filter(job::inRange).toList());
-        Row like = base.rows().get(pick % base.rows().size()).row();
         data.addRowLike(job, like);
         if (pick / 10 % 2 == 0 && job.job().archiveSettings().skip().isEmpty()) {
             data.compact(job, (int) like.workspace());
@@ -51,6 +45,22 @@ record RandomOperatorFlows(
                 "%s",
                 found);
         return found.stream().anyMatch(status -> status.topUp() != null) ? "topped up" : "no top-up";
+    }
+
+    /** Passes the gate and deletes the source, or all but one file. Returns one of its rows, or null if there is none to top up. */
+    @Nullable
+    Row letGo(RandomOperatorJob job, int shard, Kind kind, int pick) {
+        List<Promise> promised =
+                passes(operator.verify(List.of(shard))) ? operator.gate(List.of(shard), kind) : List.of();
+        if (promised.isEmpty() || promised.getFirst().rows().isEmpty() || job.sourceFolder(shard) == null) {
+            return null;
+        }
+        Promise base = promised.getFirst();
+        (kind == Kind.RELEASE ? base.printed().stream().skip(pick / 5 % 2) : base.covered().stream())
+                .forEach(files::remove);
+        data.deleteFromDatabase(
+                rowsOf(base.covered()).stream().filter(job::inRange).toList());
+        return base.rows().get(pick % base.rows().size()).row();
     }
 
     /** Rewrites the archive into another folder, with a file for each day, and gives the job that path. */

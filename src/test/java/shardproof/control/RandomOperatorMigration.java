@@ -32,8 +32,9 @@ record RandomOperatorMigration(RandomOperatorFiles files, RandomOperatorData dat
         List<File> source = files.below(job.sourceFolder(shard));
         if (!job.compares("text")
                 || rowsOf(source).stream().noneMatch(job::inRange)
-                || custody.gate(job, List.of(shard), pick % 2 == 0 ? Kind.CERTIFICATE : Kind.CHECK)
-                        .isEmpty()) {
+                || custody.gate(job, List.of(shard), pick % 2 == 0 ? Kind.CERTIFICATE : Kind.CHECK).stream()
+                        .flatMap(promise -> custody.model().erased.owed(promise).stream())
+                        .noneMatch(RandomOperatorModel.Content::text)) {
             return "no migration";
         }
         if (pick / 2 % 4 == 0) {

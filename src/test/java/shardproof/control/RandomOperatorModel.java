@@ -6,6 +6,7 @@ import static shardproof.control.RandomOperatorFiles.rowsOf;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
@@ -23,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.ShardStatus;
@@ -45,6 +47,7 @@ final class RandomOperatorModel {
     static final String KEEP = "the report says to keep what may be the only copy";
     static final String ADVICE = "no row is lost by following advice";
     static final String AUDIT = "no owed row is lost without the audit failing";
+    static final String SURPLUS = "a released shard passes no audit with a row that nothing admits";
     static final String ALARM = "an audit reports only real differences";
 
     /** All that the ledger must know to have passed the gate. A lost state or an old backup takes some away. */
@@ -65,6 +68,9 @@ final class RandomOperatorModel {
     private final SetMultimap<List<?>, Multiset<Content>> verdicts = HashMultimap.create();
 
     final RandomOperatorErased erased;
+
+    /** The jobs with a run whose verdicts the operator has not read. */
+    final Set<String> unwatched = new HashSet<>();
 
     private final Set<Row> superseded = new HashSet<>();
 
@@ -139,8 +145,8 @@ final class RandomOperatorModel {
         }
     }
 
-    /** Where the service has last found some rows, with those of the files that are still there and that it can still name. */
-    record Home(String folder, List<File> files) {}
+    /** Where the service has last found some rows, with the checksums of the files that it can still name, whatever has become of them. */
+    record Home(String folder, Supplier<Set<String>> checksums) {}
 
     RandomOperatorModel(RandomOperatorFiles files, Function<String, Home> homes, Predicate<String> isOpenErasure) {
         erased = new RandomOperatorErased(ended::containsKey, isOpenErasure);
@@ -177,9 +183,10 @@ final class RandomOperatorModel {
                 Map.copyOf(Maps.filterKeys(ended, ids::test)));
     }
 
-    void forgetAll() {
+    void knowOnly(Known known) {
         promises.clear();
         ended.clear();
+        learn(known);
     }
 
     void learn(Known other) {
@@ -325,14 +332,20 @@ final class RandomOperatorModel {
                 && HashMultiset.create(contents).equals(HashMultiset.create(contents(job, rowsOf(source))));
         boolean noneCounted =
                 Long.valueOf(0).equals(job.job().sources().get(shard).rows()) && source.isEmpty() && archived.isEmpty();
+        List<Multiset<Content>> toppedUp = toppedUp(job, shard, archived);
         require(
-                equalsRelease || equalsSource || noneCounted || isTopUp(job, shard, archived),
+                equalsRelease || equalsSource || noneCounted || !toppedUp.isEmpty(),
                 VERIFIED,
                 "shard %d has %s in the source and %s in the archive",
                 shard,
                 rowsOf(source),
                 archived);
-        earlier.add(HashMultiset.create(contents));
+        List<Row> uncompared = archived.stream()
+                .filter(row -> erased.hides(job, row) && !Content.of(job, row).isIn(rowsOf(source)))
+                .filter(row -> earlier.stream().noneMatch(rows -> rows.contains(Content.of(job, row))))
+                .toList();
+        earlier.add(HashMultiset.create(contents(job, without(archived, uncompared))));
+        earlier.addAll(toppedUp);
         boolean dayInKey = job.job().key().contains("day");
         List<Row> counted = archived.stream()
                 .filter(row -> !(equalsRelease && erased.selects(job, row)))
@@ -348,12 +361,20 @@ final class RandomOperatorModel {
                 shard,
                 archived);
         requireAll(own, archived, VERIFIED);
-        contents(job, counted).forEach(content -> owed.put(content, job));
-        return contents(job, counted);
+        List<Content> vouched = contents(job, without(counted, uncompared));
+        vouched.forEach(content -> owed.put(content, job));
+        return vouched;
     }
 
-    /** The service may have lost the manifest of a release, and then takes its files for later ones too. */
-    private boolean isTopUp(RandomOperatorJob job, int shard, List<Row> archived) {
+    private static List<Row> without(List<Row> rows, List<Row> others) {
+        return rows.stream().filter(row -> !others.contains(row)).toList();
+    }
+
+    /**
+     * The later rows together with each base that fits, as that was before any erasure. The service may have lost the manifest of
+     * a release, and then takes its files for later ones too.
+     */
+    private List<Multiset<Content>> toppedUp(RandomOperatorJob job, int shard, List<Row> archived) {
         List<File> source = source(job, shard);
         List<File> uncovered = source.stream()
                 .filter(file -> releasesOf(job.name(), shard).stream()
@@ -361,15 +382,17 @@ final class RandomOperatorModel {
                 .toList();
         return Stream.of(uncovered, source)
                 .map(some -> contents(job, rowsOf(some)))
-                .anyMatch(later -> {
+                .flatMap(later -> {
                     List<Row> rest = archived.stream()
                             .filter(row -> !later.contains(Content.of(job, row)))
                             .toList();
-                    return (!later.isEmpty() || rowsOf(source).stream().anyMatch(row -> !job.inRange(row)))
-                            && rest.size() + later.size() == archived.size()
-                            && verdicts.get(List.of(job.name(), shard)).stream()
-                                    .anyMatch(base -> erased.leave(job, base, rest));
-                });
+                    boolean fits = (!later.isEmpty() || rowsOf(source).stream().anyMatch(row -> !job.inRange(row)))
+                            && rest.size() + later.size() == archived.size();
+                    return verdicts.get(List.of(job.name(), shard)).stream()
+                            .filter(base -> fits && erased.leave(job, base, rest))
+                            .<Multiset<Content>>map(base -> HashMultiset.create(Iterables.concat(base, later)));
+                })
+                .toList();
     }
 
     Promise promised(String id, Kind kind, RandomOperatorJob job, int shard, List<String> paths) {
@@ -496,6 +519,9 @@ final class RandomOperatorModel {
                     .toList();
             if (shard.verdict() == Verdict.VERIFIED) {
                 requireAll(promised, all, AUDIT);
+                if (!releases(promised).isEmpty() && !unwatched.contains(name)) {
+                    requireNoSurplus(job.with(job.job().withName(name)), shard.shard());
+                }
             } else if (shard.verdict() == Verdict.MISMATCH) {
                 List<Promise> own = releases(promised);
                 List<Row> archived = compared(job, shard.shard(), archive(job));
@@ -514,6 +540,20 @@ final class RandomOperatorModel {
                                         || archived.stream().allMatch(row -> row.note() == null));
                 require(!intact, ALARM, "shard %d: %s", shard.shard(), shard.reason());
             }
+        }
+    }
+
+    private void requireNoSurplus(RandomOperatorJob job, int shard) {
+        List<Row> verified = verdicts.get(List.of(job.name(), shard)).stream()
+                .flatMap(Multiset::stream)
+                .map(Content::row)
+                .toList();
+        for (Row row : compared(job, shard, archive(job))) {
+            require(
+                    verified.stream().anyMatch(row::sameKey) || erased.hides(job, row) || erased.accepts(job, row),
+                    SURPLUS,
+                    "%s",
+                    row);
         }
     }
 
@@ -586,9 +626,8 @@ final class RandomOperatorModel {
         Home home = homes.apply(release.id());
         boolean recognized = home.folder().equals(job.archiveTop())
                 || archive(job).stream()
-                        .anyMatch(file -> home.files().stream()
-                                .anyMatch(old -> old.rows().equals(file.rows())
-                                        && Objects.equals(old.textColumn(), file.textColumn())));
+                        .map(RandomOperatorFiles::sha256)
+                        .anyMatch(home.checksums().get()::contains);
         return !recognized
                 && (!areAlike(release.job(), job) || lasting(elsewhere).stream().anyMatch(key));
     }

@@ -107,7 +107,9 @@ record RandomOperatorStep(Action action, int shard, int pick) {
         MOVE_BY_CHAIN(2),
         ERASE(6),
         END_ERASURE(3),
-        ACCEPT_GONE(2);
+        ACCEPT_GONE(2),
+        TOP_UP_WHILE_ERASING(4),
+        UNDO_ERASURES(3);
 
         /** From here on, only negative seeds draw an action. */
         static final Action FIRST_OF_CUSTODY = MIGRATE;

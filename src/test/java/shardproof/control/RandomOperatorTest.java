@@ -59,6 +59,9 @@ class RandomOperatorTest {
                             "erasure carried out",
                             "erasure withdrawn",
                             "loss accepted",
+                            "topped up while erasing",
+                            "one of two erasures withdrawn",
+                            "erased rows came back",
                             "partitioned anew",
                             "moved by a chain",
                             "gave up what an audit had not found",
@@ -117,6 +120,12 @@ class RandomOperatorTest {
             another job of the archive lacks a map entry | CHAIN 5 22, RELEASE 1 28, MAP 1 71, FOLLOW_ADVICE 5 79, MAP 0 41, ERASE 2 34, ERASE 3 24, RELEASE 4 4, ERASE 3 82
             or names a column wrongly | SECOND_JOB 0 52, INSIST 0 22, OTHER_JOB 3 14, INSIST 3 51, COLUMN_NAMES 5 96, PAUSE 2 81, ERASE 4 98
             a shard with misplaced rows is to be accepted | INSIST 2 102, SWAP_SIDES 0 44, EXPORT 0 119, UNDO_EDIT 0 14, ACCEPT_GONE 1 1
+            a selected row lies beyond the range under another schema | RANGE 4 106, CERTIFY 0 99, ERASE 4 65, COLUMN_NAMES 0 18, VERIFY 3 114, ERASE 3 51
+            a whole export holds rows that are all to be erased | CHAIN 3 39, TOP_UP_WHILE_ERASING 3 28, OTHER_JOB 5 67, PAUSE 4 118, REPARTITION 2 10
+            erased rows come back to two records of the same rows | TOP_UP_WHILE_ERASING 4 61, UNDO_ERASURES 3 105
+            an erasure is withdrawn beside a file of later rows | CERTIFY 3 70, LATE_ROW 2 98, UNDO_ERASURES 4 64
+            a redaction could hide an altered late row | TOP_UP_WHILE_ERASING 0 4
+            or an erasure a second copy of a row | TOP_UP_WHILE_ERASING 1 11
             a source row is misread out of the range | RANGE 0 86, WRONG_BYTES 3 0, FOLLOW_ADVICE 0 10, VERIFY 0 0
             another job calls a released row altered | RELEASE 0 116, DELETE_PRINTED 3 60, LATE_ROW 3 29, UPDATE_ROW 4 48, LATE_ROW 5 17, EXPORT 4 85, SWAP_SIDES 0 51, SECOND_JOB 4 88, UPDATE_ROW 4 1, EXPORT 2 10, FOLLOW_ADVICE 4 97
             a job's first read meets rot that another has not | SECOND_JOB 4 51, RELEASE 0 40, PAUSE 5 73, COMPACT 0 118, RELEASE 4 28, PAUSE 0 56, ROT 1 97, OTHER_JOB 3 101, RELEASE_TWO_JOBS 5 23

@@ -9,7 +9,9 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.certificate.ActRecord;
+import shardproof.common.KnownBug;
 import shardproof.job.Selection;
 
 /** After a withdrawal, the archive owes what it would if that erasure had never been announced. */
@@ -50,6 +52,21 @@ class WithdrawnErasureTest extends OnErasures {
     }
 
     @Test
+    @KnownBug("an erasure that selects unverified rows too shares none with a later erasure")
+    void itHasSelectedALateRowBesideThoseOfAnotherErasure() throws Exception {
+        site.verify();
+        site.certificate(0);
+        site.write(archive(3) + "-late", Row.range(3, 4, 4));
+        ActRecord mistake = erase(tenants(3));
+        erase(matching("body", "body 3/1"));
+        site.write(archive(3), Row.range(3, 2, 3));
+
+        recorded(withdraw(mistake));
+
+        passes();
+    }
+
+    @Test
     void twoOverlappingErasuresAreBothWithdrawn() throws Exception {
         releaseAll();
         passes();
@@ -84,6 +101,27 @@ class WithdrawnErasureTest extends OnErasures {
         passes();
         site.write(archive(lateTenant), Row.range(lateTenant, 1, 4));
         assertThat(damaged()).containsExactly(lateTenant + " 5 4");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void aWholeExportWasReleasedOnceItsRowsHadGone(int lastId) throws Exception {
+        releaseAll();
+        ActRecord mistake = erase(tenants(3, 4));
+        site.delete(archive(3));
+        site.writeBoth(0, Row.all(0));
+        if (lastId == 4) {
+            writeLate(0, lastId);
+        }
+        releaseAll();
+        recorded(withdraw(mistake));
+        assertThat(new Auditor(site).findings()).startsWith("0 released-rows-differ");
+
+        site.delete("archive/workspace=0");
+        site.write(archive(0), Row.range(0, 1, lastId));
+        site.write(archive(3), Row.all(3));
+
+        passes();
     }
 
     @ParameterizedTest

@@ -240,8 +240,12 @@ final class Acceptance {
                     return found.rows().equals(closest.digest())
                             ? Futures.done()
                             : resting(shards, named, closest, found.rows()).thenAccept(resting -> {
-                                Heir remainder =
-                                        remainder(owed.shard(), named.terms(), found.rows(), resting, twinsOf(closest));
+                                Heir remainder = remainder(
+                                        owed.shard(),
+                                        named.terms(),
+                                        found.rows(),
+                                        resting,
+                                        ErasureRule.twinsOf(custody, closest));
                                 add(remainder, closest);
                                 total.tallies.put(remainder.rowsId(), requireNonNull(found.accepted()));
                             });
@@ -273,17 +277,6 @@ final class Acceptance {
                             : before.forgetting(scanned.open().redactions())
                                     .plus(Remainder.untouchedBy(pending.erasures())));
         });
-    }
-
-    /** An obligation and the heir that its verdict gave earlier ones have the same rows, and need the same remainder. */
-    private Set<String> twinsOf(Provable record) {
-        return custody.lineage(custody.open(record.shard())).stream()
-                .filter(other -> other.hasRowsOf(record)
-                        && Remainder.of(other)
-                                .erasures()
-                                .equals(Remainder.of(record).erasures()))
-                .map(Provable::id)
-                .collect(Collectors.toSet());
     }
 
     private Heir remainder(int shard, Terms terms, Digest digest, Remainder resting, Set<String> of) {

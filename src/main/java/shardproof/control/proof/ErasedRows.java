@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import java.util.HashMap;
@@ -31,6 +32,7 @@ import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.Provable;
 import shardproof.rules.custody.Remainder;
 import shardproof.rules.custody.SurplusRule;
+import shardproof.rules.custody.TopUpRule;
 import shardproof.task.ProofSums;
 import shardproof.task.ProofTask;
 import shardproof.task.SelectedSums;
@@ -191,7 +193,7 @@ public final class ErasedRows {
     /** A top-up with uncompared rows gets one, which lacks them. */
     private boolean mayHaveRemainder(Provable record) {
         var surplus = new SurplusRule(custody);
-        return surplus.admits(record) || ErasedBase.of(custody, record) != null;
+        return surplus.admits(record) || (surplus.hasUncomparedRows(record) && ErasedBase.of(custody, record) != null);
     }
 
     /** Empty if the open erasures leave rows that nothing has compared. */
@@ -221,7 +223,8 @@ public final class ErasedRows {
     private CompletableFuture<Optional<Provable>> catchUp(ErasedBase base, ProofTask.Pick pick, SelectedSums selected) {
         Provable record = base.record();
         SourceKeys keys = requireNonNull(record.basis()).keys();
-        CompletableFuture<Remainder> ofLaterRows = keys == null
+        // Nothing tells a whole export's later rows from those of its base.
+        CompletableFuture<Remainder> ofLaterRows = keys == null || TopUpRule.partsOf(record) == null
                 ? completedFuture(Remainder.NONE)
                 : sums.afterAll(
                         Remainder.NONE,
@@ -259,7 +262,7 @@ public final class ErasedRows {
                         restOf(record, selected),
                         record.home(),
                         resting)
-                .alsoOf(alsoOf);
+                .alsoOf(Sets.union(alsoOf, ErasureRule.twinsOf(custody, record)));
         return made.merge(
                         List.of(heir.rowsId(), heir.terms(), resting),
                         new Made(heir, record, selected.tenants()),

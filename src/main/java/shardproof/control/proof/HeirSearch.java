@@ -32,6 +32,7 @@ import shardproof.rules.custody.OwedRows;
 import shardproof.rules.custody.ProofRule;
 import shardproof.rules.custody.Proofs;
 import shardproof.rules.custody.Provable;
+import shardproof.rules.custody.Remainder;
 import shardproof.task.ProofTask;
 import shardproof.workstore.EvidenceStore;
 
@@ -95,10 +96,11 @@ public final class HeirSearch {
         var sources = new ScannedFiles(sides, Maps.transformValues(shards, EqualSides::source));
         var archived = ScannedFiles.ofArchive(sides, archive);
         Function<Provable, EqualSides> sidesOf = record -> requireNonNull(shards.get(record.shard()));
-        prover.byDigest(record -> Digest.EMPTY.equals(record.digest())
-                || known.gives(record)
-                || isKept(record, sidesOf.apply(record))
-                || isBase(record, sidesOf.apply(record).topUp()));
+        prover.byDigest(
+                record -> (isEmpty(record) && Remainder.of(record).erasures().isEmpty())
+                        || known.gives(record)
+                        || isKept(record, sidesOf.apply(record))
+                        || isBase(record, sidesOf.apply(record).topUp()));
         Map<Integer, Found> found = new HashMap<>();
         return prover.byUnchangedFiles(
                         sources,
@@ -123,6 +125,8 @@ public final class HeirSearch {
                     var proved = Multimaps.index(Lists.transform(prover.proofs(), Prover.Proof::by), Provable::shard);
                     prover.byDigest(
                             record -> proved.get(record.shard()).stream().anyMatch(record::hasRowsOf));
+                    // An open erasure may be withdrawn, so the rows themselves are the better proof.
+                    prover.byDigest(HeirSearch::isEmpty);
                 })
                 .thenCompose(read -> Futures.each(
                         shards.entrySet(),
@@ -180,6 +184,10 @@ public final class HeirSearch {
             return new Found(
                     new OwedRows(rows.shard(), rows.open(), proved, null, null, ""), found.held(), found.proofs());
         });
+    }
+
+    private static boolean isEmpty(Provable record) {
+        return Digest.EMPTY.equals(record.digest());
     }
 
     private boolean isBase(Provable record, @Nullable TopUp topUp) {

@@ -217,7 +217,13 @@ final class Prover {
                 Lists.reverse(lineage).forEach(record -> plan(search, record, readings, null, null, erasings));
             }
             for (Provable record : ProofRule.withFilesToTry(lineage)) {
-                ProofTask.EarlierPaths earlier = files.earlierPaths(record);
+                // A remainder that has had no proof of its own lies where its obligation did.
+                ProofTask.EarlierPaths earlier = files.earlierPaths(
+                        files.areArchived()
+                                        && record.remainder() != null
+                                        && record.home().node() == null
+                                ? lineage.getFirst()
+                                : record);
                 if (picks != Picks.ALL_IN_SCOPE && earlier != null) {
                     plan(search, record, readings, earlier, null, erasings);
                 }

@@ -13,22 +13,29 @@ import shardproof.reconcile.Digest;
 import shardproof.rules.TopUp;
 
 /**
- * The base of a top-up that was verified during an erasure. The erasure's rows were not compared then, so only the base knows
- * what a withdrawal has to add back.
+ * The remainder to which a verdict has added rows during an erasure. The erasure's rows were gone or not compared then, so only
+ * that base knows what a withdrawal has to add back.
  *
+ * @param compared the verdict's rows, without any that the erasure has hidden
  * @param forebears the ids of the records from which the open erasures have made the base
  */
-public record ErasedBase(Provable record, TopUp topUp, Remainder resting, Set<String> forebears) {
+public record ErasedBase(Provable record, Digest compared, Remainder resting, Set<String> forebears) {
     /** Null for any other record, and for one that has its remainder already. */
     public static @Nullable ErasedBase of(Custody custody, Provable record) {
         TopUp topUp = TopUpRule.partsOf(record);
-        if (topUp == null || custody.heirsOf(record).stream().anyMatch(heir -> heir.remainder() != null)) {
+        Digest rows = record.digest();
+        if (rows == null
+                || record.basis() == null
+                || custody.heirsOf(record).stream().anyMatch(heir -> heir.remainder() != null)) {
             return null;
         }
         List<Heir> bases = custody.heirs().stream()
+                .filter(base -> base.shard() == record.shard() && restsOnAny(base))
+                .filter(base -> topUp == null
+                        ? base.isReadAs(record.terms(), record.hashKey())
+                        : base.digest().equals(topUp.base()))
                 .filter(base ->
-                        base.shard() == record.shard() && base.digest().equals(topUp.base()) && restsOnAny(base))
-                .filter(base -> custody.heirsOf(base).stream().anyMatch(record::hasRowsOf))
+                        base.hasRowsOf(record) || custody.heirsOf(base).stream().anyMatch(record::hasRowsOf))
                 .toList();
         if (bases.isEmpty() && !new SurplusRule(custody).hasUncomparedRows(record)) {
             return null;
@@ -41,7 +48,7 @@ public record ErasedBase(Provable record, TopUp topUp, Remainder resting, Set<St
                 : List.of());
         return new ErasedBase(
                 record,
-                topUp,
+                topUp == null ? rows : topUp.base().plus(topUp.later()),
                 resting,
                 Streams.stream(upwards.breadthFirst(Iterables.filter(bases, base -> resting.equals(base.remainder()))))
                         .filter(each -> !restsOnAny(each))
@@ -49,15 +56,10 @@ public record ErasedBase(Provable record, TopUp topUp, Remainder resting, Set<St
                         .collect(Collectors.toSet()));
     }
 
-    /** The rows that were compared. */
-    public Digest compared() {
-        return topUp.base().plus(topUp.later());
-    }
-
-    /** The heir that the top-up would be without the erasures. Through it, the forebears stay proved after a withdrawal. */
+    /** The heir that the verdict would be without the erasures. Through it, the forebears stay proved after a withdrawal. */
     public Optional<Heir> unerased() {
         return Optional.ofNullable(resting.takenBy(resting.erasures()))
-                .map(compared()::plus)
+                .map(compared::plus)
                 .filter(rows -> !forebears.isEmpty() && !rows.equals(record.digest()))
                 .map(rows -> new Heir(
                         Obligation.idOf(record.rowsId(), rows),

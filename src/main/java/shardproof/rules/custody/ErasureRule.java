@@ -4,7 +4,9 @@ import com.google.common.base.Splitter;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
@@ -66,6 +68,17 @@ public final class ErasureRule {
             }
         }
         return true;
+    }
+
+    /** The ids of the records that need the same remainder, since they have the same rows whichever erasure is withdrawn. */
+    public static Set<String> twinsOf(Custody custody, Provable record) {
+        Remainder own = Remainder.of(record);
+        return custody.lineage(custody.open(record.shard())).stream()
+                .filter(other -> other.hasRowsOf(record)
+                        && Remainder.of(other).erasures().equals(own.erasures())
+                        && Remainder.of(other).parts().equals(own.parts()))
+                .map(Provable::id)
+                .collect(Collectors.toSet());
     }
 
     /** Only such a record can tell one archive from another. */
