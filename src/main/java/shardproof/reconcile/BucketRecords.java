@@ -1,38 +1,135 @@
 package shardproof.reconcile;
 
+import static shardproof.row.Encoding.intAt;
+import static shardproof.row.Encoding.longAt;
 import static shardproof.scan.RowBatch.BUCKETS;
 
+import java.nio.ByteBuffer;
 import java.util.BitSet;
+import shardproof.row.PackedKey;
 import shardproof.scan.RowBatch;
 
 /**
  * Writes every row of some buckets for the {@link FullJoin}. A record goes to the shard that the rule gives its row, so
- * that a misplaced source row meets its copy in the archive. Its payload is the row's cell, negative if the row is
- * misplaced, its hash, and the length and bytes of its key.
+ * that a misplaced source row meets its copy in the archive.
+ *
+ * <p>A list costs mostly by its bytes. So a record is one word, the low word of the row's hash, and a {@link PackedKey}.
+ * The first word has 40 bits of the fingerprint, the bucket, whether the row is misplaced, and the key's length. A length
+ * of zero means that the length and the row's shard precede the key.
  */
-public record BucketRecords(RunWriter writer, BitSet strayCells) {
-    private static final int FIXED_BYTES = 2 * Integer.BYTES + 2 * Long.BYTES;
+public final class BucketRecords {
+    private static final int FINGERPRINT_SHIFT = 24;
+    private static final int BUCKET_SHIFT = 12;
+    private static final int MISPLACED = 1 << 11;
+    private static final int MOST_LENGTH = MISPLACED - 1;
 
-    /** {@link #strayCells} gets the archive's cells in which the copies of misplaced source rows would lie. */
+    private final RunWriter writer;
+    private final BitSet strayCells = new BitSet();
+    private final PackedKey key = new PackedKey();
+
     public BucketRecords(RunWriter writer) {
-        this(writer, new BitSet());
+        this.writer = writer;
+    }
+
+    /** As much of a digest as records can give. */
+    public static Digest shortened(Digest rows) {
+        return new Digest(rows.count(), 0, rows.low());
+    }
+
+    /** The archive's cells in which the copies of misplaced source rows would lie. */
+    public BitSet strayCells() {
+        return strayCells;
     }
 
     public void add(RowBatch batch) {
         int[] cells = batch.cells();
         long[] hashes = batch.hashes();
+        long[] fingerprints = batch.keyFingerprints();
         for (int row = 0; row < batch.size(); row++) {
+            batch.packKey(row, key);
+            int bucket = cells[row] % BUCKETS;
+            long head = fingerprints[row] >>> FINGERPRINT_SHIFT << FINGERPRINT_SHIFT
+                    | (long) bucket << BUCKET_SHIFT
+                    | (batch.misplaced(row) ? MISPLACED : 0);
             int shard = batch.ruleShard(row);
-            if (shard != cells[row] / BUCKETS) {
-                strayCells.set(shard * BUCKETS + cells[row] % BUCKETS);
+            if (shard == cells[row] / BUCKETS && key.size() <= MOST_LENGTH) {
+                writer.append(shard, head | key.size(), Long.BYTES + key.size())
+                        .putLong(hashes[2 * row])
+                        .put(key.array(), 0, key.size());
+            } else {
+                addInFull(shard, cells[row], head, hashes[2 * row]);
             }
-            byte[] key = batch.key(row);
-            writer.append(shard, batch.keyFingerprints()[row], FIXED_BYTES + key.length)
-                    .putInt(batch.misplaced(row) ? ~cells[row] : cells[row])
-                    .putLong(hashes[2 * row + 1])
-                    .putLong(hashes[2 * row])
-                    .putInt(key.length)
-                    .put(key);
+        }
+    }
+
+    private void addInFull(int shard, int cell, long head, long hash) {
+        if (shard != cell / BUCKETS) {
+            strayCells.set(shard * BUCKETS + cell % BUCKETS);
+        }
+        writer.append(shard, head, Long.BYTES + 2 * Integer.BYTES + key.size())
+                .putLong(hash)
+                .putInt(key.size())
+                .putInt(cell / BUCKETS)
+                .put(key.array(), 0, key.size());
+    }
+
+    /** Steps through the records of a block. */
+    static final class Cursor {
+        final byte[] bytes;
+        long hash;
+        int keyOffset;
+        int keyLength;
+
+        /** The one for which the row counts. */
+        int shard;
+
+        private final int blockShard;
+        private final int end;
+        private long head;
+
+        Cursor(ByteBuffer block, int blockShard) {
+            this.blockShard = blockShard;
+            bytes = block.array();
+            keyOffset = block.arrayOffset() + block.position();
+            end = block.arrayOffset() + block.limit();
+        }
+
+        boolean next() {
+            int at = keyOffset + keyLength;
+            if (at == end) {
+                return false;
+            }
+            head = longAt(bytes, at);
+            hash = longAt(bytes, at + Long.BYTES);
+            keyOffset = at + 2 * Long.BYTES;
+            keyLength = (int) head & MOST_LENGTH;
+            shard = blockShard;
+            if (keyLength == 0) {
+                readInFull();
+            }
+            return true;
+        }
+
+        boolean isIn(Slice slice) {
+            return slice.holds(head);
+        }
+
+        long fingerprint() {
+            return head >>> FINGERPRINT_SHIFT;
+        }
+
+        int cell() {
+            return shard * BUCKETS + ((int) head >>> BUCKET_SHIFT & (BUCKETS - 1));
+        }
+
+        boolean isMisplaced() {
+            return (head & MISPLACED) != 0;
+        }
+
+        private void readInFull() {
+            keyLength = intAt(bytes, keyOffset);
+            shard = intAt(bytes, keyOffset + Integer.BYTES);
+            keyOffset += 2 * Integer.BYTES;
         }
     }
 }

@@ -59,6 +59,16 @@ final class KeyTable {
         return size;
     }
 
+    /** Forgets every key, and keeps the memory. */
+    void clear() {
+        Arrays.fill(entries, 0, size * STRIDE, 0);
+        Arrays.fill(slots, 0);
+        Arrays.fill(keys.array(), 0, keys.position(), (byte) 0);
+        keys.clear();
+        furtherPlaces.clear();
+        size = 0;
+    }
+
     /** The key's number, which is new if the key is. */
     int find(long fingerprint, byte[] bytes, int offset, int length) {
         if (size * STRIDE == entries.length) {

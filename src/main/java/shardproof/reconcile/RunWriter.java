@@ -23,7 +23,7 @@ public final class RunWriter {
     /** The id of the block of paths, which lies before those of the shards. */
     private static final int PATHS = -1;
 
-    private static final int BLOCK_BYTES = 16 << 10;
+    static final int BLOCK_BYTES = 16 << 10;
     private static final int SEGMENT_BYTES = 16 << 10;
 
     private final Scratch scratch;

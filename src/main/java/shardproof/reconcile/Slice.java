@@ -1,6 +1,8 @@
 package shardproof.reconcile;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -60,13 +62,26 @@ public record Slice(int first, int last) {
         scratch.readAhead()
                 .forEach(
                         IntStream.range(0, runs.size()).boxed().toList(),
-                        run -> runs.get(run).bytes(firstBlock(runs.get(run), shard), blockId(shard, last)),
+                        run -> bytes(runs.get(run), shard),
                         run -> read(runs.get(run), shard),
                         (run, blocks) -> blocks.forEach(sink.forRun(run)));
     }
 
     List<Block> read(Scratch.Index run, int shard) throws IOException {
         return run.read(firstBlock(run, shard), blockId(shard, last));
+    }
+
+    /** Of the blocks that {@link #read} gives. */
+    long bytes(Scratch.Index run, int shard) {
+        return run.bytes(firstBlock(run, shard), blockId(shard, last));
+    }
+
+    /** Those of a run's blocks, as read for a wider slice, that may hold records of this one. */
+    List<Block> among(List<Block> blocks, int shard) {
+        List<Integer> ids = Lists.transform(blocks, Block::id);
+        int from = Collections.binarySearch(ids, blockId(shard, first));
+        int to = Collections.binarySearch(ids, blockId(shard, last));
+        return blocks.subList(from >= 0 ? from : Math.max(0, -from - 2), to >= 0 ? to + 1 : -to - 1);
     }
 
     private int firstBlock(Scratch.Index run, int shard) {

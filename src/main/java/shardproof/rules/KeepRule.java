@@ -1,7 +1,5 @@
 package shardproof.rules;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -17,7 +15,7 @@ import shardproof.reconcile.Offender;
 public record KeepRule(Map<Integer, Set<Offender.Kind>> keptKinds, Set<String> misplacedValues) {
     /** {@code value} is that of the shard column, as text. */
     public boolean keeps(int shard, Offender.Kind kind, FullJoin.Reliance reliance, Supplier<String> value) {
-        Set<Offender.Kind> kept = requireNonNull(keptKinds.get(shard));
+        Set<Offender.Kind> kept = keptKinds.getOrDefault(shard, Set.of());
         return kept.contains(kind)
                 || switch (reliance) {
                     case ONLY_COPY -> true;

@@ -11,6 +11,7 @@ import shardproof.format.FileFault;
 import shardproof.format.RowReader;
 import shardproof.row.ColumnVector;
 import shardproof.row.Encoder;
+import shardproof.row.PackedKey;
 
 /** The arrays that a scanner fills for each of a reader's batches. */
 final class PlacedRows implements RowBatch {
@@ -142,6 +143,14 @@ final class PlacedRows implements RowBatch {
             column.entries().encode(column.indexes()[numbers[row]], encoder);
         }
         return encoder.toByteArray();
+    }
+
+    @Override
+    public void packKey(int row, PackedKey out) {
+        out.clear();
+        for (ColumnValues column : key) {
+            out.add(column.entries(), column.indexes()[numbers[row]]);
+        }
     }
 
     @Override

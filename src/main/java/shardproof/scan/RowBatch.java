@@ -1,5 +1,7 @@
 package shardproof.scan;
 
+import shardproof.row.PackedKey;
+
 /** Consecutive rows of one file, hashed and placed. It is valid only during the call that hands it over. */
 public interface RowBatch {
     /** Buckets in each shard. */
@@ -41,6 +43,9 @@ public interface RowBatch {
 
     /** The canonical encoding of the row's key. */
     byte[] key(int row);
+
+    /** Replaces {@code out} by the row's key. */
+    void packKey(int row, PackedKey out);
 
     /** The end of some rows from {@code first} on that all have one value in this column of the key. */
     default int endOfRun(int keyColumn, int first) {

@@ -29,18 +29,17 @@ public sealed interface OffenderResult extends Result {
     /**
      * One join's offending keys.
      *
+     * @param files lack keys unless the task's shapes cover {@code shapes}
      * @param rows the digest of the joined rows, by the shard for which they count
      * @param misplacedValues the shard column's first few values among misplaced source rows that are archived
      */
     @JsonTypeName("keys")
     record Keys(
-            Ref parts,
+            Ref files,
+            long keptKeys,
             Map<Integer, Map<Offender.Kind, Long>> totals,
             Map<Integer, Digest> rows,
             List<ValueShape> shapes,
             Set<String> misplacedValues)
             implements OffenderResult {}
-
-    @JsonTypeName("key-files")
-    record KeyFiles(Ref files, long keptKeys) implements OffenderResult {}
 }

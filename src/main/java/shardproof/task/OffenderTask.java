@@ -1,6 +1,7 @@
 package shardproof.task;
 
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,7 +32,7 @@ public sealed interface OffenderTask<R extends Result> extends Task<R> {
             implements OffenderTask<OffenderResult.Records> {}
 
     /**
-     * Joins a slice of the rows that the rule gives to a shard.
+     * Joins a slice of the rows that the rule gives to a shard, and writes the offending keys as Parquet files.
      *
      * @param cells the shard's own buckets; null if it is only searched for copies
      * @param source the {@link OffenderResult.Records#runs} of that side
@@ -44,16 +45,23 @@ public sealed interface OffenderTask<R extends Result> extends Task<R> {
             long shardBytes,
             List<Ref> source,
             List<Ref> archive,
-            Slice slice)
-            implements OffenderTask<OffenderResult.Keys> {}
+            Slice slice,
+            Labels labels)
+            implements OffenderTask<OffenderResult.Keys> {
+        public JoinBuckets with(Labels other) {
+            return new JoinBuckets(list, shard, cells, shardBytes, source, archive, slice, other);
+        }
+    }
 
-    /** Writes one join's keys as Parquet files, with the advice on each. */
-    @JsonTypeName("write-keys")
-    record WriteKeys(
-            String list,
-            Ref parts,
-            List<ValueShape> shapes,
-            Map<Integer, Set<Offender.Kind>> keptKinds,
-            Set<String> misplacedValues)
-            implements OffenderTask<OffenderResult.KeyFiles> {}
+    /**
+     * All that a join's files depend on and that is known only once every join has ended.
+     *
+     * @param keptKinds for the shards that have any
+     */
+    record Labels(List<ValueShape> shapes, Map<Integer, Set<Offender.Kind>> keptKinds, Set<String> misplacedValues) {
+        /** Those of most lists. */
+        public static Labels plain(int keyColumns) {
+            return new Labels(Collections.nCopies(keyColumns, ValueShape.PLAIN), Map.of(), Set.of());
+        }
+    }
 }

@@ -1,18 +1,13 @@
 package shardproof.worker;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import shardproof.common.Json;
-import shardproof.format.keys.KeyFile;
 import shardproof.reconcile.BucketRecords;
 import shardproof.reconcile.CellSets;
 import shardproof.reconcile.Digest;
@@ -21,14 +16,10 @@ import shardproof.reconcile.Join;
 import shardproof.reconcile.RunWriter;
 import shardproof.reconcile.Side;
 import shardproof.reconcile.Wanted;
-import shardproof.row.Column;
-import shardproof.row.Values;
-import shardproof.rules.KeepRule;
 import shardproof.task.CompareResult;
 import shardproof.task.OffenderResult;
 import shardproof.task.OffenderTask;
 import shardproof.task.Result;
-import shardproof.workstore.Block;
 import shardproof.workstore.Ref;
 import shardproof.workstore.Scratch;
 
@@ -38,9 +29,6 @@ import shardproof.workstore.Scratch;
  * @param list the list's own scratch
  */
 record OffenderRunner(TaskContext context, TaskStores stores, Scratch list) {
-    /** The leader holds one such block for each request of the client that fetches a file. */
-    private static final int FILE_BLOCK_BYTES = 1 << 20;
-
     static Result run(OffenderTask<?> any, TaskContext context, TaskStores stores, InputReader reader)
             throws IOException {
         var runner = new OffenderRunner(context, stores, stores.scratch().named(any.list()));
@@ -49,7 +37,6 @@ record OffenderRunner(TaskContext context, TaskStores stores, Scratch list) {
             case OffenderTask.UniteBuckets task -> runner.unite(task);
             case OffenderTask.ReadBuckets task -> runner.read(task, reader);
             case OffenderTask.JoinBuckets task -> runner.join(task);
-            case OffenderTask.WriteKeys task -> runner.write(task);
         };
     }
 
@@ -75,7 +62,8 @@ record OffenderRunner(TaskContext context, TaskStores stores, Scratch list) {
 
     private OffenderResult.Records read(OffenderTask.ReadBuckets task, InputReader reader) throws IOException {
         Wanted wanted = Wanted.ofCells(CellSets.read(list, task.cells()), task.side());
-        var records = new BucketRecords(new RunWriter(list, context.budgetBytes));
+        var writer = new RunWriter(list, context.budgetBytes);
+        var records = new BucketRecords(writer);
         try (FileParser parser = new FileParser(context, wanted)) {
             new SecondRead(context, stores, reader)
                     .read(
@@ -87,7 +75,7 @@ record OffenderRunner(TaskContext context, TaskStores stores, Scratch list) {
                                     null,
                                     (_, batch) -> records.add(batch)));
         }
-        List<RunWriter.Run> runs = records.writer().finish();
+        List<RunWriter.Run> runs = writer.finish();
         Map<Integer, Long> bytes = new TreeMap<>();
         runs.forEach(run -> run.bytes().forEach((shard, own) -> bytes.merge(shard, (long) own, Long::sum)));
         return new OffenderResult.Records(
@@ -99,17 +87,17 @@ record OffenderRunner(TaskContext context, TaskStores stores, Scratch list) {
     private OffenderResult.Keys join(OffenderTask.JoinBuckets task) throws IOException {
         List<Join.Input> inputs = inputs(task.source(), Side.SOURCE, task.shard());
         inputs.addAll(inputs(task.archive(), Side.ARCHIVE, task.shard()));
-        var parts = new KeyParts(context, list);
+        var files = new KeyFiles(context, list, task.labels());
         var join = new FullJoin(
-                task.shard(), task.cells() == null ? new BitSet() : CellSets.read(list, task.cells()), parts);
+                task.shard(), task.cells() == null ? new BitSet() : CellSets.read(list, task.cells()), files);
         long budget = context.budgetBytes * 3 / 4;
         if (!Join.tooScattered(list, inputs, task.shardBytes(), task.slice(), budget)) {
-            return parts.finish(join.run(list, inputs, task.shardBytes(), task.slice(), budget));
+            return files.finish(join.run(list, inputs, task.shardBytes(), task.slice(), budget));
         }
         try (SpillDirectory own = context.newOwnDisk()) {
             List<Join.Input> copies =
                     Join.gather(list, inputs, task.shard(), task.shardBytes(), task.slice(), own.scratch);
-            return parts.finish(join.run(own.scratch, copies, task.shardBytes(), task.slice(), budget));
+            return files.finish(join.run(own.scratch, copies, task.shardBytes(), task.slice(), budget));
         }
     }
 
@@ -124,36 +112,5 @@ record OffenderRunner(TaskContext context, TaskStores stores, Scratch list) {
                                 .filter(run -> run.bytes().containsKey(shard))
                                 .forEach(run -> inputs.add(Join.Input.of(run, side))));
         return inputs;
-    }
-
-    private OffenderResult.KeyFiles write(OffenderTask.WriteKeys task) throws IOException {
-        List<Column> key = context.job.keyColumns();
-        var format = new KeyFile(key, task.shapes());
-        var rule = new KeepRule(task.keptKinds(), task.misplacedValues());
-        long[] kept = {0};
-        List<Ref> files = new ArrayList<>();
-        for (Ref ref : Json.parse(list.readWhole(task.parts()), Ref[].class)) {
-            byte[] part = list.readWhole(ref);
-            files.add(store(format.encode(rows -> KeyParts.visit(part, (shard, kind, reliance, at, length) -> {
-                boolean keep = rule.keeps(
-                        shard,
-                        kind,
-                        reliance,
-                        () -> requireNonNull(Values.keyText(key, Arrays.copyOfRange(part, at, at + length))
-                                .get(context.job.shardColumn())));
-                kept[0] += keep ? 1 : 0;
-                rows.add(part, at, shard, kind.label(), keep);
-            }))));
-        }
-        return new OffenderResult.KeyFiles(list.putWhole(Json.bytes(files)), kept[0]);
-    }
-
-    private Ref store(byte[] file) throws IOException {
-        List<Block> blocks = new ArrayList<>();
-        for (int at = 0; at < file.length; at += FILE_BLOCK_BYTES) {
-            blocks.add(
-                    new Block(blocks.size(), ByteBuffer.wrap(file, at, Math.min(FILE_BLOCK_BYTES, file.length - at))));
-        }
-        return list.put(blocks);
     }
 }

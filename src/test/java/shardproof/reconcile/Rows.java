@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
 import java.util.stream.LongStream;
+import shardproof.row.ColumnType;
+import shardproof.row.ColumnVector;
+import shardproof.row.PackedKey;
 import shardproof.scan.RowBatch;
 
 /** A batch whose cells, hashes and fingerprints a test chooses. */
@@ -82,6 +85,14 @@ record Rows(List<Rows.One> rows, int rowGroup) implements RowBatch {
         return rows.stream()
                 .map(row -> new int[] {Long.hashCode(row.high), Long.hashCode(row.low)})
                 .toArray(int[][]::new);
+    }
+
+    @Override
+    public void packKey(int row, PackedKey out) {
+        var value = new ColumnVector(ColumnType.STRING, 1);
+        value.putBytes(ColumnType.STRING, key(row), 0, key(row).length);
+        out.clear();
+        out.add(value, 0);
     }
 
     @Override

@@ -2,6 +2,8 @@ package shardproof.control.verify;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
 import java.util.ArrayList;
@@ -15,7 +17,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import shardproof.control.session.Futures;
 import shardproof.control.session.Session;
+import shardproof.format.keys.ValueShape;
 import shardproof.job.FileRole;
+import shardproof.reconcile.BucketRecords;
 import shardproof.reconcile.Digest;
 import shardproof.reconcile.Offender;
 import shardproof.reconcile.Side;
@@ -35,8 +39,8 @@ final class BucketJoins {
 
     final Set<String> misplacedValues = new TreeSet<>();
 
-    /** The results that have keys, without their values. */
-    final List<OffenderResult.Keys> found = new ArrayList<>();
+    /** The joins that have found keys. */
+    private final List<Found> found = new ArrayList<>();
 
     private final ScanStage sides;
     private final Session session;
@@ -46,6 +50,9 @@ final class BucketJoins {
     private final List<OffenderResult.Records> ofSources = new ArrayList<>();
     private final Map<Integer, Digest> joined = new HashMap<>();
     private final Table<Integer, Offender.Kind, Long> totals = TreeBasedTable.create();
+
+    /** A join, and its result without the values. */
+    private record Found(OffenderTask.JoinBuckets task, OffenderResult.Keys keys) {}
 
     BucketJoins(ScanStage sides, String list, ScanStage.Archive archive) {
         this.sides = sides;
@@ -76,7 +83,29 @@ final class BucketJoins {
     Judge.Drilled drilled(int shard) {
         long keys = totals(shard).values().stream().mapToLong(Long::longValue).sum();
         return new Judge.Drilled(
-                requireNonNull(chosen.get(shard)).rows(), joined.getOrDefault(shard, Digest.EMPTY), 0, keys);
+                BucketRecords.shortened(requireNonNull(chosen.get(shard)).rows()),
+                BucketRecords.shortened(joined.getOrDefault(shard, Digest.EMPTY)),
+                0,
+                keys);
+    }
+
+    /** Each join has written its files with plain labels. It is repeated if the advice, or any join's keys, need others. */
+    CompletableFuture<List<OffenderResult.Keys>> label(
+            Map<Integer, Set<Offender.Kind>> keptKinds, Set<String> knownValues) {
+        List<ValueShape> shapes = found.stream()
+                .map(each -> each.keys().shapes())
+                .reduce((some, more) -> Streams.zip(some.stream(), more.stream(), ValueShape::plus)
+                        .toList())
+                .orElseThrow();
+        return Futures.each(found, each -> {
+            Map<Integer, Set<Offender.Kind>> own =
+                    Maps.toMap(each.keys().totals().keySet(), shard -> requireNonNull(keptKinds.get(shard)));
+            var labels =
+                    new OffenderTask.Labels(shapes, Maps.filterValues(own, kinds -> !kinds.isEmpty()), knownValues);
+            return labels.equals(each.task().labels())
+                    ? CompletableFuture.completedFuture(each.keys())
+                    : session.run(each.task().with(labels));
+        });
     }
 
     private CompletableFuture<Void> readSource(ShardComparison compared) {
@@ -114,11 +143,18 @@ final class BucketJoins {
         List<Ref> source = runsFor(shard, ofSources);
         List<Ref> archived = runsFor(shard, ofArchive);
         OffenderResult.Buckets own = chosen.get(shard);
-        return Futures.each(
-                bytes == 0 ? List.<Slice>of() : DrillDown.slices(bytes, LEAST_JOIN_BYTES),
-                slice -> session.run(new OffenderTask.JoinBuckets(
-                                list, shard, own == null ? null : own.cells(), bytes, source, archived, slice))
-                        .thenAccept(this::add));
+        return Futures.each(bytes == 0 ? List.<Slice>of() : DrillDown.slices(bytes, LEAST_JOIN_BYTES), slice -> {
+            var task = new OffenderTask.JoinBuckets(
+                    list,
+                    shard,
+                    own == null ? null : own.cells(),
+                    bytes,
+                    source,
+                    archived,
+                    slice,
+                    OffenderTask.Labels.plain(session.job.key().size()));
+            return session.run(task).thenAccept(keys -> add(task, keys));
+        });
     }
 
     private static List<Ref> runsFor(int shard, List<OffenderResult.Records> reads) {
@@ -128,7 +164,7 @@ final class BucketJoins {
                 .toList();
     }
 
-    private void add(OffenderResult.Keys keys) {
+    private void add(OffenderTask.JoinBuckets task, OffenderResult.Keys keys) {
         keys.rows().forEach((shard, rows) -> joined.merge(shard, rows, Digest::plus));
         keys.totals()
                 .forEach((shard, own) ->
@@ -137,7 +173,10 @@ final class BucketJoins {
                 .limit(MOST_MISPLACED_VALUES - misplacedValues.size())
                 .forEach(misplacedValues::add);
         if (!keys.totals().isEmpty()) {
-            found.add(new OffenderResult.Keys(keys.parts(), keys.totals(), Map.of(), keys.shapes(), Set.of()));
+            found.add(new Found(
+                    task,
+                    new OffenderResult.Keys(
+                            keys.files(), keys.keptKeys(), keys.totals(), Map.of(), keys.shapes(), Set.of())));
         }
     }
 }

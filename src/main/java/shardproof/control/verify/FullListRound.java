@@ -1,11 +1,9 @@
 package shardproof.control.verify;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
-import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,16 +24,13 @@ import shardproof.control.session.ManifestInspector;
 import shardproof.control.session.Meter;
 import shardproof.control.session.Session;
 import shardproof.control.session.TaskFailures;
-import shardproof.format.keys.ValueShape;
 import shardproof.ledger.VerdictCommand;
-import shardproof.reconcile.Offender;
 import shardproof.reconcile.OffenderList;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.Decision;
 import shardproof.rules.Judge;
 import shardproof.rules.custody.AdviceRule;
 import shardproof.task.OffenderResult;
-import shardproof.task.OffenderTask;
 
 /**
  * One attempt at a {@link FullList}: list, compare by the kept scans, join, list again, advise, write. It is a {@link
@@ -147,21 +142,9 @@ final class FullListRound {
     }
 
     private CompletableFuture<FullList.Answer> write(BucketJoins joins) {
-        List<ValueShape> shapes = joins.found.stream()
-                .map(OffenderResult.Keys::shapes)
-                .reduce((some, more) -> Streams.zip(some.stream(), more.stream(), ValueShape::plus)
-                        .toList())
-                .orElseThrow();
         Set<String> values = new TreeSet<>();
         session.ledger.states().forEach(job -> values.addAll(job.misplacedValues()));
-        return Futures.each(
-                        joins.found,
-                        keys -> session.run(new OffenderTask.WriteKeys(
-                                id,
-                                keys.parts(),
-                                shapes,
-                                Maps.toMap(keys.totals().keySet(), this::keptKinds),
-                                values)))
+        return joins.label(Maps.transformValues(rulings, Judge.Ruling::kept), values)
                 .thenApply(written -> new FullList.Answer(
                         new FullList(
                                 id,
@@ -171,18 +154,12 @@ final class FullListRound {
                                                 joins.totals(each.getKey()),
                                                 each.getValue().reason()))
                                         .toList(),
+                                written.stream().map(OffenderResult.Keys::files).toList(),
                                 written.stream()
-                                        .map(OffenderResult.KeyFiles::files)
-                                        .toList(),
-                                written.stream()
-                                        .mapToLong(OffenderResult.KeyFiles::keptKeys)
+                                        .mapToLong(OffenderResult.Keys::keptKeys)
                                         .sum(),
                                 advised,
                                 advice),
                         Map.of()));
-    }
-
-    private Set<Offender.Kind> keptKinds(int shard) {
-        return requireNonNull(rulings.get(shard)).kept();
     }
 }

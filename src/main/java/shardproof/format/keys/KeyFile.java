@@ -53,8 +53,10 @@ public final class KeyFile {
         fields.add(required(BINARY).as(LogicalTypeAnnotation.stringType()).named(ADDED_COLUMNS.get(1)));
         fields.add(required(BOOLEAN).named(ADDED_COLUMNS.get(2)));
         schema = new MessageType("offenders", fields);
-        // Keys are distinct, and the other columns compress to nearly nothing anyway.
-        properties = builder.withDictionaryEncoding(false).build();
+        // Keys are distinct and in no order, so neither a dictionary nor their bounds would help.
+        properties = builder.withDictionaryEncoding(false)
+                .withStatisticsEnabled(false)
+                .build();
     }
 
     public byte[] encode(Consumer<RowSink> rows) throws IOException {
