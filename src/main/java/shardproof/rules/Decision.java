@@ -12,11 +12,14 @@ import shardproof.common.Shared;
 import shardproof.format.ReaderVersion;
 import shardproof.job.Job;
 import shardproof.manifest.Page;
+import shardproof.manifest.PageList;
 import shardproof.reconcile.Digest;
 import shardproof.reconcile.Offender;
 import shardproof.reconcile.OffenderList;
 import shardproof.reconcile.SourceKeys;
 import shardproof.reconcile.Verdict;
+import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.annotation.JsonSerialize;
 
 /**
  * A verdict on one generation of a shard's input.
@@ -184,7 +187,11 @@ public record Decision(
      */
     public record Source(
             Job.Source export,
+
+            @JsonSerialize(using = PageList.PagesSerializer.class)
+            @JsonDeserialize(using = PageList.PagesDeserializer.class)
             List<Page> pages,
+
             Digest files,
             Digest rows,
             String encoding,
@@ -193,7 +200,7 @@ public record Decision(
             @Nullable Long nullRows) {
         public Source {
             requireNonNull(export);
-            pages = List.copyOf(pages);
+            pages = PageList.copyOf(pages);
             requireNonNull(files);
             requireNonNull(rows);
             requireNonNull(encoding);

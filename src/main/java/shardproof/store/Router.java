@@ -187,6 +187,11 @@ final class Router implements Store {
     }
 
     @Override
+    public boolean rename(String path, String newPath) throws IOException {
+        return storeOf(path).rename(path, newPath);
+    }
+
+    @Override
     public void deleteOnce(String path) throws IOException {
         storeOf(path).deleteOnce(path);
     }

@@ -176,6 +176,15 @@ public interface Store extends AutoCloseable {
         delete(path);
     }
 
+    /**
+     * Gives a file another name in one step, so that it has one of the two whatever fails.
+     *
+     * @return false if the store has no such step, or the file is absent
+     */
+    default boolean rename(String path, String newPath) throws IOException {
+        return false;
+    }
+
     @Override
     void close();
 

@@ -73,6 +73,10 @@ public final class EvidenceStore {
      * @return false if there was nothing to copy, and so nothing is deleted
      */
     public boolean setAside(String name, String removal) throws IOException {
+        Preconditions.checkArgument(Sha256.isHex(name), "not a SHA-256");
+        if (store.rename(folder + name, copyOf(name, removal))) {
+            return true;
+        }
         Optional<byte[]> content = find(name);
         if (content.isPresent()) {
             writer.write(copyOf(name, removal), MemorySegment.ofArray(content.get()), Store.Durability.SYNCED);

@@ -61,7 +61,8 @@ class ControlPlaneLoadTest {
         assertThat(new CommandLine(load).execute(ObjectArrays.concat("--dir=" + folder, sizes.split(" "))))
                 .isZero();
 
-        assertThat(load.figures.get("scans after the restart").intValue()).isZero();
+        assertThat(load.figures.get("scans for a repair after the restart").intValue())
+                .isOne();
         assertThat(load.figures
                         .get("listing and probing requests for the wave's release")
                         .intValue())

@@ -67,7 +67,16 @@ final class ModelledLister {
                     ? from + known.span().files()
                     : Ints.min(from + chunkFiles, side.ownerEnd(from), nextKnown(from, stop));
             chunks.add(files(
-                    side, from, to, !(whole && known.scanned()) && task.keep().contains(side.owner(from))));
+                    side,
+                    from,
+                    to,
+                    !(whole
+                                    && known.scanned()
+                                    && known.span()
+                                            .equals(files(side, from, to, false)
+                                                    .chunk()
+                                                    .span()))
+                            && task.keep().contains(side.owner(from))));
             dataFiles.merge(side.owner(from), to - from, Integer::sum);
             digests.merge(
                     side.owner(from), Answers.digest(chunks.getLast().chunk().span()), Digest::plus);

@@ -102,9 +102,11 @@ final class YearsLoad implements Callable<Integer> {
             LocalCluster.up(cluster, new LocalCluster.Options(null, null, null, null));
             note("seconds to start all nodes again", watch);
             fleet.skipWaits = true;
-            fleet.finished.clear();
-            verify(api, List.of(estates.getFirst().job()), Job::shards);
-            figures.put("scans after the restart", fleet.finished.get("Scan"));
+            estates.getFirst().rewrite(0);
+            Job first = estates.getFirst().job();
+            long scans = scans(api, first);
+            verify(api, List.of(first), job -> job.shards().subList(wave, shards));
+            figures.put("scans for a repair after the restart", scans(api, first) - scans);
         } finally {
             LocalCluster.down(cluster);
             ControlPlaneLoad.print(figures);
@@ -171,6 +173,12 @@ final class YearsLoad implements Callable<Integer> {
             }
             Thread.sleep(WATCH_GAP);
         }
+    }
+
+    private static long scans(Api api, Job job) {
+        return api.call(new Request.Status(job.name(), null, List.of(), false))
+                .counters()
+                .getOrDefault("scanTasks", 0L);
     }
 
     private static void release(Api api, Job job, List<Integer> asked) {

@@ -107,7 +107,7 @@ public final class WorkingSets {
             loaded.remove(this);
             growing.remove(this);
             work = null;
-            session.tasks.beginRun();
+            session.unload();
         }
 
         /** Notes what the chunks of a listing take so far, or those that the job had if that is more. */

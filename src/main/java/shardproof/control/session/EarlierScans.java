@@ -14,6 +14,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Json;
 import shardproof.job.FileRole;
+import shardproof.ledger.FinishedWork;
 import shardproof.ledger.JobState;
 import shardproof.ledger.KeptResult;
 import shardproof.ledger.Ledger;
@@ -66,7 +67,8 @@ final class EarlierScans {
         }
     }
 
-    private record Known(String job, String id, Span span, ScanTask.EarlierScan objects) {}
+    /** {@code work} is held so that the ledger need not load it again for each look at the scan. */
+    private record Known(String job, String id, Span span, ScanTask.EarlierScan objects, FinishedWork work) {}
 
     /** Has each job's scans by their first paths. */
     private record Index(ExtentStamp stamp, List<NavigableMap<String, Known>> byJob) {}
@@ -149,6 +151,7 @@ final class EarlierScans {
     /** The job that made a finding keeps the outdated scan from which the failed one was to inherit. */
     private NavigableMap<String, Known> scansOf(JobState job, ExtentStamp stamp, String reading) {
         String name = job.job().name();
+        FinishedWork work = ledger.loadWork(name);
         Set<Chunk> listed = job.doubt() == null ? null : Set.copyOf(ledger.chunks(name));
         Map<String, Known> byFirst = new HashMap<>();
         ledger.results(name).forEach((id, kept) -> {
@@ -158,7 +161,7 @@ final class EarlierScans {
                 var objects = new ScanTask.EarlierScan(job.context().id(), scan.page(), scan.summary());
                 byFirst.put(
                         scan.chunk().span().first(),
-                        new Known(name, id, scan.chunk().span(), objects));
+                        new Known(name, id, scan.chunk().span(), objects, work));
             }
         });
         return ImmutableSortedMap.copyOf(byFirst);

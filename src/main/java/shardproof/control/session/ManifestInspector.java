@@ -61,7 +61,10 @@ public final class ManifestInspector {
     public CompletableFuture<List<String>> lost(String node, List<Page> pages) {
         return lostByNode.computeIfAbsent(node, _ -> {
             Set<String> names = new LinkedHashSet<>(List.of(node));
-            pages.forEach(page -> names.add(page.sha256()));
+            pages.stream()
+                    .map(Page::sha256)
+                    .filter(page -> !session.manifests.spares(page))
+                    .forEach(names::add);
             List<String> unread =
                     names.stream().filter(name -> !lostBeside.containsKey(name)).toList();
             Lists.partition(unread, Math.max(1, Math.ceilDiv(unread.size(), parts(unread.size()))))
@@ -76,7 +79,10 @@ public final class ManifestInspector {
 
     /** Has a page of a node that is yet to be sealed read while scans still run, so that no verdict waits for it. */
     public void readAhead(String page) {
-        if (!lostBeside.containsKey(page) && waiting.add(page) && waiting.size() == PAGES_AHEAD) {
+        if (!session.manifests.spares(page)
+                && !lostBeside.containsKey(page)
+                && waiting.add(page)
+                && waiting.size() == PAGES_AHEAD) {
             read(List.copyOf(waiting));
         }
     }

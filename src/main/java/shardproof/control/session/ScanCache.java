@@ -90,6 +90,12 @@ public final class ScanCache {
         earlier.tick();
     }
 
+    void unload() {
+        latest = null;
+        unchecked.clear();
+        checkedPages.clear();
+    }
+
     /** Begins a scan that no round has planned yet. If it fails before one asks for it, it runs again. */
     void scanAhead(Task.Files files) {
         anyScannedAhead = true;

@@ -54,6 +54,7 @@ public final class Session {
     public final TaskCache tasks;
     public final ScanCache scans;
     public final JobPlaces places;
+    public final ManifestSample manifests = new ManifestSample(this);
     public final NodeInspections inspections = new NodeInspections(this::run);
 
     private final String jobId;
@@ -103,7 +104,13 @@ public final class Session {
 
     /** Runs a task whose result is not kept. No earlier run of the same task can stand in for this one. */
     public <R extends Result> CompletableFuture<R> run(Task<R> task) {
-        return cast(tasks.submit(environment.randomId(), task));
+        return cast(tasks.submit(environment.randomId(), task).whenComplete((_, failure) -> {
+            if (failure != null
+                    && Futures.cause(failure) instanceof TaskFailedException
+                    && TaskFailedException.of(failure) instanceof Result.Lost) {
+                manifests.noteLoss();
+            }
+        }));
     }
 
     /** Runs a task, unless a result is kept under the same {@code identity}, which must determine the task. */
@@ -171,6 +178,12 @@ public final class Session {
 
     public void account(Report report, boolean awaited) {
         tasks.account(report, awaited);
+    }
+
+    /** Drops what it remembers of each chunk, as a new leader would lack it. Nothing may be under way. */
+    public void unload() {
+        tasks.beginRun();
+        scans.unload();
     }
 
     public void tick() {

@@ -111,7 +111,9 @@ public final class Verification {
         return Futures.done()
                 .thenRun(() -> session.places.begin(runs))
                 .thenCompose(begun -> detector.survey(tables -> tables.beforeRun(shardsOf(run -> run.audit() == null))))
-                .thenCompose(surveyed -> round(this::findReviews))
+                .thenCompose(surveyed -> round(() -> session.manifests
+                        .vouchesFor(afresh ? List.of() : scope())
+                        .thenCompose(this::findReviews)))
                 .thenCompose(done -> reviewLists(lists))
                 .thenCompose(done -> release())
                 .thenCompose(done -> upkeep.after(session, Objects.requireNonNull(lastListing), tidying, caller))
@@ -127,6 +129,10 @@ public final class Verification {
                 .thenCompose(done -> audits.record(note))
                 .thenCompose(done -> {
                     JobLog.phase(session.job, "run " + lastRun + " has ended" + (note == null ? "" : ": " + note));
+                    JobState state = session.state();
+                    session.manifests.endRun(scope().stream()
+                            .filter(shard -> note == null && state.shard(shard).standing() != null)
+                            .toList());
                     List<String> reasons = faults.stream().map(Refusal::reason).toList();
                     return session.commit(new Command.Finish(session.job.name(), lastRun, note, reasons));
                 });
@@ -141,7 +147,7 @@ public final class Verification {
                         .thenCompose(voided -> voided ? round(Futures::done) : Futures.done());
     }
 
-    private CompletableFuture<?> findReviews() {
+    private CompletableFuture<?> findReviews(boolean manifestsAreWhole) {
         JobState state = session.state();
         ManifestInspector evidence = new ManifestInspector(session);
         toReview.addAll(state.doubt() != null ? scope() : shardsOf(Run::afresh));
@@ -149,11 +155,12 @@ public final class Verification {
             Decision.Basis basis = state.shard(shard).standing();
             return basis == null
                     ? Futures.done()
-                    : evidence.intact(basis).thenAccept(intact -> {
-                        if (!intact || state.shard(shard).isProvisional()) {
-                            toReview.add(shard);
-                        }
-                    });
+                    : (manifestsAreWhole ? CompletableFuture.completedFuture(true) : evidence.intact(basis))
+                            .thenAccept(intact -> {
+                                if (!intact || state.shard(shard).isProvisional()) {
+                                    toReview.add(shard);
+                                }
+                            });
         });
     }
 

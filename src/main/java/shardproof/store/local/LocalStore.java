@@ -5,15 +5,18 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
+import com.google.common.io.MoreFiles;
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.AtomicMoveNotSupportedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Deque;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -231,6 +234,20 @@ public final class LocalStore implements Store {
         Path file = LocalPaths.of(path);
         try {
             Files.deleteIfExists(file);
+        } catch (IOException e) {
+            throw LocalPaths.explain(path, e);
+        }
+    }
+
+    @Override
+    public boolean rename(String path, String newPath) throws IOException {
+        Path target = LocalPaths.of(newPath);
+        try {
+            MoreFiles.createParentDirectories(target);
+            Files.move(LocalPaths.of(path), target, StandardCopyOption.ATOMIC_MOVE);
+            return true;
+        } catch (NoSuchFileException | AtomicMoveNotSupportedException e) {
+            return false;
         } catch (IOException e) {
             throw LocalPaths.explain(path, e);
         }
