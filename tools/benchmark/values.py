@@ -165,6 +165,32 @@ def lists(make: Maker, most: int) -> Maker:
     return collect
 
 
+def vectors(length: int) -> Maker:
+    """Lists of 32-bit floats, which no codec shortens."""
+
+    def make(rows: Rows) -> Array:
+        numbers = rows.random.standard_normal(len(rows) * length, np.float32)
+        return pa.ListArray.from_arrays(pa.array(np.arange(len(rows) + 1) * length, pa.int32()), pa.array(numbers))
+
+    return make
+
+
+def documents(mean_bytes: int) -> Maker:
+    """Valid JSON, annotated as such: arrays of objects of about 100 bytes."""
+
+    def block(rows: Rows) -> Array:
+        words = pc.replace_substring_regex(text(44)(rows).cast(pa.string()), r"[^ .,a-zA-Z]", "é")
+        number = integers(10**6)(rows).cast(pa.string())
+        rest = '","marks":["bold"],"open":true,"at":null}'
+        return pc.binary_join_element_wise('{"id":', number, ',"text":"', words, rest, "")
+
+    def make(rows: Rows) -> Array:
+        blocks = pc.binary_join(lists(block, mean_bytes // 50)(rows), ",")
+        return pa.ExtensionArray.from_storage(pa.json_(), pc.binary_join_element_wise("[", blocks, "]", ""))
+
+    return make
+
+
 def structs(names: Sequence[str], *makers: Maker) -> Maker:
     return lambda rows: pa.StructArray.from_arrays([make(rows) for make in makers], names)
 
