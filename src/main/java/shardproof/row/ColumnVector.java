@@ -173,18 +173,31 @@ public final class ColumnVector extends ValueWriter {
 
     /** Takes each as 0 or 1. */
     public void putBools(long[] values, int count) {
-        for (int i = 0; i < count; i++) {
-            firstWords[size + i] = values[i] << (Long.SIZE - Byte.SIZE);
+        long[] words = firstWords;
+        System.arraycopy(values, 0, words, size, count);
+        for (int row = size, end = size + count; row < end; row++) {
+            words[row] <<= Long.SIZE - Byte.SIZE;
         }
         addFirstWords(1, count);
     }
 
     /** As {@link #putFloat} for each. Takes the bits of doubles. */
     public void putDoubles(long[] bits, int count) {
-        for (int i = 0; i < count; i++) {
-            // Without a branch, so that the loop is vectorised.
-            long nan = (INFINITY_BITS - (bits[i] & Long.MAX_VALUE)) >> 63;
-            firstWords[size + i] = bits[i] ^ ((bits[i] ^ NAN_BITS) & nan);
+        long[] words = firstWords;
+        System.arraycopy(bits, 0, words, size, count);
+        // Within one array and without a branch, so that the loop is vectorised.
+        for (int row = size, end = size + count; row < end; row++) {
+            long nan = (INFINITY_BITS - (words[row] & Long.MAX_VALUE)) >> 63;
+            words[row] ^= (words[row] ^ NAN_BITS) & nan;
+        }
+        addFirstWords(Long.BYTES, count);
+    }
+
+    /** The same for the bits of 32-bit floats. */
+    public void putFloats(long[] bits, int count) {
+        long[] words = firstWords;
+        for (int i = 0, first = size; i < count; i++) {
+            words[first + i] = Double.doubleToLongBits(Float.intBitsToFloat((int) bits[i]));
         }
         addFirstWords(Long.BYTES, count);
     }

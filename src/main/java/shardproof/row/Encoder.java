@@ -91,10 +91,9 @@ public final class Encoder extends ValueWriter {
         System.arraycopy(source, offset, bytes, start, length);
     }
 
-    /** Appends zeros, for the caller to overwrite. */
+    /** Appends bytes of any content, all of which the caller must overwrite. */
     public void reserve(int length) {
-        int start = extend(length);
-        Arrays.fill(bytes, start, size, (byte) 0);
+        extend(length);
     }
 
     /** Takes back all but the first bytes. */

@@ -15,19 +15,30 @@ public final class Scatter {
         }
     }
 
+    public static void nulls(int count, int[] places, byte[] out) {
+        for (int i = 0; i < count; i++) {
+            header(Encoding.NULL_TAG, 0, out, places[i]);
+        }
+    }
+
     /** Writes the payloads from number {@code first} on, which are ranges of {@code data}. */
     public static void slices(
             int tag, byte[] data, int[] offsets, int[] lengths, int first, int count, int[] places, byte[] out) {
         for (int i = 0; i < count; i++) {
             header(tag, lengths[first + i], out, places[i]);
-            System.arraycopy(data, offsets[first + i], out, places[i] + HEADER_BYTES, lengths[first + i]);
         }
+        Copies.CHOICE.count((long) count * ColumnVector.SLACK_BYTES);
+        Copies.CHOICE.get().copy(data, offsets, lengths, first, count, places, out);
     }
 
     /** Writes the values from row {@code first} on, none of which is NULL. */
     public static void values(int tag, ColumnVector values, int first, int count, int[] places, byte[] out) {
         int[] lengths = values.lengths();
         long[] firstWords = values.firstWords();
+        if (values.shortest() == Long.BYTES && values.longest() == Long.BYTES) {
+            words(tag, firstWords, first, count, places, out);
+            return;
+        }
         for (int i = 0; i < count; i++) {
             int length = lengths[first + i];
             int to = places[i] + HEADER_BYTES;
@@ -37,6 +48,15 @@ public final class Scatter {
             } else {
                 payload(values, first + i, length, out, to);
             }
+        }
+    }
+
+    private static void words(int tag, long[] words, int first, int count, int[] places, byte[] out) {
+        long header = ((long) tag << Integer.SIZE | Long.BYTES) << (Long.SIZE - Byte.SIZE * HEADER_BYTES);
+        for (int i = 0; i < count; i++) {
+            int at = places[i];
+            LONG.set(out, at, header);
+            LONG.set(out, at + HEADER_BYTES, words[first + i]);
         }
     }
 

@@ -108,7 +108,7 @@ public final class Codecs implements AutoCloseable {
                 : zstd.decompressByteArray(output, offset, length, in.toArray(JAVA_BYTE), 0, stored);
     }
 
-    private Snappy snappy(int length) {
+    Snappy snappy(int length) {
         SnappyDecoders.CHOICE.count(length);
         if (!snappyKind.equals(SnappyDecoders.CHOICE.get())) {
             snappyKind = SnappyDecoders.CHOICE.get();

@@ -36,6 +36,9 @@ sealed class Snappy permits VectorSnappy {
     /** The input that is staged at once. Its output must stay below 64 KiB for {@link VectorSnappy}. */
     static final int STAGE_BYTES = 2048;
 
+    /** The most input that one stage takes, if it ends in the library's longest literal. */
+    static final int SPARE_INPUT_BYTES = PageStream.HISTORY_BYTES + 2 * STAGE_BYTES;
+
     // Five tables by tag, in one array so that one register addresses them.
     private static final int LENGTH = 0;
     private static final int OFFSET_MASK = 256;
@@ -80,35 +83,72 @@ sealed class Snappy permits VectorSnappy {
      * @throws IndexOutOfBoundsException if an element reaches outside the block or the output
      */
     final boolean decompress(MemorySegment block, byte[] output, int offset, int length) {
-        input = block;
-        array = output;
-        start = offset;
-        end = offset + length;
-        shift = 0;
-        in = 0;
-        out = start;
+        begin(block, output, offset, offset, offset + length);
         try {
-            return decode();
+            if (readDeclaredLength() != length) {
+                return false;
+            }
+            decode(0, Integer.MAX_VALUE);
+            return out == end && consumed() == block.byteSize();
         } finally {
-            // An idle decoder must not keep a large page or file in memory.
-            input = MemorySegment.NULL;
-            array = NOTHING;
+            letGo();
         }
     }
 
-    private boolean decode() {
-        if (readDeclaredLength() != end - start) {
-            return false;
+    /**
+     * Goes on with a block until it has given {@code wanted} bytes or its part at hand runs short, and returns how many it gave.
+     * That is 0 for damage, and for an element that exceeds the room or the history of a {@link PageStream}.
+     *
+     * @param declared the whole block's length if the part is its start, and else -1
+     */
+    final int decompressPiece(MemorySegment part, int declared, boolean last, byte[] output, int offset, int wanted) {
+        begin(part, output, Math.max(0, offset - PageStream.HISTORY_BYTES), offset, offset + PageStream.ROOM_BYTES);
+        try {
+            if (declared < 0 || readDeclaredLength() == declared) {
+                decode(last ? 0 : SPARE_INPUT_BYTES, offset + wanted);
+            }
+            return out <= end && consumed() <= part.byteSize() ? out - offset : 0;
+        } catch (IndexOutOfBoundsException e) {
+            return 0;
+        } finally {
+            letGo();
         }
-        for (int left; (left = (int) input.byteSize() - (in - shift)) > 0; ) {
-            int position = in - shift;
-            in = end + ELEMENT_BYTES;
-            shift = in - position;
-            stageEnd = in + Math.min(left, STAGE_BYTES);
-            MemorySegment.copy(input, JAVA_BYTE, position, array, in, stageEnd - in);
+    }
+
+    /** The bytes that the last call has taken from its input. */
+    final int consumed() {
+        return in - shift;
+    }
+
+    private void begin(MemorySegment block, byte[] output, int first, int offset, int limit) {
+        input = block;
+        array = output;
+        start = first;
+        end = limit;
+        shift = 0;
+        in = 0;
+        out = offset;
+    }
+
+    /** An idle decoder must not keep a large page or file in memory. */
+    private void letGo() {
+        input = MemorySegment.NULL;
+        array = NOTHING;
+    }
+
+    private void decode(int spareInput, int enough) {
+        for (int left; (left = (int) input.byteSize() - consumed()) > spareInput && out < enough; ) {
+            stage(left);
             decodeStaged();
         }
-        return out == end && in - shift == input.byteSize();
+    }
+
+    private void stage(int left) {
+        int position = consumed();
+        in = end + ELEMENT_BYTES;
+        shift = in - position;
+        stageEnd = in + Math.min(left, STAGE_BYTES);
+        MemorySegment.copy(input, JAVA_BYTE, position, array, in, stageEnd - in);
     }
 
     final boolean isLastStage() {

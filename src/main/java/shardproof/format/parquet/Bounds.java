@@ -79,6 +79,11 @@ sealed interface Bounds {
         return new BigInteger(bound.bytes, bound.position, bound.remaining());
     }
 
+    /** Negative if {@code number} is the greater as an unsigned one. This form is vectorised. */
+    private static long exceeds(long number, long most) {
+        return (~most & number) | ((~most | number) & (most - number));
+    }
+
     /** An absent minimum is the least, and an absent maximum the greatest. */
     private static int compareAbsent(@Nullable Object left, @Nullable Object right, boolean minimums) {
         return minimums ? Boolean.compare(right == null, left == null) : Boolean.compare(left == null, right == null);
@@ -93,9 +98,7 @@ sealed interface Bounds {
             long span = max - min;
             long borrows = 0;
             for (int i = 0; i < count; i++) {
-                // The top bit says whether span - above, taken as unsigned, is negative. This form is vectorised.
-                long above = numbers[i] - low;
-                borrows |= (~span & above) | ((~span | above) & (span - above));
+                borrows |= exceeds(numbers[i] - low, span);
             }
             return borrows >= 0 && min <= max;
         }
@@ -136,6 +139,32 @@ sealed interface Bounds {
 
         @Override
         public boolean contains(StoredValues values, int count) {
+            return (width > Short.SIZE && min <= max && containsBits(values.numbers, count))
+                    || containsEach(values, count);
+        }
+
+        /** Inverting a negative float's magnitude orders the bits as the numbers. This loop is vectorised, and fails a NaN. */
+        private boolean containsBits(long[] numbers, int count) {
+            long magnitude = -1L >>> (Long.SIZE + 1 - width);
+            long low = ordered(bitsOf(min), magnitude);
+            long high = ordered(bitsOf(max), magnitude);
+            long span = high - low;
+            long borrows = 0;
+            for (int i = 0; i < count; i++) {
+                borrows |= exceeds(ordered(numbers[i], magnitude) - low, span);
+            }
+            return borrows >= 0 && low <= high;
+        }
+
+        private long bitsOf(double bound) {
+            return width == Double.SIZE ? Double.doubleToLongBits(bound) : Float.floatToIntBits((float) bound);
+        }
+
+        private static long ordered(long bits, long magnitude) {
+            return bits ^ ((bits >> 63) & magnitude);
+        }
+
+        private boolean containsEach(StoredValues values, int count) {
             for (int i = 0; i < count; i++) {
                 double value = value(values, i, width);
                 if (!(value > min && value < max)

@@ -236,14 +236,10 @@ final class ChunkCheck {
             throw FileFault.damaged("its page index wrongly counts none or all of a page's rows as NULL" + MISSES);
         }
         if (pageIndex != null && requireNonNull(column).repetition() > 0) {
-            if (atPageStart && decoded.repetitions[0] != 0) {
+            if (atPageStart && decoded.repetitions.get(0) != 0) {
                 throw PageIndex.misplaces();
             }
-            int starts = 0;
-            for (int i = 0; i < entries; i++) {
-                starts += (decoded.repetitions[i] - 1) >>> (Integer.SIZE - 1);
-            }
-            rows += starts;
+            rows += entries - decoded.repetitions.countReaching(0, entries, 1);
         }
         atPageStart = false;
     }

@@ -3,6 +3,7 @@ package shardproof.format.parquet;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageType;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ final class ChunkReader {
     private int entriesLeft;
     private int entriesSkipped;
     private @Nullable DataPage content;
+    private @Nullable PageWindow window;
 
     /** For a leaf of a nested column. */
     ChunkReader(ReadContext context) {
@@ -67,7 +69,8 @@ final class ChunkReader {
         entriesLeft = 0;
         check.open(newChunk, conversion, totalOrder, casts);
         if (hasEntries()) {
-            context.memory.expect(requireNonNull(page).contentBytes);
+            context.memory.expect(
+                    requireNonNull(page).suitsWindow(column, newChunk) ? PageWindow.BYTES : page.contentBytes);
             if (dictionaryPage != null) {
                 Dictionary.expect(dictionaryPage, column, context.memory);
             }
@@ -77,7 +80,7 @@ final class ChunkReader {
     /** Lets go of the chunk's arrays, before the reader's memory stops counting them. */
     void release() {
         chunk = null;
-        content = null;
+        closePage();
         dictionary.release();
         check.release();
     }
@@ -103,9 +106,13 @@ final class ChunkReader {
             most = Math.min(most, content().mostEntries());
         }
         if (flat && !isIndexed()) {
-            most = Math.clamp(CACHED_BYTES / Math.max(1, valueBytes()), Math.min(most, LEAST_ROWS), most);
+            most = fittingCache(most);
         }
         return expands ? Math.clamp(ColumnReader.BATCH_BYTES / Math.max(1, valueBytes()), 1, most) : most;
+    }
+
+    private int fittingCache(int most) throws FileFault {
+        return Math.clamp(CACHED_BYTES / Math.max(1, valueBytes()), Math.min(most, LEAST_ROWS), most);
     }
 
     /** Whether the current page gives dictionary indexes in place of values. */
@@ -151,7 +158,7 @@ final class ChunkReader {
     int read(int entries, StoredValues out) throws FileFault {
         DataPage open = content();
         while (entriesSkipped > 0) {
-            int step = Math.min(entriesSkipped, open.mostEntries());
+            int step = Math.min(window != null ? fittingCache(entriesSkipped) : entriesSkipped, open.mostEntries());
             decode(open, step, out);
             entriesSkipped -= step;
         }
@@ -204,7 +211,7 @@ final class ChunkReader {
             page = next;
             entriesLeft = next.values;
             entriesSkipped = 0;
-            content = null;
+            closePage();
             check.page(next);
         } else if (nextPageOffset == pages.start) {
             dictionaryPage = next;
@@ -227,9 +234,25 @@ final class ChunkReader {
     private DataPage content() throws FileFault {
         if (content == null) {
             StoredPage header = requireNonNull(page);
-            Cursor bytes = header.content(context, requireNonNull(chunk).codec(), pageBuffer);
-            content = new DataPage(header, bytes, requireNonNull(column), assemblyBuffer);
+            StoredColumn stored = requireNonNull(column);
+            CompressionCodec codec = requireNonNull(chunk).codec();
+            window = header.suitsWindow(stored, chunk)
+                    ? header.window(context, codec, pageBuffer, assemblyBuffer)
+                    : null;
+            if (window != null && !window.passLevels(stored)) {
+                closePage();
+            }
+            Cursor bytes = window != null ? window.start() : header.content(context, codec, pageBuffer);
+            content = new DataPage(header, bytes, window, stored, assemblyBuffer);
         }
         return content;
+    }
+
+    private void closePage() {
+        if (window != null) {
+            window.close();
+        }
+        window = null;
+        content = null;
     }
 }

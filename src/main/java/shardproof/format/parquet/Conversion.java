@@ -121,7 +121,7 @@ final class Conversion {
         } else if (doubles) {
             out.putDoubles(values.numbers, count);
         } else if (meaning == Meaning.FLOAT && type == ColumnType.FLOAT && parameter == Float.SIZE) {
-            convertFloats(values.numbers, count, out);
+            out.putFloats(values.numbers, count);
         } else if (meaning == Meaning.DECIMAL
                 && type == ColumnType.DECIMAL
                 && (!array || narrowDecimals(values, count))) {
@@ -206,12 +206,6 @@ final class Conversion {
             return Double.longBitsToDouble(bits);
         }
         return width == Float.SIZE ? Float.intBitsToFloat((int) bits) : Float.float16ToFloat((short) bits);
-    }
-
-    private static void convertFloats(long[] bits, int count, ColumnVector out) {
-        for (int i = 0; i < count; i++) {
-            out.putFloat(Float.intBitsToFloat((int) bits[i]));
-        }
     }
 
     private void convertNumbers(long[] numbers, int count, ColumnVector out) {

@@ -18,8 +18,9 @@ final class DataPage {
     private final @Nullable HybridDecoder indexes;
     private final @Nullable ValueDecoder decoder;
 
-    /** Takes a {@code buffer} for encodings that must assemble their arrays. */
-    DataPage(StoredPage header, Cursor content, StoredColumn column, Memory.Buffer buffer) throws FileFault {
+    /** Takes a {@code buffer} for encodings that must assemble their arrays. With a {@code window}, the content is only the page's start. */
+    DataPage(StoredPage header, Cursor content, @Nullable PageWindow window, StoredColumn column, Memory.Buffer buffer)
+            throws FileFault {
         this.column = column;
         cursor = content;
         boolean version2 = header.is(PageType.DATA_PAGE_V2);
@@ -32,7 +33,9 @@ final class DataPage {
         // A page of NULLs may leave out even its encoding's header.
         boolean empty = cursor.remaining() == 0;
         indexes = header.isIndexed() && !empty ? new HybridDecoder(cursor, cursor.unsignedByte()) : null;
-        decoder = header.isIndexed() || empty ? null : ValueDecoder.of(header.encoding(), column, cursor, buffer);
+        decoder = window != null
+                ? ValueDecoder.of(window)
+                : header.isIndexed() || empty ? null : ValueDecoder.of(header.encoding(), column, cursor, buffer);
     }
 
     /** The most entries that one read may ask for. */
@@ -50,14 +53,9 @@ final class DataPage {
             return entries;
         }
         definitions.read(out.definitions, entries);
-        int absent = 0;
-        int signs = 0;
-        for (int i = 0; i < entries; i++) {
-            absent += (out.definitions[i] - most) >>> (Integer.SIZE - 1);
-            signs |= most - out.definitions[i];
-        }
-        cursor.require(signs >= 0);
-        return entries - absent;
+        // The bits can hold a greater level than the schema has, unless that one fills them.
+        cursor.require(Integer.bitCount(most + 1) == 1 || out.definitions.countReaching(0, entries, most + 1) == 0);
+        return out.definitions.countReaching(0, entries, most);
     }
 
     /** For a flat column: lists those of the next rows that have a value, unless all have, and returns how many. */

@@ -36,6 +36,10 @@ final class FileWindow {
         return file.size();
     }
 
+    FileContent content() {
+        return file;
+    }
+
     boolean isWhole() {
         return file.isWhole();
     }

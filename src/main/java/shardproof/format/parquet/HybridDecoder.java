@@ -57,6 +57,23 @@ final class HybridDecoder {
         }
     }
 
+    /** For values of up to eight bits. */
+    void read(Levels out, int count) throws FileFault {
+        for (int done = 0; done < count; ) {
+            if (left == 0) {
+                nextRun();
+            }
+            int step = (int) Math.min(left, count - done);
+            if (packed) {
+                spread(out.bytes, done, done + step);
+            } else {
+                repeat(repeated * Levels.EACH_BYTE, out.bytes, done, done + step);
+            }
+            left -= step;
+            done += step;
+        }
+    }
+
     /** Lists the places of the ones among the next values, which have one bit each, and returns how many they are. */
     int listOnes(int[] out, int count) throws FileFault {
         int ones = 0;
@@ -127,6 +144,28 @@ final class HybridDecoder {
             done += step;
         }
         return bits;
+    }
+
+    /** Most runs are short, and writing past their ends costs less than mispredicting those. */
+    private static void repeat(long eight, byte[] out, int from, int to) {
+        int at = from;
+        do {
+            LittleEndian.setLong(out, at, eight);
+            LittleEndian.setLong(out, at + Long.BYTES, eight);
+            LittleEndian.setLong(out, at + 2 * Long.BYTES, eight);
+            LittleEndian.setLong(out, at + 3 * Long.BYTES, eight);
+        } while ((at += 4 * Long.BYTES) < to);
+    }
+
+    /** Gives each of eight packed values a byte of its own at once. */
+    private void spread(byte[] out, int from, int to) {
+        byte[] bytes = cursor.bytes;
+        long places = ((1L << width) - 1) * Levels.EACH_BYTE;
+        int shift = (int) (bitPosition & 7);
+        for (int at = from, group = (int) (bitPosition >>> 3); at < to; at += GROUP_VALUES, group += width) {
+            LittleEndian.setLong(out, at, Long.expand(LittleEndian.longAt(bytes, group) >>> shift, places));
+        }
+        bitPosition += (long) (to - from) * width;
     }
 
     private void unpack(int[] out, int from, int to) {

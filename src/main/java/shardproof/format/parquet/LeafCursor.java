@@ -36,8 +36,8 @@ final class LeafCursor {
     int entry;
     int value;
 
-    /** Where each element starts that {@link #findElements} found, and then where the last one ends. */
-    private final int[] elementStarts = new int[BATCH_ROWS + 1];
+    /** A bit for each entry from the next on, set where an element that {@link #findElements} found starts, or the last one ends. */
+    private final long[] elementStarts = new long[BATCH_ROWS / Long.SIZE];
 
     /** The entry after the selected elements. */
     int selectedEnd;
@@ -76,10 +76,10 @@ final class LeafCursor {
         if (entry == entries) {
             fill();
         }
-        if (window.repetitions[entry] != repetition) {
+        if (window.repetitions.get(entry) != repetition) {
             throw disagreement();
         }
-        return window.definitions[entry];
+        return window.definitions.get(entry);
     }
 
     /** Whether there is a next entry, and it has this repetition level. */
@@ -90,7 +90,7 @@ final class LeafCursor {
             }
             fill();
         }
-        return window.repetitions[entry] == repetition;
+        return window.repetitions.get(entry) == repetition;
     }
 
     /** Passes over an entry that has no value. */
@@ -106,7 +106,7 @@ final class LeafCursor {
             if (entry == entries && chunk.hasEntries()) {
                 fill();
             }
-        } while (entry < entries && window.repetitions[entry] > depth);
+        } while (entry < entries && window.repetitions.get(entry) > depth);
     }
 
     void copyValue(Encoder out) {
@@ -140,7 +140,7 @@ final class LeafCursor {
                 fill();
             }
             int end = entry;
-            for (; end < entries && (left -= (window.repetitions[end] - 1) >>> 31) >= 0; ) {
+            for (; end < entries && (left -= (window.repetitions.get(end) - 1) >>> 31) >= 0; ) {
                 end++;
             }
             moveTo(end);
@@ -153,55 +153,35 @@ final class LeafCursor {
      */
     int findElements(int level, int most) {
         if (repetition() == 0) {
-            int count = Math.min(most, entries - entry);
-            for (int i = 0; i <= count; i++) {
-                elementStarts[i] = entry + i;
-            }
-            return count;
+            return Math.min(most, entries - entry);
         }
-        int[] repetitions = window.repetitions;
+        Levels repetitions = window.repetitions;
         if (!sound
                 || entry == entries
-                || repetitions[entry] != level
-                || window.definitions[entry] < filledLevels[level]) {
+                || repetitions.get(entry) != level
+                || window.definitions.get(entry) < filledLevels[level]) {
             return 0;
         }
         int started = 0;
-        for (int i = entry; i < entries && started <= most; i++) {
-            elementStarts[started] = i;
-            started += (repetitions[i] - level - 1) >>> 31;
-            if (repetitions[i] < level) {
-                break;
-            }
+        long ends = 0;
+        for (int at = entry; at < entries && started <= most && ends == 0; at += Long.SIZE) {
+            long all = Levels.all(at, entries);
+            ends = level == 0 ? 0 : all & ~repetitions.reaching(at, entries, level);
+            long starts = all & ~repetitions.reaching(at, entries, level + 1) & (ends ^ (ends - 1));
+            elementStarts[(at - entry) / Long.SIZE] = starts;
+            started += Long.bitCount(starts);
         }
-        return started - 1;
-    }
-
-    /** Takes over the elements that another leaf has found, if both have the same levels there. */
-    boolean shareElements(LeafCursor other, int count) {
-        // The entry after the last element shows where it ends.
-        int length = other.elementStarts[count] - other.entry + 1;
-        if (repetition() == 0
-                || length > entries - entry
-                || !Arrays.equals(filledLevels, other.filledLevels)
-                || !sameLevels(entry + length, other, other.entry + length)) {
-            return false;
-        }
-        int[] theirs = other.elementStarts;
-        for (int i = 0, shift = entry - other.entry; i <= count; i++) {
-            elementStarts[i] = theirs[i] + shift;
-        }
-        return true;
+        return Math.min(most, started - 1);
     }
 
     /** Selects so many of the elements that were found. */
     void select(int elements) {
-        selectedEnd = elementStarts[elements];
+        selectedEnd = startOf(elements);
     }
 
     /** Goes past so many of the elements that were found. */
     void consume(int elements) {
-        moveTo(elementStarts[elements]);
+        moveTo(startOf(elements));
     }
 
     /** Whether both selections say the same about a group above both leaves, which has these levels, and its parents. */
@@ -216,14 +196,7 @@ final class LeafCursor {
     /** How many values lie between the next entry and {@code end}. */
     int valuesUpTo(int end) {
         int most = requireNonNull(conversion).stored().definition();
-        int[] definitions = window.definitions;
-        int absent = 0;
-        if (values < entries) {
-            for (int i = entry; i < end; i++) {
-                absent += (definitions[i] - most) >>> 31;
-            }
-        }
-        return end - entry - absent;
+        return values < entries ? window.definitions.countReaching(entry, end, most) : end - entry;
     }
 
     /** Makes the window's {@link #lengths} known, unless one of its values is invalid. */
@@ -247,6 +220,12 @@ final class LeafCursor {
             }
         }
         return converted.size() == values;
+    }
+
+    /** Whether the window's values are known to have payloads of equal length. */
+    boolean hasOneLength() {
+        return !requireNonNull(conversion).keepsArrays()
+                && requireNonNull(converted).shortest() == converted.longest();
     }
 
     /** The length of each value's payload. */
@@ -284,9 +263,21 @@ final class LeafCursor {
         return FileFault.damaged("its levels disagree on where a list, a map or a struct ends");
     }
 
+    private int startOf(int element) {
+        if (repetition() == 0) {
+            return entry + element;
+        }
+        int word = 0;
+        int before = element;
+        for (; before >= Long.bitCount(elementStarts[word]); word++) {
+            before -= Long.bitCount(elementStarts[word]);
+        }
+        return entry + word * Long.SIZE + Long.numberOfTrailingZeros(Long.expand(1L << before, elementStarts[word]));
+    }
+
     private boolean sameLevels(int end, LeafCursor other, int otherEnd) {
-        return Arrays.equals(window.repetitions, entry, end, other.window.repetitions, other.entry, otherEnd)
-                && Arrays.equals(window.definitions, entry, end, other.window.definitions, other.entry, otherEnd);
+        return window.repetitions.equal(entry, end, other.window.repetitions, other.entry, otherEnd)
+                && window.definitions.equal(entry, end, other.window.definitions, other.entry, otherEnd);
     }
 
     private void moveTo(int end) {
@@ -298,8 +289,9 @@ final class LeafCursor {
     private int project(int repetition, int filled) {
         int count = 0;
         for (int i = entry; i < selectedEnd; i++) {
-            window.indexes[count] = window.repetitions[i] << Short.SIZE | Math.min(window.definitions[i], filled);
-            count += (window.repetitions[i] - repetition - 1) >>> 31;
+            window.indexes[count] =
+                    window.repetitions.get(i) << Short.SIZE | Math.min(window.definitions.get(i), filled);
+            count += (window.repetitions.get(i) - repetition - 1) >>> 31;
         }
         return count;
     }
@@ -317,14 +309,14 @@ final class LeafCursor {
             chunk.dictionary().gather(window.indexes, values, window);
         }
         if (values == entries) {
-            Arrays.fill(window.definitions, 0, entries, stored.definition());
+            window.definitions.fill(entries, stored.definition());
         }
         if (stored.repetition() == 0) {
-            Arrays.fill(window.repetitions, 0, entries, 0);
+            window.repetitions.fill(entries, 0);
         }
         // A page's bits can hold a greater repetition level than the schema has, unless that one fills them.
         int most = stored.repetition();
-        sound = Integer.bitCount(most + 1) == 1 || continuesFilled(most + 1, Integer.MAX_VALUE);
+        sound = Integer.bitCount(most + 1) == 1 || window.repetitions.countReaching(0, entries, most + 1) == 0;
         for (int level = 1; level <= most && values < entries && level < filledLevels.length; level++) {
             sound &= continuesFilled(level, filledLevels[level]);
         }
@@ -332,12 +324,13 @@ final class LeafCursor {
 
     /** Whether each entry that repeats at this level or deeper, and the one before it, reach the definition level. */
     private boolean continuesFilled(int level, int filled) {
-        int[] repetitions = window.repetitions;
-        int[] definitions = window.definitions;
-        int signs = 0;
-        for (int i = 1; i < entries; i++) {
-            signs |= (level - 1 - repetitions[i]) & ((definitions[i - 1] - filled) | (definitions[i] - filled));
+        long faults = 0;
+        long previous = -1;
+        for (int at = 0; at < entries; at += Long.SIZE) {
+            long reach = window.definitions.reaching(at, entries, filled);
+            faults |= window.repetitions.reaching(at, entries, level) & ~(reach & (reach << 1 | previous >>> 63));
+            previous = reach;
         }
-        return signs >= 0;
+        return faults == 0;
     }
 }

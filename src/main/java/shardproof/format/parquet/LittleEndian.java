@@ -19,6 +19,10 @@ final class LittleEndian {
         INT.set(bytes, offset, value);
     }
 
+    static void setLong(byte[] bytes, int offset, long value) {
+        LONG.set(bytes, offset, value);
+    }
+
     static int shortAt(byte[] bytes, int offset) {
         return bytes[offset + 1] << Byte.SIZE | (bytes[offset] & 0xff);
     }

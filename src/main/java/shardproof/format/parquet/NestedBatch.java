@@ -25,6 +25,9 @@ final class NestedBatch {
     /** Sums stop here, above any batch that is assembled, so that they cannot overflow. */
     private static final int TOO_MANY_BYTES = 2 * ColumnReader.BATCH_BYTES;
 
+    /** From so many elements a list, a loop for each list repays the misprediction of its end. */
+    private static final int LONG_LIST = 32;
+
     final NestedNode node;
     final NestedBatch[] children;
     private final LeafCursor[] leaves;
@@ -37,14 +40,17 @@ final class NestedBatch {
     /** For a group the elements before each slot, and for a leaf the values. */
     private final int[] firsts = new int[BATCH_ROWS + 1];
 
-    // Only for a group: each slot's tag, and each element's slot, the bytes before it, and the next place to write.
+    // Only for a group: each slot's tag, and the bytes before each element, and its next place to write.
     private final int[] tags;
-    private final int[] owners;
+
     private final int[] elementsBefore;
     private final int[] places;
 
-    /** For a leaf or a struct, whether no slot is NULL, so that {@link #firsts} and {@link #owners} are unset. */
+    /** For a leaf or a struct, whether no slot is NULL, so that {@link #firsts}  is unset. */
     private boolean dense;
+
+    /** For a leaf, the step by which {@link #before} is known to rise throughout, or else 0. */
+    private int evenStep;
 
     /** A column's rows, as the elements of a list. */
     static NestedBatch ofRows(NestedNode root, LeafCursor[] leaves) {
@@ -84,18 +90,16 @@ final class NestedBatch {
                 || Arrays.stream(children).anyMatch(child -> child.mismatched);
         int room = children.length > 0 ? BATCH_ROWS + 1 : 0;
         tags = new int[room];
-        owners = new int[room];
+
         elementsBefore = new int[room];
-        places = new int[BATCH_ROWS];
+        places = new int[BATCH_ROWS + 1];
     }
 
     /** Appends further elements of this list, whose last one has just been assembled, and returns how many. */
     int appendElements(int mostElements, int mostBytes, Encoder out) throws FileFault {
         int count = mismatched ? 0 : mostElements;
         for (int leaf = node.firstLeaf(); leaf < node.endLeaf() && count > 0; leaf++) {
-            if (leaf == node.firstLeaf() || !leaves[leaf].shareElements(leaves[leaf - 1], count)) {
-                count = leaves[leaf].findElements(node.repetition(), count);
-            }
+            count = leaves[leaf].findElements(node.repetition(), count);
         }
         if (count <= 0) {
             return 0;
@@ -176,21 +180,22 @@ final class NestedBatch {
         return true;
     }
 
-    /** Every entry is noted as the next slot and the next element, and is overwritten unless it is one. */
+    /** Notes each slot's tag and first element, and returns the number of elements. */
     private int findSlots(LeafCursor leaf, int slotRepetition, int least) {
-        int[] repetitions = leaf.window.repetitions;
-        int[] definitions = leaf.window.definitions;
-        int repetition = node.repetition();
-        int defined = node.defined();
-        int filled = node.filled();
+        Levels repetitions = leaf.window.repetitions;
+        Levels definitions = leaf.window.definitions;
         int slot = 0;
         int element = 0;
-        for (int i = leaf.entry, end = leaf.selectedEnd; i < end; i++) {
-            firsts[slot] = element;
-            tags[slot] = tag & ((defined - 1 - definitions[i]) >> 31);
-            slot += ~((slotRepetition - repetitions[i]) | (definitions[i] - least)) >>> 31;
-            owners[element] = slot - 1;
-            element += ~((repetition - repetitions[i]) | (definitions[i] - filled)) >>> 31;
+        for (int at = leaf.entry, end = leaf.selectedEnd; at < end; at += Long.SIZE) {
+            long slots = definitions.reaching(at, end, least) & ~repetitions.reaching(at, end, slotRepetition + 1);
+            long elements = definitions.reaching(at, end, node.filled())
+                    & ~repetitions.reaching(at, end, node.repetition() + 1);
+            long defined = slots == 0 ? 0 : definitions.reaching(at, end, node.defined());
+            for (; slots != 0; slots &= slots - 1, slot++) {
+                firsts[slot] = element + Long.bitCount(elements & (slots - 1) & ~slots);
+                tags[slot] = tag * Long.bitCount(defined & slots & -slots);
+            }
+            element += Long.bitCount(elements);
         }
         return element;
     }
@@ -200,28 +205,37 @@ final class NestedBatch {
         if (!leaf.convert()) {
             return false;
         }
-        int[] lengths = leaf.lengths();
         int values = leaf.valuesUpTo(leaf.selectedEnd);
         dense = values == slots;
-        long bytes = 0;
-        for (int i = 0, first = leaf.value; i < values; i++) {
-            bytes += lengths[first + i];
-            before[i + 1] = (int) Math.min(bytes + (i + 1L) * HEADER_BYTES, TOO_MANY_BYTES);
+        int step = dense && leaf.hasOneLength() ? HEADER_BYTES + leaf.lengths()[0] : 0;
+        if (step == 0) {
+            sumLengths(leaf.lengths(), leaf.value, values);
+        } else if (step != evenStep) {
+            Arrays.setAll(before, slot -> (int) Math.min((long) slot * step, TOO_MANY_BYTES));
         }
+        evenStep = step;
         if (!dense) {
             addNulls(leaf, parent.filled(), slots, values);
         }
         return true;
     }
 
+    private void sumLengths(int[] lengths, int first, int count) {
+        long bytes = 0;
+        for (int i = 0; i < count; i++) {
+            bytes += lengths[first + i] + HEADER_BYTES;
+            before[i + 1] = (int) Math.min(bytes, TOO_MANY_BYTES);
+        }
+    }
+
     /** Turns the bytes before each value into those before each slot. */
     private void addNulls(LeafCursor leaf, int least, int slots, int values) {
-        int[] definitions = leaf.window.definitions;
+        Levels definitions = leaf.window.definitions;
         int defined = node.defined();
         for (int i = leaf.entry, end = leaf.selectedEnd, slot = 0, value = 0; i < end; i++) {
             firsts[slot] = value;
-            value += ~(definitions[i] - defined) >>> 31;
-            slot += ~(definitions[i] - least) >>> 31;
+            value += ~(definitions.get(i) - defined) >>> 31;
+            slot += ~(definitions.get(i) - least) >>> 31;
         }
         firsts[slots] = values;
         for (int slot = slots; slot > 0; slot--) {
@@ -259,10 +273,7 @@ final class NestedBatch {
             return;
         }
         int count = firsts[slots];
-        for (int element = 0; element < count; element++) {
-            int slot = owners[element];
-            places[element] = slotPlaces[slot] + HEADER_BYTES + elementsBefore[element] - elementsBefore[firsts[slot]];
-        }
+        placeElements(slotPlaces, slots, count);
         writeElements(count, out);
         if (node.column().type() == ColumnType.MAP) {
             for (int slot = 0; slot < slots; slot++) {
@@ -271,7 +282,27 @@ final class NestedBatch {
         }
     }
 
-    /** A NULL is all zeros, as reserved bytes are. */
+    /** All elements of a slot lie equally far from where they would lie end to end, and that shift rises from slot to slot. */
+    private void placeElements(int[] slotPlaces, int slots, int count) {
+        boolean longLists = count > LONG_LIST * slots;
+        if (!longLists) {
+            Arrays.fill(places, 0, count, 0);
+        }
+        for (int slot = 0; slot < slots; slot++) {
+            int shift = slotPlaces[slot] + HEADER_BYTES - elementsBefore[firsts[slot]];
+            places[firsts[slot]] = shift;
+            if (longLists) {
+                Arrays.fill(places, firsts[slot], firsts[slot + 1], shift);
+            }
+        }
+        for (int element = 0, shift = 0; !longLists && element < count; element++) {
+            places[element] = shift = Math.max(shift, places[element]);
+        }
+        for (int element = 0; element < count; element++) {
+            places[element] += elementsBefore[element];
+        }
+    }
+
     private void writeLeaf(int[] slotPlaces, int slots, byte[] out) {
         LeafCursor leaf = leaves[node.firstLeaf()];
         if (dense) {
@@ -281,6 +312,7 @@ final class NestedBatch {
         for (int slot = 0; slot < slots; slot++) {
             places[firsts[slot]] = slotPlaces[slot];
         }
+        Scatter.nulls(slots, slotPlaces, out);
         leaf.scatter(tag, firsts[slots], places, out);
     }
 }

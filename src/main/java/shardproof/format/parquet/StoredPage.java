@@ -9,12 +9,14 @@ import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
+import org.apache.parquet.format.Type;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
+import shardproof.format.codec.PageStream;
 
 /** A page's header, and the way to its content. The numbers in the switches are the field ids of parquet.thrift. */
 final class StoredPage {
-    private static final String WHAT = "a page";
+    static final String WHAT = "a page";
     private static final int USUAL_HEADER_BYTES = 4 << 10;
 
     private int typeNumber = -1;
@@ -106,6 +108,26 @@ final class StoredPage {
             throw FileFault.of(Code.FILE_UNSUPPORTED, "the encoding number %d is not supported", encodingNumber);
         }
         return encoding;
+    }
+
+    /** A page with a CRC is checked before it is decoded, and so read whole. */
+    boolean suitsWindow(StoredColumn column, StoredChunk chunk) throws FileFault {
+        return contentBytes > PageWindow.BYTES
+                && is(PageType.DATA_PAGE)
+                && encodingNumber == Encoding.PLAIN.getValue()
+                && column.physical() == Type.BYTE_ARRAY
+                && !hasCrc
+                && PageStream.suits(chunk.codec(), contentBytes);
+    }
+
+    /** {@code spare} is for the whole page, should that be needed. */
+    PageWindow window(ReadContext context, CompressionCodec codec, Memory.Buffer buffer, Memory.Buffer spare)
+            throws FileFault {
+        return new PageWindow(
+                new PageStream(context.codecs, codec, context.file.content(), start, end(), contentBytes),
+                () -> content(context, codec, spare),
+                buffer,
+                spare);
     }
 
     /** Checks the CRC, if the page has one, and decompresses the page into {@code buffer}. */

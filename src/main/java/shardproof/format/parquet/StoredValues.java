@@ -22,7 +22,7 @@ final class StoredValues {
     final int[] presentRows = new int[BATCH_ROWS];
 
     /** For a nested column. Unset if all entries have a value. */
-    final int[] definitions = new int[BATCH_ROWS];
+    final Levels definitions = new Levels();
 
-    final int[] repetitions = new int[BATCH_ROWS];
+    final Levels repetitions = new Levels();
 }

@@ -2,6 +2,7 @@ package shardproof.format.parquet;
 
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.Type;
+import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
 import shardproof.format.RowReader;
@@ -38,6 +39,10 @@ abstract sealed class ValueDecoder {
             throw FileFault.of(Code.FILE_UNSUPPORTED, "the encoding %s is not supported for %s", encoding, type);
         }
         return decoder;
+    }
+
+    static ValueDecoder of(PageWindow window) {
+        return new WindowedArrays(window);
     }
 
     /** Decodes the next values. Arrays are valid until the next call. */
@@ -157,6 +162,37 @@ abstract sealed class ValueDecoder {
             }
             cursor.position = position;
             return i;
+        }
+    }
+
+    private static final class WindowedArrays extends ValueDecoder {
+        private final PageWindow window;
+
+        /** Set once the window has declined. */
+        private @Nullable PlainArrays whole;
+
+        WindowedArrays(PageWindow window) {
+            super(window.start());
+            this.window = window;
+        }
+
+        @Override
+        void read(int count, StoredValues out) throws FileFault {
+            if (whole != null || !window.read(count, out)) {
+                whole().read(count, out);
+            }
+        }
+
+        @Override
+        void requireEnd() throws FileFault {
+            if (whole != null || !window.isAtEnd()) {
+                whole().requireEnd();
+            }
+        }
+
+        private PlainArrays whole() throws FileFault {
+            whole = whole != null ? whole : new PlainArrays(window.rest());
+            return whole;
         }
     }
 

@@ -1,12 +1,13 @@
 package shardproof.format.parquet;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
 import java.util.List;
 import java.util.Random;
-import org.junit.jupiter.api.Test;
-import com.google.common.base.Splitter;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -33,11 +34,12 @@ class JsonSyntaxTest {
     private static final Pattern NOT_FINITE =
             Pattern.compile("(?i)(?<![^\\s\\[:,])-?(?:nan|inf|infinity)(?![^\\s\\]},])");
 
-
-    private static final List<String> SCALARS = Splitter.on('|').splitToList(
-        "0|-0|12|-3.25|1e5|2.0E-17|4e+1|true|false|null|NaN|-nan|inf|-Infinity|INFINITY|\"\"|\"a long text, é and 😀\"|\"\\\"\\\\\\/\\b\\f\\n\\r\\t\"|\"\\u00e9\\uD83D\\ude00\"");
-    private static final List<String> PIECES = Splitter.on('|').splitToList(
-        "{|}|[|]|,|:|\"|\\| |\t|\n|\r|\f|\0|\037|\177|-|+|.|e|0|7|u|x|n|N|inf|é|\\ud800|\\udc00|\\u12|/|'");
+    private static final List<String> SCALARS = Splitter.on('|')
+            .splitToList(
+                    "0|-0|12|-3.25|1e5|2.0E-17|4e+1|true|false|null|NaN|-nan|inf|-Infinity|INFINITY|\"\"|\"a long text, é and 😀\"|\"\\\"\\\\\\/\\b\\f\\n\\r\\t\"|\"\\u00e9\\uD83D\\ude00\"");
+    private static final List<String> PIECES = Splitter.on('|')
+            .splitToList(
+                    "{|}|[|]|,|:|\"|\\| |\t|\n|\r|\f|\0|\037|\177|-|+|.|e|0|7|u|x|n|N|inf|é|\\ud800|\\udc00|\\u12|/|'");
 
     @Test
     void soundAndDamagedValuesAreJudgedAsAParserJudgesThem() {
@@ -49,11 +51,16 @@ class JsonSyntaxTest {
             appendValue(random, random.nextInt(4), text);
             for (int edits = random.nextInt(3); edits > 0; edits--) {
                 int at = random.nextInt(text.length() + 1);
-                text.replace(at, at + random.nextInt(2), random.nextInt(4) == 0 ? "" : PIECES.get(random.nextInt(PIECES.size())));
+                text.replace(
+                        at,
+                        at + random.nextInt(2),
+                        random.nextInt(4) == 0 ? "" : PIECES.get(random.nextInt(PIECES.size())));
             }
             String value = new String(text.toString().getBytes(UTF_8), UTF_8);
             boolean due = parses(value) || parses(NOT_FINITE.matcher(value).replaceAll("0"));
-            assertThat(passes(value, PIECES.get(number % PIECES.size()))).as("%s", value).isEqualTo(due);
+            assertThat(passes(value, PIECES.get(number % PIECES.size())))
+                    .as("%s", value)
+                    .isEqualTo(due);
             sound += due ? 1 : 0;
         }
         assertThat(sound).isBetween(cases / 4, cases * 3 / 4);
