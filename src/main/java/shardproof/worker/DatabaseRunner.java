@@ -1,5 +1,7 @@
 package shardproof.worker;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -37,8 +39,10 @@ import shardproof.workstore.Scratch;
 /** Runs each kind of {@link DatabaseTask}. A task's connection is closed before it reports. */
 final class DatabaseRunner {
 
-    /** A replica may cancel a read, and a pooler may drop a connection. Neither should end hours of work. */
-    private static final int READ_ATTEMPTS = 3;
+    /** A replica may cancel a read, and a pooler may drop a connection. Neither should end hours of work, nor should a short restart. */
+    private static final int READ_ATTEMPTS = 4;
+
+    private static final Duration PAUSE = Duration.ofSeconds(3);
 
     private DatabaseRunner() {}
 
@@ -131,6 +135,7 @@ final class DatabaseRunner {
             } finally {
                 context.giveBack(scanner);
             }
+            Uninterruptibles.sleepUninterruptibly(PAUSE.multipliedBy(attempt - 1));
         }
     }
 

@@ -1,5 +1,7 @@
 package shardproof.control.database;
 
+import java.util.stream.Collectors;
+import shardproof.ledger.KeptResult;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -100,6 +102,14 @@ public final class TableRead {
                 .exceptionallyCompose(failure -> refusalOf(failure).code() == Code.FILE_OVER_LIMIT
                         ? read(table, null)
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    /** The shards of which an unfinished read has left slices. */
+    static Set<Integer> begunShards(Session session) {
+        return session.ledger.results(session.job.name()).values().stream()
+                .filter(kept -> kept.result() instanceof DatabaseResult.SliceRead)
+                .map(KeptResult::owner)
+                .collect(Collectors.toSet());
     }
 
     /** Drops the kept results of these shards' slices, so that the next read is a fresh one. */

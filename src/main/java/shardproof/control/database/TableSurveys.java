@@ -1,5 +1,10 @@
 package shardproof.control.database;
 
+import shardproof.input.database.RowSelection;
+import shardproof.control.session.TaskFailures;
+import shardproof.reconcile.Verdict;
+import shardproof.rules.Decision;
+import java.util.function.BiConsumer;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -60,6 +65,11 @@ public final class TableSurveys {
     /** A shard's surveys run in turn, so that an older read never replaces a newer one. */
     private final Map<Integer, CompletableFuture<?>> underWay = new HashMap<>();
 
+    /** What this run has itself read of each table that it found unsurveyed or with a verdict. */
+    private final Map<Integer, Fresh> fresh = new HashMap<>();
+
+    private record Fresh(RowSelection selection, long rows) {}
+
     public TableSurveys(Session session) {
         this.session = session;
     }
@@ -68,23 +78,51 @@ public final class TableSurveys {
     public CompletableFuture<?> beforeRun(List<Integer> shards) {
         List<Integer> tables = tablesOf(shards);
         Map<Integer, DatabaseResult.Surveyed> last = last(tables);
-        return forRun(
-                tables.stream()
-                        .filter(shard -> session.state().shard(shard).standing() != null
-                                || !last.containsKey(shard)
-                                || last.get(shard).refusal() != null)
-                        .toList(),
-                "start");
+        fresh.clear();
+        return session.settle().thenCompose(settled -> {
+            Set<Integer> resumed = TableRead.begunShards(session);
+            return forRun(
+                    tables.stream()
+                            .filter(shard -> session.state().shard(shard).standing() != null
+                                    || !last.containsKey(shard)
+                                    || last.get(shard).refusal() != null)
+                            .toList(),
+                    "start",
+                    (shard, content) -> {
+                        if (!resumed.contains(shard)) {
+                            fresh.put(shard, new Fresh(content.selection(), content.rows()));
+                        }
+                    });
+        });
     }
 
-    /** Before the listing that precedes these shards' verdicts. */
-    public CompletableFuture<?> beforeVerdicts(List<Integer> shards) {
-        return forRun(tablesOf(shards), "verdict");
+    /**
+     * Before the listing that precedes these verdicts. A VERIFIED needs two equal reads of each slice, of which the later was
+     * made in this run. Its survey and its scans can be those two, and then a count shows any row that has come or gone since.
+     */
+    public CompletableFuture<?> beforeVerdicts(List<Decision> decisions) {
+        return Futures.each(decisions, decision -> isReadTwice(decision).thenApply(twice -> twice ? List.<Integer>of() : List.of(decision.shard())))
+                .thenCompose(stale -> forRun(tablesOf(stale.stream().flatMap(List::stream).toList()), "verdict", (_, _) -> {}));
+    }
+
+    private CompletableFuture<Boolean> isReadTwice(Decision decision) {
+        int shard = decision.shard();
+        Fresh read = fresh.remove(shard);
+        if (read == null || decision.verdict() != Verdict.VERIFIED) {
+            return completedFuture(false);
+        }
+        return TaskFailures.ignore(
+                session.run(countOf(shard)).thenApply(now -> now.rows() == read.rows() && now.selection().equals(read.selection())),
+                false);
+    }
+
+    private DatabaseTask.CountTable countOf(int shard) {
+        return new DatabaseTask.CountTable(requireNonNull(source(shard).database()), shard, null);
     }
 
     /** Outside a run. No slice of an interrupted survey is taken over. */
     public CompletableFuture<?> afresh(List<Integer> shards) {
-        return forRun(tablesOf(shards), session.environment.randomId());
+        return forRun(tablesOf(shards), session.environment.randomId(), (_, _) -> {});
     }
 
     /**
@@ -150,16 +188,15 @@ public final class TableSurveys {
     }
 
     /** A finding is left to the listing, which refuses only its shard. A release would stand in for an unreadable table, and hide its late rows. */
-    private CompletableFuture<?> forRun(List<Integer> tables, String step) {
+    private CompletableFuture<?> forRun(List<Integer> tables, String step, BiConsumer<Integer, TableContent> onRead) {
         return Futures.each(tables, shard -> {
             JobState state = session.state();
             String scope = Json.sha256(
                     state.runs().keySet().stream().limit(1).toList(),
                     state.shard(shard).generation(),
                     step);
-            var count = new DatabaseTask.CountTable(requireNonNull(source(shard).database()), shard, null);
-            return survey(new TableRead(session, count, scope, () -> {}), _ -> {})
-                    .thenRun(() -> {})
+            return survey(new TableRead(session, countOf(shard), scope, () -> {}), _ -> {})
+                    .thenAccept(found -> onRead.accept(shard, found.content()))
                     .exceptionally(failure -> {
                         Refusal refusal = TableRead.refusalOf(failure);
                         boolean listed = state.shard(shard).release() == null

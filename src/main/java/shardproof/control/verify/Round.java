@@ -255,8 +255,7 @@ final class Round {
     /** An audit, which gives verdicts only to released shards, reads no source. */
     private CompletableFuture<?> surveyTables(List<Decision> decisions) {
         return detector.survey(tables -> tables.beforeVerdicts(decisions.stream()
-                .map(Decision::shard)
-                .filter(shard -> !(afresh && listing.state().shard(shard).sourceIsReleased()))
+                .filter(decision -> !(afresh && listing.state().shard(decision.shard()).sourceIsReleased()))
                 .toList()));
     }
 

@@ -1,5 +1,7 @@
 package shardproof.input.database;
 
+import shardproof.control.LocalService;
+import shardproof.reconcile.Verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
@@ -246,6 +248,38 @@ class DatabaseSourceTest extends OnNotes {
         runScript(0);
         assertThat(rowsLeft()).isEqualTo(5);
         run("audit", jobFile).expect(0);
+    }
+
+    @Test
+    void aFirstVerifyReadsEachSliceTwiceAndALaterOneOnce() throws Exception {
+        describeSource("");
+        verify(0);
+        assertThat(finished(DatabaseTask.ReadSlice.class)).as("beside the scan").isOne();
+        long scans = finished(ScanTask.Scan.class);
+
+        verify(0);
+        assertThat(finished(DatabaseTask.ReadSlice.class)).isEqualTo(2);
+        assertThat(finished(ScanTask.Scan.class)).isEqualTo(scans);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            UPDATE notes SET body = '' WHERE id = 0 | false | altered
+            INSERT INTO notes VALUES (1, '')        | true  | missing
+            """)
+    void aWriteBehindARunningVerifyIsNoticed(String write, boolean behindScan, String kind) throws Exception {
+        describeSource("rowsPerSecond: 100");
+        var request = new Request.Verify(JobFile.load(jobFile).job(), null, List.of(0), false, false);
+        try (LocalService service = LocalService.open(root.resolve("state"))) {
+            service.call(request);
+            // One of the scans is the archive's.
+            awaitFinished(behindScan ? ScanTask.Scan.class : DatabaseTask.ReadSlice.class, behindScan ? 2 : 1, service);
+            admin.execute(write);
+
+            var status = new Request.Status("notes", request.job(), List.of(0), true);
+            awaitThat(() -> service.call(status).shards().getFirst().verdict() != Verdict.PENDING);
+            assertThat(service.call(status).shards().getFirst().offenders().getFirst().kind().label()).isEqualTo(kind);
+        }
     }
 
     @Test

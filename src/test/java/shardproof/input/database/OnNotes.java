@@ -1,5 +1,6 @@
 package shardproof.input.database;
 
+import java.util.function.BooleanSupplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
@@ -54,11 +55,19 @@ abstract class OnNotes extends OnDatabase {
         try (LocalService service = LocalService.open(root.resolve("state"))) {
             long before = finished(kind, service);
             var _ = inBackground(() -> service.call(request));
-            Instant deadline = Instant.now().plus(Duration.ofMinutes(1));
-            while (finished(kind, service) == before) {
-                assertThat(Instant.now()).isBefore(deadline);
-                Thread.sleep(10);
-            }
+            awaitFinished(kind, before + 1, service);
+        }
+    }
+
+    void awaitFinished(Class<?> kind, long count, Api service) throws InterruptedException {
+        awaitThat(() -> finished(kind, service) >= count);
+    }
+
+    static void awaitThat(BooleanSupplier condition) throws InterruptedException {
+        Instant deadline = Instant.now().plus(Duration.ofMinutes(1));
+        while (!condition.getAsBoolean()) {
+            assertThat(Instant.now()).isBefore(deadline);
+            Thread.sleep(10);
         }
     }
 

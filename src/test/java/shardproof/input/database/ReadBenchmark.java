@@ -19,8 +19,8 @@ import shardproof.job.JobFile;
 import shardproof.scan.RowScanner;
 
 /**
- * Times one connection to PostgreSQL against a bare binary COPY, on rows of about 550 bytes. It takes the number of rows
- * and the primary key: {@code id} is in the order of the heap, and {@code workspace,id} is not.
+ * Times one connection to PostgreSQL against a bare binary COPY, on rows of about 550 bytes. It takes the number of rows,
+ * the primary key and the rows of a slice. The key {@code id} is in the order of the heap, and {@code workspace,id} is not.
  */
 final class ReadBenchmark {
     private static final String JOB = """
@@ -41,11 +41,11 @@ final class ReadBenchmark {
     public static void main(String[] arguments) throws Exception {
         DatabaseServer server = DatabaseServer.shared(DatabaseServer.Product.POSTGRES);
         try (Connection connection = server.admin("postgres")) {
-            new ReadBenchmark(new Sql(connection)).run(server, Long.parseLong(arguments[0]), arguments[1]);
+            new ReadBenchmark(new Sql(connection)).run(server, Long.parseLong(arguments[0]), arguments[1], Integer.parseInt(arguments[2]));
         }
     }
 
-    private void run(DatabaseServer server, long rows, String key) throws Exception {
+    private void run(DatabaseServer server, long rows, String key, int sliceRows) throws Exception {
         admin.execute("""
                 CREATE UNLOGGED TABLE revisions AS SELECT id, id * 7919 %% 1000 AS workspace, md5(id::text)::uuid AS document,
                   timestamptz '2024-01-01' + id * interval '1.5 s' AS created_at, id %% 100000 / 100.0::numeric(9, 2) AS amount,
@@ -60,7 +60,7 @@ final class ReadBenchmark {
                 Connection bare = server.admin("postgres");
                 RowScanner scanner = OnDatabase.scanner(job)) {
             RowSelection selection = RowSelection.of(database.inspect("revisions"), job, 0);
-            var slices = database.slices(selection, ReadLimits.MAX_SLICE_ROWS);
+            var slices = database.slices(selection, sliceRows);
             var sums = new ArrayList<SliceSum>();
             for (int round = 0; round < 4; round++) {
                 time(
@@ -69,7 +69,7 @@ final class ReadBenchmark {
                                 .getCopyAPI()
                                 .copyOut("COPY revisions TO STDOUT (FORMAT binary)", OutputStream.nullOutputStream()));
                 time("count", () -> database.count(selection));
-                time("bounds", () -> database.slices(selection, ReadLimits.MAX_SLICE_ROWS));
+                time("bounds", () -> database.slices(selection, sliceRows));
                 time("slices", () -> {
                     sums.clear();
                     for (KeySlice slice : slices) {
