@@ -26,7 +26,7 @@ def build() -> None:
     (BUILD / "java").symlink_to(f"{home}/bin/java")
 
 
-def java_command(name: str, *flags: str) -> list[str]:
+def java_command(name: str, *flags: str, package: str = "benchmark") -> list[str]:
     path = f"{BUILD}/classes:{(BUILD / 'jars').read_text()}"
     options = [f"@{ROOT}/src/main/jvm.options", *flags, "-cp", path]
-    return [str((BUILD / "java").resolve()), *options, f"shardproof.benchmark.{name}"]
+    return [str((BUILD / "java").resolve()), *options, f"shardproof.{package}.{name}"]

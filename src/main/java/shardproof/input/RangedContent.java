@@ -8,10 +8,17 @@ import shardproof.store.Store;
 import shardproof.store.StoredFile;
 
 /** Fetches exactly the bytes that are asked for. A failed fetch throws {@link UncheckedIOException}. */
-public record RangedContent(Store store, StoredFile file) implements FileContent {
-    @Override
-    public long size() {
-        return file.size();
+public record RangedContent(long size, Fetch fetch) implements FileContent {
+    public interface Fetch {
+        byte[] bytes(long offset, long length) throws IOException;
+    }
+
+    public RangedContent(Store store, StoredFile file) {
+        this(file.size(), (offset, length) -> {
+            byte[] bytes = new byte[Math.toIntExact(length)];
+            store.read(file, offset, MemorySegment.ofArray(bytes));
+            return bytes;
+        });
     }
 
     @Override
@@ -21,12 +28,10 @@ public record RangedContent(Store store, StoredFile file) implements FileContent
 
     @Override
     public MemorySegment slice(long offset, long length) {
-        MemorySegment bytes = MemorySegment.ofArray(new byte[Math.toIntExact(length)]);
         try {
-            store.read(file, offset, bytes);
+            return MemorySegment.ofArray(fetch.bytes(offset, length));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return bytes;
     }
 }

@@ -50,8 +50,19 @@ public sealed interface ListingResult extends Result {
     record Resolved(@Nullable String name, String state, List<JsonNode> parts, Snapshot.@Nullable Totals totals)
             implements ListingResult {}
 
+    /**
+     * One part of a table. The ledger keeps those of the last plan.
+     *
+     * @param reads in scratch, the versions and checksums of all the metadata that gave the runs
+     */
     @JsonTypeName("planned")
-    record Planned(List<SortedRun> runs) implements ListingResult {}
+    record Planned(List<SortedRun> runs, Ref reads) implements ListingResult {
+        @Override
+        public Stream<String> objects() {
+            return Stream.concat(runs.stream().map(SortedRun::ref), Stream.of(reads))
+                    .map(Ref::sha256);
+        }
+    }
 
     /** Some files that a table's {@code state} names, in scratch, from the path {@code first} to {@code last} in the order of folders. */
     record SortedRun(String state, Ref ref, int files, long bytes, String first, String last) {

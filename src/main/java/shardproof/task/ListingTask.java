@@ -60,9 +60,10 @@ public sealed interface ListingTask<R extends Result> extends Task<R> {
     @JsonTypeName("resolve-table")
     record ResolveTable() implements ListingTask<ListingResult.Resolved> {}
 
-    /** Writes the logical files of one part of that state to scratch. */
+    /** Writes the logical files of one part of that state to scratch, unless its {@code earlier} plan still holds. */
     @JsonTypeName("plan-table")
-    record PlanTable(String pass, String state, JsonNode part) implements ListingTask<ListingResult.Planned> {}
+    record PlanTable(String pass, String state, JsonNode part, ListingResult.@Nullable Planned earlier)
+            implements ListingTask<ListingResult.Planned> {}
 
     /**
      * Asks one worker where it finds the job's folders. It sends no request to S3.

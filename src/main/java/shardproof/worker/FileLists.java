@@ -1,5 +1,6 @@
 package shardproof.worker;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -23,11 +24,13 @@ final class FileLists {
     private FileLists() {}
 
     static Ref put(Scratch scratch, List<Split> splits) throws IOException {
-        Block identities = SplitBlocks.identities(0, splits);
-        return scratch.put(
-                splits.stream().allMatch(split -> split.details().isEmpty())
-                        ? List.of(identities)
-                        : List.of(identities, SplitBlocks.details(DETAILS, splits)));
+        Block identities = SplitBlocks.identities(0, Lists.transform(splits, Split::identity));
+        if (splits.stream().allMatch(split -> split.details().isEmpty())) {
+            return scratch.put(List.of(identities));
+        }
+        List<SplitBlocks.Text> texts = new ArrayList<>();
+        splits.forEach(split -> texts.add(SplitBlocks.Text.of(split, texts.isEmpty() ? null : texts.getLast())));
+        return scratch.put(List.of(identities, SplitBlocks.details(DETAILS, texts)));
     }
 
     static ListingResult.Parts split(Scratch scratch, ListingTask.Split task) throws IOException {

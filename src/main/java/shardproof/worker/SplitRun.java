@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import shardproof.common.Json;
 import shardproof.input.Split;
 import shardproof.store.PathRange;
@@ -30,30 +29,40 @@ final class SplitRun {
     /** Where a split's details lie. */
     record Entry(StoredFile identity, SplitRun run, int group, int position) {}
 
+    /** A split that is ready to be written. Its details are hashed while they are still in the processor's cache. */
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    record Line(byte[] key, StoredFile identity, SplitBlocks.Text details) {
+        static Line of(Split split, List<Line> before) {
+            return new Line(
+                    PathRange.folderOrderKey(split.file().path()),
+                    split.identity(),
+                    SplitBlocks.Text.of(split, before.isEmpty() ? null : before.getLast().details));
+        }
+    }
+
     SplitRun(Scratch scratch, ListingResult.SortedRun run) throws IOException {
         index = scratch.open(run.ref());
         groups = Math.ceilDiv(run.files(), GROUP_FILES);
     }
 
     /** Takes at least one split, in any order. */
-    static ListingResult.SortedRun write(Scratch scratch, String state, List<Split> splits) throws IOException {
-        List<Split> sorted = splits.stream()
-                .map(split -> Map.entry(PathRange.folderOrderKey(split.file().path()), split))
-                .sorted(Map.Entry.comparingByKey(Arrays::compareUnsigned))
-                .map(Map.Entry::getValue)
+    static ListingResult.SortedRun write(Scratch scratch, String state, List<Line> lines) throws IOException {
+        List<Line> sorted = lines.stream()
+                .sorted((one, other) -> Arrays.compareUnsigned(one.key, other.key))
                 .toList();
-        List<List<Split>> groups = Lists.partition(sorted, GROUP_FILES);
+        List<List<Line>> groups = Lists.partition(sorted, GROUP_FILES);
         List<String> ends =
-                groups.stream().map(group -> group.getLast().file().path()).toList();
+                groups.stream().map(group -> group.getLast().identity.path()).toList();
         List<Block> blocks = new ArrayList<>(List.of(new Block(0, ByteBuffer.wrap(Json.bytes(ends)))));
-        groups.forEach(group -> blocks.add(SplitBlocks.identities(blocks.size(), group)));
-        groups.forEach(group -> blocks.add(SplitBlocks.details(blocks.size(), group)));
+        groups.forEach(
+                group -> blocks.add(SplitBlocks.identities(blocks.size(), Lists.transform(group, Line::identity))));
+        groups.forEach(group -> blocks.add(SplitBlocks.details(blocks.size(), Lists.transform(group, Line::details))));
         return new ListingResult.SortedRun(
                 state,
                 scratch.put(blocks),
                 sorted.size(),
-                sorted.stream().mapToLong(split -> split.file().size()).sum(),
-                sorted.getFirst().file().path(),
+                lines.stream().mapToLong(line -> line.identity.size()).sum(),
+                sorted.getFirst().identity.path(),
                 ends.getLast());
     }
 

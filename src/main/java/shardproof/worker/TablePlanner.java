@@ -2,10 +2,13 @@ package shardproof.worker;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Json;
 import shardproof.input.Snapshot;
 import shardproof.input.Split;
 import shardproof.input.archive.ArchiveTable;
@@ -13,6 +16,7 @@ import shardproof.input.table.TableFolder;
 import shardproof.store.FileChangedException;
 import shardproof.task.ListingResult;
 import shardproof.task.ListingTask;
+import shardproof.workstore.LostObjectException;
 import shardproof.workstore.Scratch;
 import tools.jackson.databind.JsonNode;
 
@@ -27,16 +31,28 @@ record TablePlanner(TaskContext context, Scratch scratch) {
     }
 
     ListingResult.Planned plan(ListingTask.PlanTable task) throws IOException {
+        ListingResult.Planned earlier = task.earlier();
+        if (earlier != null && stillHolds(earlier, context.table(task.pass()))) {
+            return earlier;
+        }
         Runs runs = new Runs(task.state());
-        Lister.refusing(() -> {
+        Set<TableFolder.Read> reads = Lister.refusing(() -> {
             try {
-                context.table(task.pass()).planNames(task.part(), runs::add);
-                return runs;
+                return context.table(task.pass()).planNames(task.part(), runs::add);
             } catch (IOException e) {
                 throw unlessSuperseded(task.state(), e);
             }
         });
-        return runs.finish();
+        return new ListingResult.Planned(runs.finish(), scratch.putWhole(Json.bytes(reads)));
+    }
+
+    private boolean stillHolds(ListingResult.Planned earlier, ArchiveTable table) throws IOException {
+        try {
+            var _ = scratch.open(Lists.transform(earlier.runs(), ListingResult.SortedRun::ref));
+            return table.readsAs(List.of(Json.parse(scratch.readWhole(earlier.reads()), TableFolder.Read[].class)));
+        } catch (LostObjectException _) {
+            return false;
+        }
     }
 
     MergedRuns merge(ListingTask.ListFiles task) {
@@ -61,7 +77,7 @@ record TablePlanner(TaskContext context, Scratch scratch) {
     private final class Runs {
         private final String state;
         private final List<ListingResult.SortedRun> written = new ArrayList<>();
-        private final List<Split> held = new ArrayList<>();
+        private final List<SplitRun.Line> held = new ArrayList<>();
         private long heldBytes;
 
         /** The work store's, which must not be taken for the table's. */
@@ -73,22 +89,22 @@ record TablePlanner(TaskContext context, Scratch scratch) {
 
         boolean add(Split split) {
             context.counters.listed(1);
-            held.add(split);
-            heldBytes += SPLIT_BYTES + split.details().length();
+            held.add(SplitRun.Line.of(split, held));
+            heldBytes += SPLIT_BYTES + held.getLast().details().rest().length;
             if (heldBytes > context.budgetBytes / 2) {
                 flush();
             }
             return failure == null;
         }
 
-        ListingResult.Planned finish() throws IOException {
+        List<ListingResult.SortedRun> finish() throws IOException {
             if (failure == null && !held.isEmpty()) {
                 flush();
             }
             if (failure != null) {
                 throw failure;
             }
-            return new ListingResult.Planned(written);
+            return written;
         }
 
         private void flush() {

@@ -42,7 +42,7 @@ class MergedRunsTest {
                 .toList();
         List<ListingResult.SortedRun> runs = new ArrayList<>();
         for (List<Split> part : Lists.partition(all, 128 * seed * seed)) {
-            runs.add(SplitRun.write(scratch, "state", part));
+            runs.add(write(scratch, part));
         }
         List<Split> sorted = all.stream()
                 .sorted(Comparator.comparing(split -> split.file().path(), PathRange.FOLDER_ORDER))
@@ -69,9 +69,7 @@ class MergedRunsTest {
     void aPathInTwoRunsIsRefusedEvenIfTheVisitStopsThere() throws IOException {
         var merge = new MergedRuns(
                 scratch,
-                List.of(
-                        SplitRun.write(scratch, "state", List.of(split("a"))),
-                        SplitRun.write(scratch, "state", List.of(split("a"), split("b")))),
+                List.of(write(scratch, List.of(split("a"))), write(scratch, List.of(split("a"), split("b")))),
                 MergedRunsTest::locate);
 
         assertThatThrownBy(() -> merge.visit(PathRange.ALL, _ -> false))
@@ -86,5 +84,11 @@ class MergedRunsTest {
 
     private static Split split(String name) {
         return new Split(new StoredFile("/table/" + name, name.length(), "1", true), "détails\nof " + name);
+    }
+
+    private static ListingResult.SortedRun write(Scratch scratch, List<Split> splits) throws IOException {
+        List<SplitRun.Line> lines = new ArrayList<>();
+        splits.forEach(split -> lines.add(SplitRun.Line.of(split, lines)));
+        return SplitRun.write(scratch, "state", lines);
     }
 }

@@ -8,7 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import shardproof.api.Reply;
 import shardproof.common.Json;
 import shardproof.input.Inputs;
@@ -32,15 +34,17 @@ public final class PlanBenchmark {
         Path work = Files.createTempDirectory("plan-benchmark");
         var context = new TaskContext(
                 new Reply.Context(new JobContext("id", job, key), "1", work + "/"), Inputs.LOCAL, work, 1, 2L << 30);
-        for (String pass : List.of("cold", "warm")) {
+        Map<JsonNode, ListingResult.Planned> plans = new HashMap<>();
+        for (String pass : List.of("cold", "warm", "kept")) {
             Scratch scratch = context.newStores().scratch();
             var planner = new TablePlanner(context, scratch);
             double start = cpuSeconds();
             ListingResult.Resolved table = planner.resolve();
             List<ListingResult.SortedRun> runs = new ArrayList<>();
             for (JsonNode part : table.parts()) {
-                runs.addAll(planner.plan(new ListingTask.PlanTable(pass, table.state(), part))
-                        .runs());
+                ListingResult.Planned earlier = pass.equals("kept") ? plans.get(part) : null;
+                plans.put(part, planner.plan(new ListingTask.PlanTable(pass, table.state(), part, earlier)));
+                runs.addAll(plans.get(part).runs());
             }
             double planned = cpuSeconds();
             long files = 0;

@@ -1,7 +1,5 @@
 package shardproof.control.database;
 
-import java.util.stream.Collectors;
-import shardproof.ledger.KeptResult;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -15,6 +13,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Json;
@@ -28,6 +27,7 @@ import shardproof.input.database.ReadLimits;
 import shardproof.input.database.SliceSum;
 import shardproof.input.database.TableContent;
 import shardproof.job.SourceDatabase;
+import shardproof.ledger.KeptResult;
 import shardproof.ledger.TaskCommand;
 import shardproof.reconcile.Digest;
 import shardproof.task.DatabaseResult;

@@ -1,10 +1,5 @@
 package shardproof.control.database;
 
-import shardproof.input.database.RowSelection;
-import shardproof.control.session.TaskFailures;
-import shardproof.reconcile.Verdict;
-import shardproof.rules.Decision;
-import java.util.function.BiConsumer;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -20,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -29,6 +25,8 @@ import shardproof.common.Json;
 import shardproof.common.Refusal;
 import shardproof.control.session.Futures;
 import shardproof.control.session.Session;
+import shardproof.control.session.TaskFailures;
+import shardproof.input.database.RowSelection;
 import shardproof.input.database.SliceSum;
 import shardproof.input.database.TableContent;
 import shardproof.job.Job;
@@ -36,7 +34,9 @@ import shardproof.job.ListingFindings;
 import shardproof.ledger.JobState;
 import shardproof.ledger.KeptResult;
 import shardproof.ledger.TaskCommand;
+import shardproof.reconcile.Verdict;
 import shardproof.rules.DatabaseRule;
+import shardproof.rules.Decision;
 import shardproof.rules.ShardState;
 import shardproof.task.DatabaseResult;
 import shardproof.task.DatabaseTask;
@@ -101,8 +101,12 @@ public final class TableSurveys {
      * made in this run. Its survey and its scans can be those two, and then a count shows any row that has come or gone since.
      */
     public CompletableFuture<?> beforeVerdicts(List<Decision> decisions) {
-        return Futures.each(decisions, decision -> isReadTwice(decision).thenApply(twice -> twice ? List.<Integer>of() : List.of(decision.shard())))
-                .thenCompose(stale -> forRun(tablesOf(stale.stream().flatMap(List::stream).toList()), "verdict", (_, _) -> {}));
+        return Futures.each(
+                        decisions,
+                        decision -> isReadTwice(decision)
+                                .thenApply(twice -> twice ? List.<Integer>of() : List.of(decision.shard())))
+                .thenCompose(stale ->
+                        forRun(tablesOf(stale.stream().flatMap(List::stream).toList()), "verdict", (_, _) -> {}));
     }
 
     private CompletableFuture<Boolean> isReadTwice(Decision decision) {
@@ -112,7 +116,9 @@ public final class TableSurveys {
             return completedFuture(false);
         }
         return TaskFailures.ignore(
-                session.run(countOf(shard)).thenApply(now -> now.rows() == read.rows() && now.selection().equals(read.selection())),
+                session.run(countOf(shard))
+                        .thenApply(now ->
+                                now.rows() == read.rows() && now.selection().equals(read.selection())),
                 false);
     }
 

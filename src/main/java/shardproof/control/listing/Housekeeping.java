@@ -21,6 +21,7 @@ import shardproof.ledger.TaskCommand;
 import shardproof.rules.custody.ProofRule;
 import shardproof.task.Chunk;
 import shardproof.task.DatabaseResult;
+import shardproof.task.ListingResult;
 import shardproof.task.Result;
 import shardproof.task.ScanResult;
 import shardproof.task.ScratchTask;
@@ -107,6 +108,7 @@ public final class Housekeeping {
         Set<Chunk> chunks = Set.copyOf(session.ledger.chunks(job));
         List<String> unused = session.ledger.results(job).entrySet().stream()
                 .filter(entry -> !(entry.getValue().result() instanceof DatabaseResult.Surveyed))
+                .filter(entry -> !(entry.getValue().result() instanceof ListingResult.Planned))
                 .filter(entry -> entry.getValue().result() instanceof ScanResult.ScanOutcome kept
                         ? !chunks.contains(kept.scan().chunk()) || isSuperseded(entry.getKey(), kept)
                         : reworked.contains(entry.getValue().owner()) && !used.contains(entry.getKey()))

@@ -108,7 +108,7 @@ public final class ListingPass {
 
     /** The same for an archive that is a table, whose files come from its metadata. */
     CompletableFuture<Void> runOnTable(TablePlan.Dealer workers) {
-        return TablePlan.make(id, workers).thenCompose(plan -> {
+        return TablePlan.make(session, id, workers).thenCompose(plan -> {
             table = plan;
             return run().thenRun(() -> plan.requireListed(
                     digests.getOrDefault(FileRole.ARCHIVE, Digest.EMPTY).count()));

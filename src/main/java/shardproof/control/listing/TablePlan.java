@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Refusal;
 import shardproof.control.session.Futures;
+import shardproof.control.session.Session;
 import shardproof.control.session.TaskFailedException;
 import shardproof.input.InputException;
 import shardproof.input.Snapshot;
@@ -29,22 +30,19 @@ record TablePlan(@Nullable String snapshot, List<ListingResult.SortedRun> runs) 
         <R extends Result> CompletableFuture<R> run(String step, Task<R> task);
     }
 
-    static CompletableFuture<TablePlan> make(String pass, Dealer workers) {
+    static CompletableFuture<TablePlan> make(Session session, String pass, Dealer workers) {
+        var kept = new KeptPlan(session);
         return workers.run("resolve", new ListingTask.ResolveTable())
                 .thenCompose(table -> Futures.each(
                                 ContiguousSet.closedOpen(0, table.parts().size()),
-                                part -> workers.run(
-                                        "part " + part,
-                                        new ListingTask.PlanTable(
-                                                pass,
-                                                table.state(),
-                                                table.parts().get(part))))
+                                part -> kept.plan(pass, table, part, workers))
                         .thenApply(parts -> new TablePlan(
                                         table.name(),
                                         parts.stream()
                                                 .flatMap(part -> part.runs().stream())
                                                 .toList())
-                                .heldTo(table.totals())));
+                                .heldTo(table.totals())))
+                .thenCompose(plan -> kept.keep().thenApply(done -> plan));
     }
 
     /** What a failed listing has found wrong with the table itself. No verdict outlasts that, as none outlasts a changed file. */

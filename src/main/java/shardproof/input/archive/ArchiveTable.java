@@ -7,10 +7,12 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -51,6 +53,7 @@ public final class ArchiveTable implements TableInput<JsonNode> {
     private static final Duration PAUSE = Duration.ofMillis(200);
 
     private final Typed<?> table;
+    private final Set<TableFolder.Read> repeated = ConcurrentHashMap.newKeySet();
 
     /** Reads something of one state. */
     public interface Reading<T> {
@@ -58,8 +61,8 @@ public final class ArchiveTable implements TableInput<JsonNode> {
     }
 
     private record Typed<P>(TableInput<P> input, Class<P> partType) {
-        void planNames(JsonNode part, Predicate<Split> visitor) throws IOException {
-            input.planNames(parse(part), visitor);
+        Set<TableFolder.Read> planNames(JsonNode part, Predicate<Split> visitor) throws IOException {
+            return input.planNames(parse(part), visitor);
         }
 
         Set<StoredFile> supportingFiles(Snapshot<JsonNode> snapshot) throws IOException {
@@ -151,8 +154,20 @@ public final class ArchiveTable implements TableInput<JsonNode> {
     }
 
     @Override
-    public void planNames(JsonNode part, Predicate<Split> visitor) throws IOException {
-        table.planNames(part, visitor);
+    public Set<TableFolder.Read> planNames(JsonNode part, Predicate<Split> visitor) throws IOException {
+        return table.planNames(part, visitor);
+    }
+
+    /** Whether a plan that rested on these reads would come out the same. A new plan names any fault that this meets. */
+    public boolean readsAs(Collection<TableFolder.Read> earlier) throws StoreAccessException {
+        try {
+            TableFolder look = folder();
+            return new TableFolder(look.store(), look.listing(), look.root(), repeated).readsAs(earlier);
+        } catch (StoreAccessException e) {
+            throw e;
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     @Override

@@ -1,14 +1,14 @@
 package shardproof.input.database;
 
-import com.google.common.primitives.Bytes;
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import java.util.List;
 import static shardproof.common.Sha256.BYTES;
 
+import com.google.common.primitives.Bytes;
 import java.security.DigestException;
 import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
 import shardproof.common.Code;
 import shardproof.common.Sha256;
 import shardproof.input.InputException;
@@ -27,7 +27,8 @@ final class SliceChecksum {
     private final byte[] hash = new byte[BYTES];
 
     /** By their first byte. Each fits a core's cache while it is sorted. */
-    private final Bucket[] buckets = Stream.generate(Bucket::new).limit(1 << Byte.SIZE).toArray(Bucket[]::new);
+    private final Bucket[] buckets =
+            Stream.generate(Bucket::new).limit(1 << Byte.SIZE).toArray(Bucket[]::new);
 
     private int rows;
 
@@ -68,7 +69,8 @@ final class SliceChecksum {
 
         byte[] sorted() {
             byte[] hashes = Bytes.concat(pages.toArray(byte[][]::new));
-            // Each entry is a hash's first bits and its row, so that one sort of numbers settles nearly all of the order.
+            // Each entry is a hash's first bits and its row, so that one sort of numbers settles nearly all of the
+            // order.
             long[] order = new long[rows];
             Arrays.setAll(order, row -> (Encoding.longAt(hashes, row * BYTES) & -MAX_ROWS) | row);
             Arrays.sort(order);
@@ -76,7 +78,9 @@ final class SliceChecksum {
             for (int next = 0; next < rows; next++) {
                 int from = (int) (order[next] & (MAX_ROWS - 1)) * BYTES;
                 int to = next * BYTES;
-                for (; to > 0 && Arrays.compareUnsigned(hashes, from, from + BYTES, sorted, to - BYTES, to) < 0; to -= BYTES) {
+                for (;
+                        to > 0 && Arrays.compareUnsigned(hashes, from, from + BYTES, sorted, to - BYTES, to) < 0;
+                        to -= BYTES) {
                     System.arraycopy(sorted, to - BYTES, sorted, to, BYTES);
                 }
                 System.arraycopy(hashes, from, sorted, to, BYTES);

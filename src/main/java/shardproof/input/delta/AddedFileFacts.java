@@ -3,7 +3,6 @@ package shardproof.input.delta;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static shardproof.input.table.MetadataRows.field;
 
-import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.Bytes;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -118,8 +117,7 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema) {
     }
 
     private void addClaims(TableField field, List<String> above, Statistics statistics, List<FieldClaim> claims) {
-        List<String> names =
-                ImmutableList.<String>builder().addAll(above).add(field.name()).build();
+        List<String> names = FieldClaim.pathOf(above, field);
         if (field.type() == ColumnType.STRUCT) {
             field.children().forEach(child -> addClaims(child, names, statistics.of(child), claims));
             return;
@@ -157,8 +155,12 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema) {
         if (!hasBounds(field) || !stated.isValueNode() || stated.isNull()) {
             return null;
         }
-        String text = stated.asString();
         Encoder out = new Encoder();
+        if (field.type() == ColumnType.INT && (stated.isInt() || stated.isLong())) {
+            out.putInt(stated.longValue());
+            return HEX.formatHex(out.array(), 0, out.size());
+        }
+        String text = stated.asString();
         try {
             if (field.type() == ColumnType.FLOAT && field.width() == Double.SIZE && schema.widens()) {
                 // The bound may have been written for a float, whose shortest text means another double.

@@ -3,6 +3,7 @@ package shardproof.input.delta;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -17,6 +18,7 @@ import shardproof.format.TableField;
 import shardproof.input.Snapshot;
 import shardproof.input.Split;
 import shardproof.input.table.TableFaults;
+import shardproof.input.table.TableFileText;
 import shardproof.input.table.TableFolder;
 import shardproof.input.table.TableInput;
 import shardproof.input.table.TableProjection;
@@ -83,18 +85,18 @@ public final class DeltaInput implements TableInput<DeltaInput.LogPiece> {
     }
 
     @Override
-    public void planNames(LogPiece part, Predicate<Split> visitor) throws IOException {
+    public Set<TableFolder.Read> planNames(LogPiece part, Predicate<Split> visitor) throws IOException {
         TableFolder folder = folder();
         DeltaState state = state(folder, part.version());
         DeltaTable table = state.table(folder);
         var facts = new AddedFileFacts(table, table.bind(projection));
         var vectors = new DeletionVectors(folder);
+        var text = new TableFileText();
         var wanted = new AtomicBoolean(true);
         ReadAhead.Sink<FileAction, RoaringBitmap> visit = (add, deleted) -> {
             StoredFile file = TableFolder.named(add.path(folder, folder.root()), add.count(add.action(), "size"));
             wanted.set(wanted.get()
-                    && visitor.test(
-                            facts.describe(file.path(), add.action(), deleted).toSplit(file)));
+                    && visitor.test(text.toSplit(file, facts.describe(file.path(), add.action(), deleted))));
         };
         List<FileAction> masked = new ArrayList<>();
         ReadAhead ahead = ReadAhead.forPath(folder.root());
@@ -114,6 +116,7 @@ public final class DeltaInput implements TableInput<DeltaInput.LogPiece> {
             }
         });
         ahead.forEach(masked, _ -> 0, vectors::of, visit);
+        return Set.copyOf(Sets.union(folder.reads(), state.reads()));
     }
 
     @Override

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.format.RowReader;
@@ -22,6 +23,7 @@ final class DeltaState {
     private final LogSegment segment;
     private final List<StoredFile> sidecars = new ArrayList<>();
     private final Replay replay;
+    private final Set<TableFolder.Read> reads;
 
     /** By its path, the replay of an engine that reads a log compaction in place of its commits. */
     private final Map<String, Replay> compacted = new LinkedHashMap<>();
@@ -30,7 +32,9 @@ final class DeltaState {
     private @Nullable JsonNode protocol;
     private @Nullable JsonNode metadata;
 
-    DeltaState(TableFolder table, LogSegment segment) throws IOException {
+    DeltaState(TableFolder look, LogSegment segment) throws IOException {
+        TableFolder table = look.unread();
+        reads = table.reads();
         this.segment = segment;
         for (StoredFile file : segment.checkpoint()) {
             LogFiles.read(
@@ -60,6 +64,10 @@ final class DeltaState {
             }
             compacted.put(path, other);
         }
+    }
+
+    Set<TableFolder.Read> reads() {
+        return reads;
     }
 
     LogSegment segment() {

@@ -92,7 +92,7 @@ final class LogFiles {
             if (isParquet(file)) {
                 FileContent content = file.size() <= WHOLE_BYTES
                         ? FileContent.of(MemorySegment.ofArray(table.read(file)))
-                        : new RangedContent(table.store(), file);
+                        : new RangedContent(file.size(), (offset, length) -> table.read(file, offset, length));
                 MetadataRows.read(
                         file.path(),
                         content,

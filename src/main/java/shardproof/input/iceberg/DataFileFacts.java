@@ -1,6 +1,5 @@
 package shardproof.input.iceberg;
 
-import com.google.common.collect.ImmutableList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +26,7 @@ import shardproof.input.table.TableFile;
 import shardproof.input.table.TableProjection;
 import shardproof.job.TableSettings;
 import shardproof.row.ColumnType;
+import shardproof.row.Encoder;
 
 /** Turns a manifest's entry into what it says of the job's columns. */
 final class DataFileFacts {
@@ -36,6 +36,16 @@ final class DataFileFacts {
     private final TableMetadata table;
     private final TableBinding.Match match;
     private final List<TableField> fields;
+
+    /** The library makes a view of a map each time that it is asked for one. */
+    private record Entry(
+            String path,
+            DataFile file,
+            PartitionSpec spec,
+            @Nullable Map<Integer, ByteBuffer> lower,
+            @Nullable Map<Integer, ByteBuffer> upper,
+            Encoder encoder,
+            List<FieldClaim> claims) {}
 
     DataFileFacts(TableProjection projection, String path, TableMetadata table) throws InputException {
         this.table = table;
@@ -55,9 +65,17 @@ final class DataFileFacts {
         }
         List<FieldClaim> claims = new ArrayList<>();
         try {
+            var entry = new Entry(
+                    path,
+                    file,
+                    table.spec(file.specId()),
+                    file.lowerBounds(),
+                    file.upperBounds(),
+                    new Encoder(),
+                    claims);
             return new TableFile(
                     Objects.requireNonNullElse(table.uuid(), ""),
-                    new TableBinding(TableSettings.Format.ICEBERG, match, bind(path, file, fields, List.of(), claims)),
+                    new TableBinding(TableSettings.Format.ICEBERG, match, bind(entry, fields, List.of())),
                     file.recordCount(),
                     DeletedRows.encode(deleted),
                     claims);
@@ -67,23 +85,18 @@ final class DataFileFacts {
     }
 
     /** Gives each field the value of its identity partition, and collects the claims. Only structs have fields with any. */
-    private List<TableField> bind(
-            String path, DataFile file, List<TableField> siblings, List<String> above, List<FieldClaim> claims)
-            throws InputException {
+    private List<TableField> bind(Entry entry, List<TableField> siblings, List<String> above) throws InputException {
         List<TableField> bound = new ArrayList<>();
         for (TableField field : siblings) {
-            List<String> names = ImmutableList.<String>builder()
-                    .addAll(above)
-                    .add(field.name())
-                    .build();
+            List<String> names = FieldClaim.pathOf(above, field);
             if (field.id() == TableField.NO_ID || field.type() == ColumnType.LIST || field.type() == ColumnType.MAP) {
                 bound.add(field);
             } else if (field.type() == ColumnType.STRUCT) {
-                bound.add(field.with(null, bind(path, file, field.children(), names, claims)));
+                bound.add(field.with(null, bind(entry, field.children(), names)));
             } else {
-                FieldClaim claim = claim(path, file, field.id(), names);
+                FieldClaim claim = claim(entry, field.id(), names);
                 if (!claim.claimsNothing()) {
-                    claims.add(claim);
+                    entry.claims.add(claim);
                 }
                 bound.add(claim.bind(field));
             }
@@ -91,19 +104,20 @@ final class DataFileFacts {
         return bound;
     }
 
-    private FieldClaim claim(String path, DataFile file, int id, List<String> names) throws InputException {
+    private FieldClaim claim(Entry entry, Integer id, List<String> names) throws InputException {
+        DataFile file = entry.file;
         Type type = table.schema().findType(id);
-        ByteBuffer lower = get(file.lowerBounds(), id);
+        ByteBuffer lower = get(entry.lower, id);
         if (lower != null
                 && lower.remaining() == Integer.BYTES
                 && (type.typeId() == Type.TypeID.TIMESTAMP || type.typeId() == Type.TypeID.TIMESTAMP_NANO)) {
             throw TableFaults.unsupported(
-                    path,
+                    entry.path,
                     "its column " + FileFault.quote(names.getLast())
                             + " was promoted from a date to a timestamp; have an engine rewrite the file");
         }
         List<FieldClaim.Partition> partitions = new ArrayList<>();
-        PartitionSpec spec = table.spec(file.specId());
+        PartitionSpec spec = entry.spec;
         for (int index = 0; index < spec.fields().size(); index++) {
             PartitionField partition = spec.fields().get(index);
             if (partition.sourceId() == id && !partition.transform().isVoid()) {
@@ -115,15 +129,15 @@ final class DataFileFacts {
         }
         return new FieldClaim(
                 names,
-                IcebergValues.bound(type, lower),
-                IcebergValues.bound(type, get(file.upperBounds(), id)),
+                IcebergValues.bound(type, lower, entry.encoder),
+                IcebergValues.bound(type, get(entry.upper, id), entry.encoder),
                 get(file.valueCounts(), id),
                 get(file.nullValueCounts(), id),
                 get(file.nanValueCounts(), id),
                 partitions);
     }
 
-    private static <T> @Nullable T get(@Nullable Map<Integer, T> byId, int id) {
+    private static <T> @Nullable T get(@Nullable Map<Integer, T> byId, Integer id) {
         return byId == null ? null : byId.get(id);
     }
 }

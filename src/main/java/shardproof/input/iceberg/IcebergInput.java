@@ -1,5 +1,6 @@
 package shardproof.input.iceberg;
 
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -14,10 +15,12 @@ import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.ManifestFile;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 import shardproof.format.TableField;
 import shardproof.input.Snapshot;
 import shardproof.input.Split;
 import shardproof.input.table.TableFaults;
+import shardproof.input.table.TableFileText;
 import shardproof.input.table.TableFolder;
 import shardproof.input.table.TableInput;
 import shardproof.input.table.TableProjection;
@@ -97,7 +100,7 @@ public final class IcebergInput implements TableInput<IcebergInput.ManifestRun> 
     }
 
     @Override
-    public void planNames(ManifestRun part, Predicate<Split> visitor) throws IOException {
+    public Set<TableFolder.Read> planNames(ManifestRun part, Predicate<Split> visitor) throws IOException {
         TableFolder folder = folder();
         IcebergState state = state(folder, part);
 
@@ -106,21 +109,23 @@ public final class IcebergInput implements TableInput<IcebergInput.ManifestRun> 
         DeleteFiles.Reader deletes =
                 index.new Reader(folder, deleteBytes / Runtime.getRuntime().availableProcessors());
         ReadAhead ahead = index.isEmpty() ? new ReadAhead(1, 0) : ReadAhead.forPath(folder.root());
+        var text = new TableFileText();
         var wanted = new AtomicBoolean(true);
+        ReadAhead.Sink<DataFile, RoaringBitmap> visit = (file, deleted) -> {
+            String path = folder.pathOf(file.location());
+            if (file.format() != FileFormat.PARQUET) {
+                throw TableFaults.unsupported(
+                        path, "it is " + file.format() + "; have an engine rewrite it as Parquet");
+            }
+            StoredFile named = TableFolder.named(path, file.fileSizeInBytes());
+            wanted.set(wanted.get()
+                    && visitor.test(text.toSplit(named, state.files().describe(path, file, deleted))));
+        };
         for (ManifestFile manifest : manifests) {
-            List<DataFile> files = new ManifestReading(folder, state.specs()).dataFiles(manifest);
-            ahead.forEach(files, _ -> 0, deletes::of, (file, deleted) -> {
-                String path = folder.pathOf(file.location());
-                if (file.format() != FileFormat.PARQUET) {
-                    throw TableFaults.unsupported(
-                            path, "it is " + file.format() + "; have an engine rewrite it as Parquet");
-                }
-                StoredFile named = TableFolder.named(path, file.fileSizeInBytes());
-                wanted.set(wanted.get()
-                        && visitor.test(
-                                state.files().describe(path, file, deleted).toSplit(named)));
-            });
+            new ManifestReading(folder, state.specs())
+                    .dataFiles(manifest, files -> ahead.forEach(files, _ -> 0, deletes::of, visit));
         }
+        return Set.copyOf(Sets.union(folder.reads(), state.reads()));
     }
 
     @Override

@@ -8,10 +8,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
-import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.PartitionSpec;
@@ -34,6 +34,7 @@ final class IcebergState {
     /** The library also takes the next version, whose specification is unfinished. */
     private static final int LAST_VERSION = 3;
 
+    private final TableFolder folder;
     private final StoredFile metadata;
     private final TableMetadata table;
     private final DataFileFacts files;
@@ -42,11 +43,13 @@ final class IcebergState {
     private @Nullable DeleteFiles deletes;
 
     private IcebergState(
+            TableFolder folder,
             StoredFile metadata,
             TableMetadata table,
             DataFileFacts files,
             @Nullable StoredFile manifestList,
             List<ManifestFile> manifests) {
+        this.folder = folder;
         this.metadata = metadata;
         this.table = table;
         this.files = files;
@@ -54,7 +57,8 @@ final class IcebergState {
         this.manifests = manifests;
     }
 
-    static IcebergState read(TableProjection projection, TableFolder folder, StoredFile metadata) throws IOException {
+    static IcebergState read(TableProjection projection, TableFolder look, StoredFile metadata) throws IOException {
+        TableFolder folder = look.unread();
         String path = metadata.path();
         FetchedFile json = new FetchedFile(folder, metadata);
         TableMetadata table = json.parse(io -> parse(path, io));
@@ -65,7 +69,7 @@ final class IcebergState {
             throw TableFaults.unsupported(path, "the table is encrypted");
         }
         if (snapshot == null) {
-            return new IcebergState(metadata, table, files, null, List.of());
+            return new IcebergState(folder, metadata, table, files, null, List.of());
         }
         if (snapshot.manifestListLocation() == null) {
             throw TableFaults.unsupported(
@@ -73,12 +77,16 @@ final class IcebergState {
         }
         StoredFile list = folder.require(folder.pathOf(snapshot.manifestListLocation()), -1);
         FetchedFile avro = new FetchedFile(folder, list);
-        IcebergState state = new IcebergState(metadata, table, files, list, avro.parse(snapshot::allManifests));
+        IcebergState state = new IcebergState(folder, metadata, table, files, list, avro.parse(snapshot::allManifests));
         if (!state.manifests.isEmpty()) {
             avro.requireWholeBlocks();
         }
         state.requireTotals(list.path(), Objects.requireNonNullElse(snapshot.summary(), Map.of()));
         return state;
+    }
+
+    Set<TableFolder.Read> reads() {
+        return folder.reads();
     }
 
     StoredFile metadata() {
@@ -117,14 +125,17 @@ final class IcebergState {
                 .mapToLong(manifest -> Objects.requireNonNullElse(ManifestReading.liveFiles(manifest), 0L))
                 .sum();
         if (files <= budgetBytes / DeleteFiles.ENTRY_BYTES) {
-            return allDeletes(folder);
+            return allDeletes();
         }
         var targets = new DeleteFiles.Targets(new HashSet<>(), PartitionSet.create(specs()));
         for (ManifestFile manifest : part) {
-            for (DataFile file : new ManifestReading(folder, specs()).dataFiles(manifest)) {
-                targets.locations().add(file.location());
-                targets.partitions().add(file.specId(), file.partition());
-            }
+            new ManifestReading(folder, specs())
+                    .dataFiles(
+                            manifest,
+                            batch -> batch.forEach(file -> {
+                                targets.locations().add(file.location());
+                                targets.partitions().add(file.specId(), file.partition());
+                            }));
         }
         return new DeleteFiles(folder, specs(), deleteManifests(), targets);
     }
@@ -133,7 +144,7 @@ final class IcebergState {
         return manifests(ManifestContent.DELETES).toList();
     }
 
-    private synchronized DeleteFiles allDeletes(TableFolder folder) throws IOException {
+    private synchronized DeleteFiles allDeletes() throws IOException {
         if (deletes == null) {
             deletes = new DeleteFiles(folder, specs(), deleteManifests(), null);
         }

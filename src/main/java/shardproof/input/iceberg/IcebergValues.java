@@ -37,15 +37,18 @@ final class IcebergValues {
     }
 
     /** A column's bound as a manifest stores it, or null for a NaN, which engines do not trust. */
-    static @Nullable String bound(Type type, @Nullable ByteBuffer stored) {
+    static @Nullable String bound(Type type, @Nullable ByteBuffer stored, Encoder out) {
         if (stored == null) {
             return null;
         }
         // A text is cut to some bytes, which need not end with a whole character.
         Object value = type.typeId() == Type.TypeID.STRING ? stored : Conversions.fromByteBuffer(type, stored);
-        return value == null || (value instanceof Number number && Double.isNaN(number.doubleValue()))
-                ? null
-                : hex(type, value);
+        if (value == null || (value instanceof Number number && Double.isNaN(number.doubleValue()))) {
+            return null;
+        }
+        out.clear();
+        put(type, value, out);
+        return HexFormat.of().formatHex(out.array(), 0, out.size());
     }
 
     static UnaryOperator<byte[]> transform(TableField field, String name) {
@@ -71,8 +74,13 @@ final class IcebergValues {
         Encoder out = new Encoder();
         if (value == null) {
             out.putNull();
-            return out.toByteArray();
+        } else {
+            put(type, value, out);
         }
+        return out.toByteArray();
+    }
+
+    private static void put(Type type, Object value, Encoder out) {
         switch (type.typeId()) {
             case BOOLEAN -> out.putBool((Boolean) value);
             case INTEGER, LONG -> out.putInt(((Number) value).longValue());
@@ -94,7 +102,6 @@ final class IcebergValues {
                         bytes.length);
             }
         }
-        return out.toByteArray();
     }
 
     /** The reader takes the greatest number and its negative for infinity, so the same must hold of a bound. */

@@ -1,9 +1,11 @@
 package shardproof.input.iceberg;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.Iterators;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -35,12 +37,22 @@ import shardproof.store.StoredFile;
  * manifest that is cut short, and the deleted rows of a cut one would come back.
  */
 record ManifestReading(TableFolder folder, Map<Integer, PartitionSpec> specs) {
-    List<DataFile> dataFiles(ManifestFile manifest) throws IOException {
-        return files(manifest, io -> ManifestFiles.read(manifest, io, specs));
+    /** A whole manifest's parsed entries would not fit a core's cache. */
+    private static final int BATCH_FILES = 128;
+
+    /** A manifest's counts are tested after its last batch, so nothing holds until the reading has ended. */
+    interface Batches<F> {
+        void accept(List<F> files) throws IOException;
+    }
+
+    void dataFiles(ManifestFile manifest, Batches<DataFile> sink) throws IOException {
+        read(manifest, io -> ManifestFiles.read(manifest, io, specs), sink);
     }
 
     List<DeleteFile> deleteFiles(ManifestFile manifest) throws IOException {
-        return files(manifest, io -> ManifestFiles.readDeleteManifest(manifest, io, specs));
+        List<DeleteFile> files = new ArrayList<>();
+        read(manifest, io -> ManifestFiles.readDeleteManifest(manifest, io, specs), files::addAll);
+        return files;
     }
 
     /** Null where a list of version 1 does not say. */
@@ -56,8 +68,8 @@ record ManifestReading(TableFolder folder, Map<Integer, PartitionSpec> specs) {
         return added == null || existing == null ? null : added.longValue() + existing.longValue();
     }
 
-    private <F extends ContentFile<F>> List<F> files(ManifestFile manifest, Function<FileIO, ManifestReader<F>> open)
-            throws IOException {
+    private <F extends ContentFile<F>> void read(
+            ManifestFile manifest, Function<FileIO, ManifestReader<F>> open, Batches<F> sink) throws IOException {
         String path = folder.pathOf(manifest.path());
         PartitionSpec spec = specs.get(manifest.partitionSpecId());
         if (spec == null) {
@@ -76,23 +88,27 @@ record ManifestReading(TableFolder folder, Map<Integer, PartitionSpec> specs) {
         if (manifest.keyMetadata() != null) {
             throw TableFaults.unsupported(path, "it is encrypted");
         }
-        return new FetchedFile(folder, stored).parse(io -> {
-            List<F> files;
-            try (ManifestReader<F> reader = open.apply(io)) {
-                files = Lists.newArrayList(reader);
+        var fetched = new FetchedFile(folder, stored);
+        long count = 0;
+        long rows = 0;
+        try (ManifestReader<F> reader = fetched.parse(open::apply)) {
+            Iterator<List<F>> batches = fetched.parse(_ -> Iterators.partition(reader.iterator(), BATCH_FILES));
+            while (fetched.parse(_ -> batches.hasNext())) {
+                List<F> files = fetched.parse(_ -> {
+                    List<F> batch = batches.next();
+                    requireSummaries(path, manifest, spec, batch);
+                    return batch;
+                });
+                if (files.stream().anyMatch(file -> file.keyMetadata() != null)) {
+                    throw TableFaults.unsupported(path, "it names an encrypted file");
+                }
+                count += files.size();
+                rows += files.stream().mapToLong(ContentFile::recordCount).sum();
+                sink.accept(files);
             }
-            requireCount(path, "files", files.size(), liveFiles(manifest));
-            requireCount(
-                    path,
-                    "rows",
-                    files.stream().mapToLong(ContentFile::recordCount).sum(),
-                    liveRows(manifest));
-            if (files.stream().anyMatch(file -> file.keyMetadata() != null)) {
-                throw TableFaults.unsupported(path, "it names an encrypted file");
-            }
-            requireSummaries(path, manifest, spec, files);
-            return files;
-        });
+        }
+        requireCount(path, "files", count, liveFiles(manifest));
+        requireCount(path, "rows", rows, liveRows(manifest));
     }
 
     private static void requireCount(String path, String what, long found, @Nullable Long listed)

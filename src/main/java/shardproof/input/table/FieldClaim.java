@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.format.TableField;
 import shardproof.row.Encoding;
@@ -36,6 +37,12 @@ public record FieldClaim(
 
     public FieldClaim {
         partitions = requireNonNullElse(partitions, List.of());
+    }
+
+    public static List<String> pathOf(List<String> above, TableField field) {
+        return above.isEmpty()
+                ? List.of(field.name())
+                : Stream.concat(above.stream(), Stream.of(field.name())).toList();
     }
 
     /** The field with the value of its identity partition, if it has one, for a file that lacks it. */

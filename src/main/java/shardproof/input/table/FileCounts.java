@@ -16,7 +16,9 @@ final class FileCounts {
     private final @Nullable Long records;
     private final RoaringBitmap deleted;
     private final Map<Integer, Long> rowsByGroup = new HashMap<>();
-    private final Map<FieldClaim, Map<Integer, ClaimCheck.Nulls>> nullsByGroup = new HashMap<>();
+
+    /** By the path of its claim, the first finished check, which also takes the others' counts. */
+    private final Map<List<String>, ClaimCheck> counted = new HashMap<>();
 
     FileCounts(@Nullable Long records, RoaringBitmap deleted) {
         this.records = records;
@@ -54,9 +56,10 @@ final class FileCounts {
                 rowsByGroup.putAll(rows);
                 for (ClaimCheck check : checks) {
                     if (check.countsExactly() && deleted.isEmpty()) {
-                        nullsByGroup
-                                .computeIfAbsent(check.claim(), _ -> new HashMap<>())
-                                .putAll(check.nullsByRowGroup());
+                        ClaimCheck first = counted.putIfAbsent(check.claim().path(), check);
+                        if (first != null) {
+                            first.nullsByRowGroup().putAll(check.nullsByRowGroup());
+                        }
                     }
                 }
                 return rowsByGroup.size() == groupsInFile ? fault() : null;
@@ -72,10 +75,12 @@ final class FileCounts {
         if (!deleted.isEmpty() && deleted.last() >= rows) {
             return ClaimCheck.readBack("the table deletes a row beyond the file's last");
         }
-        for (Map.Entry<FieldClaim, Map<Integer, ClaimCheck.Nulls>> counted : nullsByGroup.entrySet()) {
-            FieldClaim claim = counted.getKey();
-            ClaimCheck.Nulls found =
-                    counted.getValue().values().stream().reduce(new ClaimCheck.Nulls(0, 0), ClaimCheck.Nulls::plus);
+        for (ClaimCheck check : counted.values()) {
+            FieldClaim claim = check.claim();
+            var found = new ClaimCheck.Nulls(0, 0);
+            for (ClaimCheck.Nulls ofGroup : check.nullsByRowGroup().values()) {
+                found = found.plus(ofGroup);
+            }
             if (found.rows() == rows && !Long.valueOf(found.nulls()).equals(claim.nulls())) {
                 return ClaimCheck.readBack(
                         claim, found.nulls() + " rows are NULL, and the table says " + claim.nulls());

@@ -6,10 +6,8 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import shardproof.common.Json;
 import shardproof.format.TableBinding;
 import shardproof.input.Split;
-import shardproof.store.StoredFile;
 
 /**
  * The details of a table's split: all that the table says of one data file. It names no snapshot and no other file, so it
@@ -32,10 +30,6 @@ public record TableFile(
     }
 
     public static TableFile of(Split split) {
-        return Json.MAPPER.readValue(split.details(), TableFile.class);
-    }
-
-    public Split toSplit(StoredFile file) {
-        return new Split(file, Json.MAPPER.writeValueAsString(this));
+        return TableFileText.parse(split.details());
     }
 }

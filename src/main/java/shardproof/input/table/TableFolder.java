@@ -10,21 +10,25 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Sha256;
 import shardproof.input.InputException;
 import shardproof.store.Listing;
 import shardproof.store.PathRange;
 import shardproof.store.Store;
 import shardproof.store.StoredFile;
 import shardproof.store.Stores;
+import shardproof.workstore.ReadAhead;
 
 /**
  * One look at a table's folder: it turns the names in the metadata into files with versions, and reads those.
  *
  * @param root ends in a slash
+ * @param reads all that has been read through this look, on any thread
  */
-public record TableFolder(Store store, Listing listing, String root) {
+public record TableFolder(Store store, Listing listing, String root, Set<Read> reads) {
     /** Metadata that is held in memory whole may be no larger. */
     private static final int MAX_READ_BYTES = 1 << 30;
 
@@ -35,6 +39,30 @@ public record TableFolder(Store store, Listing listing, String root) {
 
     private static final Pattern S3_SCHEMES = Pattern.compile("^s3[an]://");
     private static final Pattern FILE_SCHEME = Pattern.compile("^file:(//(localhost)?)?(?=/)");
+
+    /** Some bytes of a file, as they were read. */
+    public record Read(StoredFile file, long offset, long length, String sha256) {}
+
+    public TableFolder(Store store, Listing listing, String root) {
+        this(store, listing, root, ConcurrentHashMap.newKeySet());
+    }
+
+    /** The same look, which has read nothing yet. */
+    public TableFolder unread() {
+        return new TableFolder(store, listing, root);
+    }
+
+    /** Whether each of these reads still finds the same version and bytes. It repeats none that this look has made. */
+    public boolean readsAs(Collection<Read> earlier) throws IOException {
+        List<Read> open = earlier.stream().filter(each -> !reads.contains(each)).toList();
+        Map<String, StoredFile> found = find(Lists.transform(open, each -> each.file.path()));
+        if (!open.stream().allMatch(each -> each.file.equals(found.get(each.file.path())))) {
+            return false;
+        }
+        ReadAhead.forPath(root)
+                .forEach(open, Read::length, each -> read(each.file, each.offset, each.length), (_, _) -> {});
+        return reads.containsAll(open);
+    }
 
     /** The store's path for a location as engines spell it. A file outside the folder could be the source's own. */
     public String pathOf(String location) throws InputException {
@@ -123,7 +151,7 @@ public record TableFolder(Store store, Listing listing, String root) {
     public byte[] read(StoredFile file) throws IOException {
         byte[] bytes = allocate(file, file.size());
         store.read(file, MemorySegment.ofArray(bytes));
-        return bytes;
+        return noted(file, 0, bytes);
     }
 
     public byte[] read(StoredFile file, long offset, long length) throws IOException {
@@ -132,6 +160,11 @@ public record TableFolder(Store store, Listing listing, String root) {
         }
         byte[] bytes = allocate(file, length);
         store.read(file, offset, MemorySegment.ofArray(bytes));
+        return noted(file, offset, bytes);
+    }
+
+    private byte[] noted(StoredFile file, long offset, byte[] bytes) {
+        reads.add(new Read(file, offset, bytes.length, Sha256.hex(bytes)));
         return bytes;
     }
 

@@ -27,8 +27,10 @@ public interface TableInput<P> extends Input<P> {
     /**
      * The same as {@link #plan}, but each split's file is only {@link TableFolder#named named}. A part's files lie all over
      * the table, so it is far cheaper to look them up once all parts have been merged.
+     *
+     * @return all the bytes on which the splits depend
      */
-    void planNames(P part, Predicate<Split> visitor) throws IOException;
+    Set<TableFolder.Read> planNames(P part, Predicate<Split> visitor) throws IOException;
 
     /** The metadata and delete files of a state. If one of them were lost, its rows would be lost too, or come back. */
     Set<StoredFile> supportingFiles(Snapshot<P> snapshot) throws IOException;

@@ -140,9 +140,13 @@ final class TableRows implements RowSource {
     }
 
     private List<FieldClaim> claimsOf(Column column) {
-        return file.claims().stream()
-                .filter(claim -> claim.path().getFirst().equals(column.name()))
-                .toList();
+        List<FieldClaim> claims = new ArrayList<>(1);
+        for (FieldClaim claim : file.claims()) {
+            if (claim.path().getFirst().equals(column.name())) {
+                claims.add(claim);
+            }
+        }
+        return claims;
     }
 
     private boolean readsAsTheTable(Column column, ReadOptions options) {
@@ -151,8 +155,10 @@ final class TableRows implements RowSource {
 
     private static boolean hasSamePayloads(TableField field, Column column) {
         return field.type() == column.type()
-                ? column.children().stream()
-                        .allMatch(child -> hasSamePayloads(TableField.named(field.children(), child.name()), child))
+                ? column.children().isEmpty()
+                        || column.children().stream()
+                                .allMatch(child ->
+                                        hasSamePayloads(TableField.named(field.children(), child.name()), child))
                 : BYTE_STRINGS.contains(field.type()) && BYTE_STRINGS.contains(column.type());
     }
 
@@ -173,7 +179,7 @@ final class TableRows implements RowSource {
         for (Column child : column.children()) {
             children.add(retype(TableField.named(field.children(), child.name()), child));
         }
-        return field.with(field.absent(), children);
+        return children.isEmpty() ? field : field.with(field.absent(), children);
     }
 
     /** Converts as the reader converts a stored value: exactly, or not at all. */

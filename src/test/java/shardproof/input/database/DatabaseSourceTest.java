@@ -1,7 +1,5 @@
 package shardproof.input.database;
 
-import shardproof.control.LocalService;
-import shardproof.reconcile.Verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
@@ -16,8 +14,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Request;
 import shardproof.certificate.License;
 import shardproof.cli.Result;
+import shardproof.control.LocalService;
 import shardproof.job.JobFile;
 import shardproof.oracle.DuckDb;
+import shardproof.reconcile.Verdict;
 import shardproof.task.CompareTask;
 import shardproof.task.DatabaseTask;
 import shardproof.task.ScanTask;
@@ -278,7 +278,14 @@ class DatabaseSourceTest extends OnNotes {
 
             var status = new Request.Status("notes", request.job(), List.of(0), true);
             awaitThat(() -> service.call(status).shards().getFirst().verdict() != Verdict.PENDING);
-            assertThat(service.call(status).shards().getFirst().offenders().getFirst().kind().label()).isEqualTo(kind);
+            assertThat(service.call(status)
+                            .shards()
+                            .getFirst()
+                            .offenders()
+                            .getFirst()
+                            .kind()
+                            .label())
+                    .isEqualTo(kind);
         }
     }
 

@@ -41,7 +41,8 @@ final class ReadBenchmark {
     public static void main(String[] arguments) throws Exception {
         DatabaseServer server = DatabaseServer.shared(DatabaseServer.Product.POSTGRES);
         try (Connection connection = server.admin("postgres")) {
-            new ReadBenchmark(new Sql(connection)).run(server, Long.parseLong(arguments[0]), arguments[1], Integer.parseInt(arguments[2]));
+            new ReadBenchmark(new Sql(connection))
+                    .run(server, Long.parseLong(arguments[0]), arguments[1], Integer.parseInt(arguments[2]));
         }
     }
 
