@@ -10,6 +10,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import checker
+import costs
 import failover
 import leaks
 import planted
@@ -76,6 +77,13 @@ def measure(options: argparse.Namespace) -> int:
     return 0
 
 
+def measure_costs(options: argparse.Namespace) -> int:
+    os.environ.setdefault("SHARDPROOF_JAVA_OPTS", "-Xmx2g -XX:ActiveProcessorCount=2")
+    launcher, recorder = prepare(options)
+    costs.measure(options.kind, launcher, options.dir, recorder, options.repeats)
+    return 0
+
+
 def prepare(options: argparse.Namespace) -> tuple[Path, record.Recorder]:
     """Fixes the build, so that an edit of the sources cannot change the program halfway."""
     if options.dir.exists() and any(options.dir.iterdir()):
@@ -128,6 +136,10 @@ def main() -> int:
     )
     timing.add_argument("--repeats", type=int, default=10)
     timing.set_defaults(do=measure)
+    costing = commands.add_parser("costs", parents=[common], help="measure what one fault costs a running job")
+    costing.add_argument("kind", choices=costs.KINDS)
+    costing.add_argument("--repeats", type=int, default=1)
+    costing.set_defaults(do=measure_costs)
     commands.add_parser("check", parents=[recorded], help="check a record").set_defaults(
         do=lambda o: checker.report(record.read(o.record))
     )

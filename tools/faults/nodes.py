@@ -134,8 +134,16 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, launcher: Path, folder: Path, controls: int, recorder: Recorder) -> None:
-        host = _new_host()
+    def __init__(
+        self,
+        launcher: Path,
+        folder: Path,
+        controls: int,
+        recorder: Recorder,
+        workers: int = WORKERS,
+        work_url: str | None = None,
+    ) -> None:
+        host = new_host()
         self._launcher = launcher
         self._credentials = folder / "credentials"
         self._host = host
@@ -149,7 +157,7 @@ class Cluster:
 
         def control(name: str) -> list[str]:
             listen = f"--listen={host}:{self._ports[name]}"
-            return [listen, self._controls_option(), f"--work={self.work}", "--relist-every=20s"]
+            return [listen, self._controls_option(), f"--work={work_url or self.work}", "--relist-every=20s"]
 
         def worker(name: str) -> list[str]:
             proxies = ",".join(f"https://{self._proxy(each)}" for each in self._ports)
@@ -160,7 +168,7 @@ class Cluster:
         for each in self.controls:
             # Ratis can swallow that error, and then only an election shows it.
             each.java_option = "-XX:+ExitOnOutOfMemoryError"
-        self.workers = [node(f"worker-{n}", "worker", "worker", partial(worker, f"worker-{n}")) for n in range(WORKERS)]
+        self.workers = [node(f"worker-{n}", "worker", "worker", partial(worker, f"worker-{n}")) for n in range(workers)]
         self.nodes = self.controls + self.workers
         servers = [f"https://{host}:{port}" for port in self._ports.values()]
         self.access = Access(launcher, servers, self._credentials / "operator")
@@ -203,7 +211,7 @@ class Cluster:
     def start_on_new_hosts(self, lost: list[Node]) -> None:
         """Follows docs/operations.md for machines under new host names. The running nodes are told nothing."""
         for node in lost:
-            self._proxy_hosts[node.name] = _new_host()
+            self._proxy_hosts[node.name] = new_host()
             self._open_proxies(node.name)
             shutil.rmtree(self._credentials / node.name)
             hosts = f"--host={self._proxy_hosts[node.name]},{self._host}"
@@ -291,7 +299,7 @@ def wait_for(what: str, done: Callable[[], bool], pause_s: float = 0.1) -> None:
         time.sleep(pause_s)
 
 
-def _new_host() -> str:
+def new_host() -> str:
     """A loopback address of its own keeps the ports of a node that is down from any other run."""
     second, *rest = (str(random.SystemRandom().randrange(1, 255)) for _ in range(3))
     return ".".join(["127", os.environ.get("FAULTS_SUBNET", second), *rest])

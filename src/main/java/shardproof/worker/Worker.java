@@ -37,12 +37,16 @@ import shardproof.task.Result;
 public final class Worker implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
     private static final Duration HEARTBEAT = Duration.ofSeconds(1);
+
+    /** How often some worker of a fleet without room polls, and so how long a step of a gate waits to be squeezed in. */
+    private static final Duration FLEET_HEARTBEAT = Duration.ofMillis(20);
+
     private static final Duration RETRY = Duration.ofMillis(200);
     private static final Duration RETRY_WHEN_TURNED_AWAY = Duration.ofSeconds(5);
     private static final Duration CLOSE_WAIT = Duration.ofSeconds(2);
     private static final Duration LEAVE_WAIT = Duration.ofMillis(1500);
     private static final int MAX_REPORTS = 32;
-    private static final int MAX_CONTEXTS = 8;
+    private static final int MAX_CONTEXTS = 32;
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
     private final String id = UUID.randomUUID().toString();
@@ -66,6 +70,7 @@ public final class Worker implements AutoCloseable {
     private volatile int capacity;
     private volatile boolean closing;
     private long sequence;
+    private long heartbeatMillis = HEARTBEAT.toMillis();
 
     /** What a job's ordinary tasks share, and what its light ones do. */
     private record Contexts(TaskContext whole, TaskContext light) {}
@@ -169,7 +174,7 @@ public final class Worker implements AutoCloseable {
     private void poll() throws InterruptedException {
         placeFreed.drainPermits();
         if (freePlaces() == 0) {
-            var _ = placeFreed.tryAcquire(HEARTBEAT.toMillis(), TimeUnit.MILLISECONDS);
+            var _ = placeFreed.tryAcquire(heartbeatMillis, TimeUnit.MILLISECONDS);
         }
         Reply.Assigned reply = api.call(new Request.Poll(
                 id,
@@ -181,6 +186,8 @@ public final class Worker implements AutoCloseable {
                 List.copyOf(held),
                 Map.copyOf(Maps.transformValues(taskContexts, each -> each.whole.counters.activity())),
                 store.throttling().orElse(null)));
+        heartbeatMillis = Math.clamp(
+                reply.workers() * FLEET_HEARTBEAT.toMillis(), HEARTBEAT.toMillis() / 10, HEARTBEAT.toMillis());
         dropped.clear();
         dropped.addAll(reply.dropped());
         for (Assignment assignment : reply.tasks()) {

@@ -7,7 +7,9 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import shardproof.api.Activity;
 import shardproof.api.Reply;
@@ -16,6 +18,7 @@ import shardproof.api.WorkerActivity;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.control.schedule.Scheduler;
+import shardproof.control.schedule.WorkerChoice;
 import shardproof.control.session.TaskFailedException;
 import shardproof.task.Assignment;
 import shardproof.task.JobContext;
@@ -23,6 +26,7 @@ import shardproof.task.ManifestResult;
 import shardproof.task.ManifestTask;
 import shardproof.task.Report;
 import shardproof.task.Result;
+import shardproof.task.ScratchTask;
 
 /** Leases, a tick at a time. */
 class SchedulerTest {
@@ -213,8 +217,79 @@ class SchedulerTest {
         assertThat(scheduler.stall()).isEqualTo("the disk is too full");
     }
 
+    @Test
+    void aWorkerThatLagsLosesItsTasksToAnIdleOneAndGetsOnlyWhatNoOtherMayHave() {
+        var _ = submit("held");
+        var _ = poll("slow");
+        tick(TICKS_PER_SECOND);
+        CompletableFuture<Reply.Assigned> idle = poll("sound");
+        tick(TICKS_PER_SECOND * 6 / 10);
+        assertThat(granted(idle)).containsExactly("held");
+
+        var _ = submit("next");
+        assertThat(granted(poll("slow", "held"))).isEmpty();
+        assertThat(granted(poll("sound", "held"))).containsExactly("next");
+
+        var _ = scheduler.submit(inspection("choosy", "job"), WorkerChoice.avoiding(Set.of("sound")));
+        assertThat(granted(poll("slow", "held"))).containsExactly("choosy");
+        idle = poll("sound", "held", "next");
+        tick(1);
+        assertThat(granted(idle)).isEmpty();
+    }
+
+    @Test
+    void aWorkerThatACopyHasOvertakenHelpsOnlyWithABacklogUntilItsTimeIsUp() {
+        var _ = submit("task");
+        var _ = poll("slow");
+        for (int second = 0; second < 3; second++) {
+            tick(TICKS_PER_SECOND);
+            var _ = poll("slow", "task");
+        }
+        var _ = poll("sound");
+        tick(1);
+        finish("sound", new Result.Done());
+        var _ = pollWhenFull("sound");
+
+        IntStream.range(0, 9).forEach(number -> sweep("sweep " + number));
+        assertThat(granted(poll("slow"))).containsExactly("sweep 0");
+        for (int second = 0; second < 30; second++) {
+            assertThat(granted(poll("slow", "sweep 0"))).isEmpty();
+            tick(TICKS_PER_SECOND);
+            var _ = pollWhenFull("sound");
+        }
+        assertThat(granted(poll("slow", "sweep 0"))).hasSize(4);
+    }
+
+    @Test
+    void aFullWorkerTakesOneStepOfAGateButNoBulk() {
+        sweep("sweep");
+        IntStream.range(0, 20).forEach(number -> {
+            var _ = scheduler.submit(inspection("bulk " + number, "large"));
+        });
+        var _ = scheduler.submit(inspection("first", "small"));
+        var _ = scheduler.submit(inspection("second", "small"));
+
+        assertThat(granted(pollWhenFull("worker"))).containsExactly("first");
+        assertThat(granted(pollWhenFull("worker", "first"))).isEmpty();
+        finish("worker", "first", new Result.Done());
+        assertThat(granted(pollWhenFull("worker"))).containsExactly("second");
+    }
+
+    private void sweep(String id) {
+        var _ = scheduler.submit(new Assignment(id, "job", "revision", new ScratchTask.Sweep("", List.of()), false));
+    }
+
+    private static Assignment inspection(String id, String job) {
+        return new Assignment(id, job, "revision", new ManifestTask.Inspect("node", 0, 1), false);
+    }
+
+    private CompletableFuture<Reply.Assigned> pollWhenFull(String worker, String... running) {
+        return scheduler.poll(new Request.Poll(
+                worker, worker, JobContext.SOFTWARE, ++sequence, 4, 0, List.of(running), Map.of(), null));
+    }
+
     private CompletableFuture<Result> submit(String id) {
-        return scheduler.submit(new Assignment(id, "job", "revision", new ManifestTask.Inspect("node", 0, 1), false));
+        return scheduler.submit(inspection(id, "job"));
     }
 
     private CompletableFuture<Reply.Assigned> poll(String worker, String... running) {
@@ -225,7 +300,11 @@ class SchedulerTest {
     }
 
     private boolean finish(String worker, Result result) {
-        return scheduler.finish(worker, new Report("task", "job", "revision", result, 0, 0, 0));
+        return finish(worker, "task", result);
+    }
+
+    private boolean finish(String worker, String task, Result result) {
+        return scheduler.finish(worker, new Report(task, "job", "revision", result, 0, 0, 0));
     }
 
     private void tick(int ticks) {

@@ -37,6 +37,9 @@ final class WorkerAdmission {
 
     private static final int ASK_AGAIN_TICKS = 20 * TICKS_PER_SECOND;
 
+    /** The gate spreads its questions over this many. */
+    private static final int ENOUGH_WORKERS = 3;
+
     private final String job;
     private final Scheduler scheduler;
     private final Alarms alarms;
@@ -90,7 +93,10 @@ final class WorkerAdmission {
     /** Asks all that are not admitted, since they may have been mended. It fails if every worker is turned away. */
     CompletableFuture<Void> admit() {
         ask(worker -> !scheduler.isAdmitted(job, worker));
-        return await(() -> scheduler.workerNames().isEmpty() || isHopeless() || (anyAdmitted() && haveHadTheirTime()))
+        return await(() -> scheduler.workerNames().isEmpty()
+                        || isHopeless()
+                        || (anyAdmitted() && haveHadTheirTime())
+                        || needsNoLaggards())
                 .thenRun(() -> {
                     if (isHopeless()) {
                         throw new TaskFailedException(Result.Refused.of(refusal()));
@@ -189,6 +195,14 @@ final class WorkerAdmission {
 
     private boolean anyAdmitted() {
         return scheduler.workerNames().keySet().stream().anyMatch(worker -> scheduler.isAdmitted(job, worker));
+    }
+
+    private boolean needsNoLaggards() {
+        return askedAt.keySet().stream().allMatch(scheduler::lags)
+                && scheduler.workerNames().keySet().stream()
+                                .filter(worker -> scheduler.isAdmitted(job, worker))
+                                .count()
+                        >= ENOUGH_WORKERS;
     }
 
     private boolean haveHadTheirTime() {

@@ -1,5 +1,6 @@
 package shardproof.control.schedule;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -11,10 +12,15 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Brings tasks that nobody holds together with workers that wait for one. */
 final class Dispatcher {
+    /** A job with no more open tasks is most likely a gate, for which a caller waits. */
+    private static final int FEW_TASKS = 8;
+
     private final Executor loop;
     private final LongSupplier ticks;
     private final FairQueue queue = new FairQueue();
@@ -24,12 +30,14 @@ final class Dispatcher {
     private final StragglerDetector stragglers = new StragglerDetector();
     private final WorkerFaults faults;
     private final ServerLimits servers;
+    private final Supplier<Stream<KnownWorker>> workers;
     private boolean dispatchDue;
 
     /** The worker that is left to run empty for a task that must run alone. Other jobs would otherwise keep all busy. */
     private @Nullable KnownWorker draining;
 
-    Dispatcher(Executor loop, LongSupplier ticks, WorkerFaults faults) {
+    Dispatcher(Executor loop, LongSupplier ticks, WorkerFaults faults, Supplier<Stream<KnownWorker>> workers) {
+        this.workers = workers;
         this.faults = faults;
         this.loop = loop;
         this.ticks = ticks;
@@ -77,9 +85,15 @@ final class Dispatcher {
         servers.admit().forEach(this::enqueue);
     }
 
-    /** Learns how long a finished task's kind takes. */
-    void time(OpenTask task) {
-        stragglers.finished(task, ticks.getAsLong());
+    /** Learns how long a finished task's kind takes, and that its first holder lags if a copy was much faster. */
+    void time(OpenTask task, String finisher) {
+        long now = ticks.getAsLong();
+        KnownWorker first = Iterables.getFirst(task.holders, null);
+        boolean byFirst = first == null || first.poll.worker().equals(finisher);
+        if (first != null && !byFirst && task.holders.size() > 1 && 2 * (now - task.since) < task.ticksBeforeCopy) {
+            first.fallBehind(now);
+        }
+        stragglers.finished(task, now - task.since + (byFirst && task.holders.size() > 1 ? task.ticksBeforeCopy : 0));
     }
 
     void hold(KnownWorker worker) {
@@ -88,13 +102,19 @@ final class Dispatcher {
     }
 
     /**
-     * Gives a worker that has no room one listing task all the same. It mostly waits for the store, and a new leader or
-     * a check can do nothing until it ends, whereas the scans that fill the worker may take minutes.
+     * Gives a worker that has no room one listing task all the same, and one step of a gate. Both mostly wait for the store,
+     * and a new leader or a check can do nothing until they end, whereas the scans that fill the worker may take minutes.
      */
-    void squeezeInListing(KnownWorker worker) {
-        if (!worker.reserved && worker.leases.stream().noneMatch(OpenTask::lists)) {
-            grantNext(worker, OpenTask::lists);
+    void squeezeIn(KnownWorker worker) {
+        for (Predicate<OpenTask> lane : List.<Predicate<OpenTask>>of(this::isAwaited, OpenTask::lists)) {
+            if (!worker.reserved && worker.leases.stream().noneMatch(lane)) {
+                grantNext(worker, lane);
+            }
         }
+    }
+
+    private boolean isAwaited(OpenTask task) {
+        return task.traits.ofGate() && queue.countOpen(task.job()) <= FEW_TASKS;
     }
 
     /** Gives a worker its questions, whether it has room or not. */
@@ -117,27 +137,33 @@ final class Dispatcher {
         worker.answer();
     }
 
-    /** Gives idle workers a copy of each of the {@code open} tasks that takes far longer than its kind does. */
+    /** Gives idle workers a copy of each of the {@code open} tasks that takes far longer than its kind does, or whose worker lags. */
     void runStragglersTwice(Collection<OpenTask> open) {
         if (!queue.isEmpty() || waiting.isEmpty()) {
             return;
         }
+        long now = ticks.getAsLong();
         List<KnownWorker> idle = new ArrayList<>(waiting);
-        Predicate<OpenTask> slow = stragglers.slow(open, ticks.getAsLong());
+        idle.sort(Comparator.comparing(worker -> worker.lags(now)));
+        Predicate<OpenTask> slow = stragglers.slow(open, now);
         for (OpenTask task : open) {
             // A copy would be one more connection than its server allows.
             if (task.holders.size() == 1
                     && task.addressee == null
                     && !ServerLimits.applyTo(task)
                     && !task.runsAlone()
-                    && slow.test(task)) {
+                    && (slow.test(task) || task.holders.iterator().next().lags(now))) {
                 idle.removeIf(worker -> !worker.hasRoom() || worker.leases.size() >= worker.poll.slots());
                 idle.stream()
                         .filter(worker -> !task.holders.contains(worker)
                                 && !task.unserved.containsKey(worker.poll.worker())
-                                && faults.mayRun(worker, task))
+                                && faults.mayRun(worker, task)
+                                && (slow.test(task) || suits(worker, task)))
                         .findFirst()
-                        .ifPresent(worker -> worker.grant(task, ticks.getAsLong()));
+                        .ifPresent(worker -> {
+                            task.ticksBeforeCopy = now - task.since;
+                            worker.grant(task, now);
+                        });
             }
         }
         answerGranted();
@@ -187,12 +213,24 @@ final class Dispatcher {
     }
 
     private boolean grantNext(KnownWorker worker, Predicate<OpenTask> wanted) {
-        OpenTask task = queue.next(wanted.and(first -> faults.mayRun(worker, first) && !first.avoids(worker)));
+        OpenTask task = queue.next(wanted.and(
+                first -> faults.mayRun(worker, first) && !first.avoids(worker) && !isLeftToOthers(worker, first)));
         if (task != null) {
             queue.remove(task);
             worker.grant(task, ticks.getAsLong());
         }
         return task != null;
+    }
+
+    /** A worker that lags helps only with a backlog, whose end it cannot delay, or with what no other may do. */
+    private boolean isLeftToOthers(KnownWorker worker, OpenTask task) {
+        return worker.lags(ticks.getAsLong())
+                && (task.traits.ofGate() || queue.size() <= worker.fleet * worker.poll.slots())
+                && workers.get().anyMatch(other -> !other.reserved && suits(other, task));
+    }
+
+    private boolean suits(KnownWorker worker, OpenTask task) {
+        return !worker.lags(ticks.getAsLong()) && faults.mayRun(worker, task) && !task.avoids(worker);
     }
 
     private void answerGranted() {

@@ -12,8 +12,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tasks that wait for a worker. Jobs share the workers: the next task is a listing if any job has one, and
- * otherwise the first of the job that has the fewest tasks running.
+ * The tasks that wait for a worker. Jobs share the workers: the next task is the first of the job that has the fewest
+ * tasks running. Listings and the other steps of a gate go before all that reads rows.
  */
 final class FairQueue {
     private final Map<String, NavigableSet<OpenTask>> waitingByJob = new LinkedHashMap<>();
@@ -21,7 +21,7 @@ final class FairQueue {
     /** Each job once for each of its open tasks, waiting or not. */
     private final Multiset<String> open = HashMultiset.create();
 
-    private final Comparator<OpenTask> byClaim = Comparator.<OpenTask, Boolean>comparing(task -> !task.lists())
+    private final Comparator<OpenTask> byClaim = Comparator.<OpenTask, Boolean>comparing(task -> !task.traits.ofGate())
             .thenComparingInt(task -> running(task.job()));
 
     void opened(OpenTask task) {
@@ -49,6 +49,14 @@ final class FairQueue {
 
     boolean hasOpen(String job) {
         return open.contains(job);
+    }
+
+    int countOpen(String job) {
+        return open.count(job);
+    }
+
+    int size() {
+        return waitingByJob.values().stream().mapToInt(NavigableSet::size).sum();
     }
 
     private int running(String job) {

@@ -1,5 +1,7 @@
 package shardproof.control.schedule;
 
+import static shardproof.control.session.Environment.TICKS_PER_SECOND;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -15,6 +17,11 @@ import shardproof.task.Assignment;
 
 /** What the {@link Scheduler} knows of one worker: its last poll, its leases, and what its next answer will say. */
 final class KnownWorker {
+    /** A sound worker polls at least once a second. */
+    private static final int SILENT_TICKS = 3 * TICKS_PER_SECOND / 2;
+
+    private static final int LAG_TICKS = 30 * TICKS_PER_SECOND;
+
     final Set<OpenTask> leases = new LinkedHashSet<>();
     final Set<String> revoked = new LinkedHashSet<>();
 
@@ -37,8 +44,10 @@ final class KnownWorker {
 
     private final List<Assignment> granted = new ArrayList<>();
     private long grantedShares;
+    private long lagsUntil;
 
-    KnownWorker(Request.Poll poll) {
+    KnownWorker(Request.Poll poll, long now) {
+        heardAt = now;
         this.poll = poll;
     }
 
@@ -48,6 +57,23 @@ final class KnownWorker {
 
     boolean hasLeft() {
         return poll.slots() == 0;
+    }
+
+    /** Whether it has lately been slow to poll or to work. */
+    boolean lags(long now) {
+        return now < lagsUntil || now - heardAt > SILENT_TICKS;
+    }
+
+    void fallBehind(long now) {
+        lagsUntil = now + LAG_TICKS;
+    }
+
+    void hear(Request.Poll next, long now) {
+        if (now - heardAt > SILENT_TICKS) {
+            fallBehind(now);
+        }
+        poll = next;
+        heardAt = now;
     }
 
     boolean hasRoom() {

@@ -32,6 +32,9 @@ final class OpenTask {
     /** The tick at which it was last leased or stalled. */
     long since;
 
+    /** How long its first holder had had it when a second got a copy. */
+    long ticksBeforeCopy;
+
     int losses;
 
     /** How often the work store, or the disk of its worker, has refused it. */

@@ -76,7 +76,7 @@ public final class Scheduler {
     /** Under {@code --state} nobody makes room while the command holds the folder, so it does not wait for that. */
     public Scheduler(Executor loop, boolean waitsForRoom) {
         this.waitsForRoom = waitsForRoom;
-        dispatcher = new Dispatcher(loop, () -> ticks, faults);
+        dispatcher = new Dispatcher(loop, () -> ticks, faults, this::present);
     }
 
     /** The future fails with {@link TaskFailedException}, or is cancelled. */
@@ -109,6 +109,12 @@ public final class Scheduler {
     /** Whether any other worker than these may run the job's tasks. */
     public boolean hasWorkerBesides(String job, Set<String> ids) {
         return present().anyMatch(worker -> !ids.contains(worker.poll.worker()) && faults.mayRun(worker, job));
+    }
+
+    /** Whether a worker has lately been slow to poll or to work. */
+    public boolean lags(String workerId) {
+        KnownWorker worker = workers.get(workerId);
+        return worker != null && worker.lags(ticks);
     }
 
     /** Each worker's name, by its id. */
@@ -173,7 +179,7 @@ public final class Scheduler {
     public CompletableFuture<Reply.Assigned> poll(Request.Poll poll) {
         KnownWorker worker = workers.computeIfAbsent(poll.worker(), _ -> {
             slots += poll.slots();
-            return new KnownWorker(poll);
+            return new KnownWorker(poll, ticks);
         });
         if (poll.sequence() < worker.poll.sequence()) {
             return CompletableFuture.completedFuture(new Reply.Assigned(List.of(), List.of(), workers.size()));
@@ -188,8 +194,7 @@ public final class Scheduler {
                 lastMoveByJob.put(job, ticks);
             }
         });
-        worker.poll = poll;
-        worker.heardAt = ticks;
+        worker.hear(poll, ticks);
         worker.fleet = workers.size();
         worker.reply = new CompletableFuture<>();
         // What the worker does not hold never reached it. What it holds from an earlier leader need not run twice.
@@ -222,7 +227,7 @@ public final class Scheduler {
             dispatcher.hold(worker);
         } else {
             dispatcher.ask(worker);
-            dispatcher.squeezeInListing(worker);
+            dispatcher.squeezeIn(worker);
             dispatcher.answer(worker);
         }
         return worker.reply;
@@ -254,7 +259,7 @@ public final class Scheduler {
         task.unserved.remove(workerId);
         task.unserved.forEach((id, cause) ->
                 Stream.ofNullable(workers.get(id)).forEach(other -> faults.setAside(other, task.job(), cause, ticks)));
-        dispatcher.time(task);
+        dispatcher.time(task, workerId);
         remove(task);
         task.future.complete(report.result());
         return true;

@@ -30,10 +30,10 @@ final class StragglerDetector {
         }
     }
 
-    void finished(OpenTask task, long now) {
+    void finished(OpenTask task, long ticksTaken) {
         byKind.merge(
                 task.traits.kind(),
-                new Usual((double) Math.max(1, now - task.since), (double) task.traits.effort()),
+                new Usual((double) Math.max(1, ticksTaken), (double) task.traits.effort()),
                 Usual::then);
     }
 

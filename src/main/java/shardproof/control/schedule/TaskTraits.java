@@ -6,9 +6,11 @@ import shardproof.job.FileRole;
 import shardproof.reconcile.Side;
 import shardproof.task.Chunk;
 import shardproof.task.CompareTask;
+import shardproof.task.CustodyTask;
 import shardproof.task.ListingTask;
 import shardproof.task.ManifestTask;
 import shardproof.task.OffenderTask;
+import shardproof.task.ProbeTask;
 import shardproof.task.ScanTask;
 import shardproof.task.Task;
 
@@ -17,8 +19,9 @@ import shardproof.task.Task;
  *
  * @param rank a job's tasks of a lower rank are assigned first
  * @param effort how large the task is among its kind
+ * @param ofGate whether it is a step of the gate that reads no rows, and so mostly waits for a store
  */
-record TaskTraits(int rank, int owner, long weight, Kind kind, long effort) {
+record TaskTraits(int rank, int owner, long weight, Kind kind, long effort, boolean ofGate) {
     private static final long LEAST_GROUPED_BYTES = 1L << 30;
 
     static final Comparator<TaskTraits> ORDER = Comparator.comparingInt(TaskTraits::rank)
@@ -52,7 +55,11 @@ record TaskTraits(int rank, int owner, long weight, Kind kind, long effort) {
             case CompareTask.Extract extract -> Meter.effort(1, extract.bytes());
             default -> 1;
         };
-        return new TaskTraits(rank, owner, weight, new Kind(task.getClass(), side), effort);
+        boolean ofGate = rank == 0
+                || task instanceof ProbeTask<?>
+                || task instanceof CustodyTask<?>
+                || task instanceof ManifestTask<?>;
+        return new TaskTraits(rank, owner, weight, new Kind(task.getClass(), side), effort, ofGate);
     }
 
     /** Large chunks go first. An archive's that are about equally large go group by group, so that groups can be merged early. */
