@@ -104,8 +104,13 @@ public final class Layout {
     }
 
     /** Whether the job has a range, and its archive's pattern spells out a folder {@code name=value} below a placeholder. */
-    public static boolean seesPartOfArchive(Job job) {
+    static boolean seesPartOfArchive(Job job) {
         return job.range() != null && PathPattern.archive(job).names().stream().anyMatch(NamePattern::spellsOutValue);
+    }
+
+    /** Of two jobs with one top folder, whether the second may have archive files that lie outside the first. */
+    public static boolean seesOtherFiles(Job first, Job second) {
+        return seesPartOfArchive(first) && !first.archivePath().equals(second.archivePath());
     }
 
     /** Whether a file lies under another value of such a folder, and so is no part of the job. */

@@ -8,11 +8,16 @@ import static shardproof.reconcile.Verdict.MISMATCH;
 import static shardproof.reconcile.Verdict.REFUSED;
 import static shardproof.reconcile.Verdict.VERIFIED;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -21,6 +26,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.JobStatus;
 import shardproof.api.Request;
+import shardproof.cli.client.AuditRun;
+import shardproof.cli.client.Connection;
 import shardproof.common.Code;
 import shardproof.input.Inputs;
 import shardproof.input.delta.EditableDelta;
@@ -202,6 +209,48 @@ class SkippedFilesTest extends OnErasures {
     }
 
     @Test
+    void butByWhatItsOwnCommandHasRead() throws Exception {
+        release(0);
+        release(1);
+        site.rot(file(2, 1), Row.file(rows(1, 1)).bytes());
+        site.write("job.yaml", job(0));
+        String first = audit().lastAudit().id();
+
+        assertThat(verdicts(auditAfter(first, 1))).containsExactly(VERIFIED, MISMATCH, VERIFIED);
+
+        site.store.behave();
+        site.write(file(2, 1), rows(2, 1));
+        site.write("job.yaml", job(0));
+        first = audit().lastAudit().id();
+        archiveReads();
+        assertThat(verdicts(auditAfter(first, 1))).containsOnly(VERIFIED);
+        assertThat(archiveReads()).isEqualTo(files(1));
+    }
+
+    @Test
+    void aScanThatSkippedAFileWhileAnotherJobFoundItRottenRunsAgain() throws Exception {
+        release(0);
+        var scanning = new CountDownLatch(1);
+        var found = new CountDownLatch(1);
+        site.store.once(WatchedStore.Moment.BEFORE_READ, file(1, 0), 1, () -> {
+            scanning.countDown();
+            Uninterruptibles.awaitUninterruptibly(found);
+        });
+        site.write("job.yaml", job(1));
+        long run = site.start(false, false);
+        scanning.await();
+
+        site.rot(file(2, 1), new byte[(int) Files.size(site.path(file(2, 1)))]);
+        site.write("job.yaml", job(0));
+        audit();
+        found.countDown();
+
+        site.write("job.yaml", job(1));
+        assertThat(verdicts(site.finish(run))).containsOnly(REFUSED);
+        assertThat(verdicts(site.verify())).containsOnly(REFUSED);
+    }
+
+    @Test
     void lostScratchCostsOnlyReads() throws IOException {
         verify(0);
         site.delete("state/work/scratch");
@@ -269,6 +318,15 @@ class SkippedFilesTest extends OnErasures {
 
     private JobStatus verify(int wave) throws IOException {
         return site.verifyAs(job(wave));
+    }
+
+    private JobStatus auditAfter(String first, int wave) throws IOException, InterruptedException {
+        site.write("job.yaml", job(wave));
+        var request = new Request.Audit(site.job(), null, null, false, Map.of(), first);
+        return AuditRun.complete(
+                        new Connection(new Auditor(site), () -> {}), request, new PrintWriter(Writer.nullWriter()))
+                .ended()
+                .status();
     }
 
     private void release(int wave) throws IOException {

@@ -7,11 +7,13 @@ import static shardproof.control.Site.verdicts;
 import static shardproof.reconcile.Verdict.VERIFIED;
 
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.common.Code;
+import shardproof.job.Selection;
 
 /** A job with a range, whose archive's pattern names one month below each workspace. */
 class SpeltOutFolderTest extends OnErasures {
@@ -67,6 +69,34 @@ class SpeltOutFolderTest extends OnErasures {
     @Test
     void soIsAnotherMonthWithoutARange() throws IOException {
         assertThat(code(site.verifyAs(UNRANGED), 1)).isEqualTo(Code.PATH_UNMATCHED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anErasureStaysOpenForEachMonthUntilItsRowsAreGone(boolean onlyInFebruary) throws Exception {
+        String february = UNRANGED.replace("notes", "next").replace("=01", "=02") + "range: {column: id, from: 4}";
+        releaseAll();
+        for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
+            site.write(Site.source(workspace).replace("source", "later"), Row.range(workspace, 4, 5));
+        }
+        february = february.replace("source/", "later/");
+        site.write("job.yaml", february);
+        site.verifyAndRelease();
+        site.delete("later");
+
+        site.write("job.yaml", JANUARY);
+        var one = new Selection(
+                List.of("workspace", "id"), List.of(List.of("1", "4"), List.of("1", "5")), null, List.of());
+        assertThat(erase(onlyInFebruary ? one : tenants(1)).rows()).isEqualTo(onlyInFebruary ? 2 : 5);
+        if (!onlyInFebruary) {
+            site.delete(file(1, "01"));
+        }
+        passes();
+
+        site.write("job.yaml", february);
+        passes(2);
+        site.delete(file(1, "02"));
+        passes();
     }
 
     private static String file(int workspace, String month) {

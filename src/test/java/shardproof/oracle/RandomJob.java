@@ -98,7 +98,8 @@ final class RandomJob {
         hiveNames = dice.nextBoolean();
         paddedInts = dice.oneIn(4);
         ignoresUnmapped = hasMapFile() && settings.live;
-        namesShards = dice.oneIn(4);
+        // Under Vitess's rule, the names are key ranges.
+        namesShards = dice.oneIn(4) && !(mapped && rule.name().equals("vitess"));
         spellsOutYear = settings.wildcard && settings.rangeField != null && dice.oneIn(3);
     }
 

@@ -28,8 +28,11 @@ import shardproof.task.StoredSelector;
 
 /** Subtracts the rows that are about to be erased from the records that one job's scans can find. */
 record Announcement(ScannedArchive scanned, Selector selector, StoredSelector stored, Subtraction total) {
-    /** Counts the selected rows, and holds the selector against those of the open erasures. */
+    /** Counts the selected rows, unless another job has in the same files, and holds the selector against those of the open erasures. */
     CompletableFuture<?> examine() {
+        if (total.hasCounted(scanned.job().job())) {
+            return Futures.done();
+        }
         var log = new ErasureLog(scanned.session());
         return scanned.search()
                 .selectedAnew(stored)
@@ -38,8 +41,8 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
                             .failures()
                             .requireNoneLost(
                                     selected.lost().contains(stored.erasure()) ? List.of(stored.sha256()) : List.of());
-                    total.rows = selected.selected().getOrDefault(stored.erasure(), 0L);
-                    total.anyLeft = !selected.left().isEmpty();
+                    total.count(scanned.job().job(), selected.selected().getOrDefault(stored.erasure(), 0L));
+                    total.anyLeft |= !selected.left().isEmpty();
                     return scanned.search().pending();
                 })
                 .thenCompose(pending -> Futures.each(

@@ -179,8 +179,9 @@ public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns
                                                 .toList(),
                                         custody -> own.subtract(custody, archive)))))
                 .thenCompose(done -> Futures.inTurn(jobs.subList(1, jobs.size()), job -> {
-                    Function<ScannedArchive, CompletableFuture<Void>> step = announce.andThen(
-                            each -> each.subtract(ledger.state(job).custody(), archive));
+                    Function<ScannedArchive, CompletableFuture<Void>> step = announce.andThen(each -> each.examine()
+                            .thenCompose(
+                                    examined -> each.subtract(ledger.state(job).custody(), archive)));
                     return ifUnreadable(look(job, caller, false, step), () -> look(first, caller, false, step));
                 }));
     }

@@ -11,6 +11,7 @@ import shardproof.control.session.Futures;
 import shardproof.control.session.Session;
 import shardproof.control.session.TaskFailures;
 import shardproof.job.FileRole;
+import shardproof.job.Layout;
 import shardproof.ledger.ErasureCommand;
 import shardproof.ledger.JobState;
 import shardproof.rules.custody.Erasure;
@@ -71,9 +72,12 @@ public record ErasureUpkeep(ScannedArchive scanned, String caller) {
         Home here = scanned.job().home(null);
         return scanned.session().ledger.others(scanned.job().job().name()).stream()
                 .filter(other -> !other.custody().erasures().isEmpty())
-                .filter(other -> other.custody().open().isEmpty()
-                        ? !here.hasFolderOf(other.home(null))
-                        : !proved || !other.custody().open().stream().allMatch(owed -> here.hasFolderOf(owed.home())))
+                .filter(other -> Layout.seesOtherFiles(scanned.job().job(), other.job())
+                        || (other.custody().open().isEmpty()
+                                ? !here.hasFolderOf(other.home(null))
+                                : !proved
+                                        || !other.custody().open().stream()
+                                                .allMatch(owed -> here.hasFolderOf(owed.home()))))
                 .map(other -> other.job().name())
                 .toList();
     }

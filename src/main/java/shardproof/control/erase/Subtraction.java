@@ -1,6 +1,7 @@
 package shardproof.control.erase;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,8 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import shardproof.common.Refusal;
+import shardproof.job.Job;
+import shardproof.job.Layout;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Heir;
 import shardproof.rules.custody.Obligation;
@@ -36,6 +39,7 @@ final class Subtraction {
     long fence = Long.MAX_VALUE;
 
     private final boolean dryRun;
+    private final Map<Job, Long> selected = new HashMap<>();
 
     Subtraction(boolean dryRun) {
         this.dryRun = dryRun;
@@ -51,5 +55,16 @@ final class Subtraction {
         Set<String> ids = added.stream().filter(counted).map(Heir::id).collect(Collectors.toSet());
         Set<String> reduced = custody.after(Proofs.ofHeirs(added)).forebears(heir -> ids.contains(heir.id()));
         custody.open().stream().map(Obligation::id).filter(reduced::contains).forEach(obligations::add);
+    }
+
+    boolean hasCounted(Job job) {
+        return selected.keySet().stream().anyMatch(counted -> !Layout.seesOtherFiles(counted, job));
+    }
+
+    /** Takes the selected rows of one job's files, in place of the counts that those include. */
+    void count(Job job, long found) {
+        selected.keySet().removeIf(counted -> !Layout.seesOtherFiles(job, counted));
+        selected.put(job, found);
+        rows = selected.values().stream().mapToLong(Long::longValue).sum();
     }
 }
