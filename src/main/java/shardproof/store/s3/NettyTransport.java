@@ -1,5 +1,4 @@
 package shardproof.store.s3;
-import java.nio.channels.spi.SelectorProvider;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
@@ -33,15 +32,15 @@ final class NettyTransport implements HttpTransport {
     private static final Duration IDLE_LIMIT = Duration.ofSeconds(15);
 
     /** Few system calls and acknowledgements, and yet the bytes stay in the core's cache until they are decrypted. */
-    private static final int READ_BYTES = Integer.getInteger("p.read", 256) << 10;
+    private static final int READ_BYTES = 256 << 10;
 
     private static final int LARGEST_HEAD_BYTES = 64 << 10;
 
     /** Shared by the whole process. Each thread takes in about 1 GB a second, and fewer threads wake up less often. */
     private static final EventLoopGroup LOOPS = new MultiThreadIoEventLoopGroup(
-            Math.ceilDiv(Runtime.getRuntime().availableProcessors(), Integer.getInteger("p.loop", 3)),
-            Boolean.getBoolean("p.virtual") ? Thread.ofVirtual().factory() : new DefaultThreadFactory("s3", true),
-            NioIoHandler.newFactory(SelectorProvider.provider(), CoalescedSelects::new));
+            Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 3),
+            new DefaultThreadFactory("s3", true),
+            NioIoHandler.newFactory());
 
     static {
         // Its stack traces would take a twentieth of the transport's time.
@@ -71,13 +70,7 @@ final class NettyTransport implements HttpTransport {
         ChannelFuture pooled = takeIdle(route);
         ChannelFuture opened = pooled != null ? pooled : connect(route);
         HttpExchange exchange = new HttpExchange(call, sink, opened);
-        Response response;
-        CoalescedSelects.IN_FLIGHT.incrementAndGet();
-        try {
-            response = exchange.run();
-        } finally {
-            CoalescedSelects.IN_FLIGHT.decrementAndGet();
-        }
+        Response response = exchange.run();
         if (exchange.leftReusable()) {
             keep(route, opened);
         }
