@@ -61,6 +61,20 @@ public final class Parallel {
         });
     }
 
+    /**
+     * Gives the process's virtual threads a quarter of its cores, since idle carriers wake each other for every request
+     * (journal/transport-floor.md). It has no effect once a virtual thread has run, or if the user has chosen a number.
+     */
+    public static void useFewCarriers() {
+        int carriers = Math.max(2, Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4));
+        System.getProperties().putIfAbsent("jdk.virtualThreadScheduler.parallelism", Integer.toString(carriers));
+    }
+
+    /** Runs a step that computes or waits for a disk, and would hold up other virtual threads if it ran on one. */
+    public static <T, R> R offCarrier(T item, Step<T, R> step) throws IOException {
+        return Thread.currentThread().isVirtual() ? map(List.of(item), 1, step).getFirst() : step.apply(item);
+    }
+
     private static void runAndEnd(ExecutorService pool, Wait wait) throws IOException {
         try (pool) {
             try {
