@@ -1,4 +1,5 @@
 package shardproof.cli;
+import shardproof.common.Parallel;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -159,6 +160,7 @@ final class NodeCommand {
             if (slots < 1 || slots > MAX_SLOTS) {
                 throw new BadInputException("--slots: give 1 to " + MAX_SLOTS + ", not " + slots);
             }
+            Parallel.useFewCarriers();
             Closeable worker =
                     WorkerNode.start(name == null ? defaultName() : name, folder, credential, servers, slots);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(worker), "worker-stop"));

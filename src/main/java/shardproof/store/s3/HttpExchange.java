@@ -48,8 +48,7 @@ import shardproof.store.s3.HttpTransport.Sink;
 final class HttpExchange {
     private static final int UPLOAD_PIECE_BYTES = 128 << 10;
 
-    /** Sinks take arrays, as checksums do. This one is small enough to stay in the event loop's cache. */
-    private static final ThreadLocal<byte[]> PIECE = ThreadLocal.withInitial(() -> new byte[32 << 10]);
+    
 
     private final Call call;
     private final @Nullable Sink sink;
@@ -210,17 +209,15 @@ final class HttpExchange {
     }
 
     private void take(ByteBuf bytes, @Nullable Sink taker) throws IOException {
-        byte[] piece = PIECE.get();
-        while (bytes.isReadable()) {
-            int count = Math.min(piece.length, bytes.readableBytes());
-            bytes.readBytes(piece, 0, count);
-            if (taker != null) {
-                taker.accept(piece, count);
-            } else if (kept.size() < HttpTransport.LARGEST_KEPT_BODY_BYTES) {
-                kept.write(piece, 0, count);
-            } else {
-                throw new RetryableException("S3's answer is too long");
-            }
+        if (!bytes.isReadable()) {
+            return;
+        }
+        if (taker != null) {
+            taker.accept(MemorySegment.ofBuffer(bytes.nioBuffer()));
+        } else if (kept.size() < HttpTransport.LARGEST_KEPT_BODY_BYTES) {
+            bytes.readBytes(kept, bytes.readableBytes());
+        } else {
+            throw new RetryableException("S3's answer is too long");
         }
     }
 

@@ -60,7 +60,8 @@ interface HttpTransport extends AutoCloseable {
     interface Sink {
         void begin(Response head) throws IOException;
 
-        void accept(byte[] bytes, int length) throws IOException;
+        /** The piece is valid only during the call. */
+void accept(MemorySegment piece) throws IOException;
     }
 
     /**

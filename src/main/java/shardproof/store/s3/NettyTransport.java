@@ -38,7 +38,7 @@ final class NettyTransport implements HttpTransport {
 
     /** Shared by the whole process. Each thread takes in about 1 GB a second, and fewer threads wake up less often. */
     private static final EventLoopGroup LOOPS = new MultiThreadIoEventLoopGroup(
-            Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 3),
+            Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4),
             new DefaultThreadFactory("s3", true),
             NioIoHandler.newFactory());
 

@@ -1,4 +1,5 @@
 package shardproof.store.s3;
+import shardproof.common.Parallel;
 
 import com.google.common.base.Ascii;
 import java.io.IOException;
@@ -104,7 +105,7 @@ record ObjectChecksum(ChecksumAlgorithm algorithm, String value, int parts) {
         };
         return Map.of(
                 headerOf(algorithm),
-                Base64.getEncoder().encodeToString(compute(algorithm, slices, 0, content.byteSize())));
+                Base64.getEncoder().encodeToString(computeHere(algorithm, slices, 0, content.byteSize())));
     }
 
     /** The whole object's SHA-256 in hexadecimal, if this is that sum. */
@@ -115,7 +116,7 @@ record ObjectChecksum(ChecksumAlgorithm algorithm, String value, int parts) {
     }
 
     boolean isOneCrc() {
-        return parts == 0 && algorithm.algorithmId().startsWith("CRC");
+        return parts == 0 && isCrc(algorithm);
     }
 
     SdkChecksum start() {
@@ -156,7 +157,17 @@ record ObjectChecksum(ChecksumAlgorithm algorithm, String value, int parts) {
         return is(whole.getChecksumBytes());
     }
 
-    private static byte[] compute(ChecksumAlgorithm algorithm, Content content, long offset, long bytes) {
+    private static byte[] compute(ChecksumAlgorithm algorithm, Content content, long offset, long bytes) throws IOException {
+        return bytes > SLICE_BYTES && !isCrc(algorithm)
+                ? Parallel.offCarrier(content, _ -> computeHere(algorithm, content, offset, bytes))
+                : computeHere(algorithm, content, offset, bytes);
+    }
+
+    private static boolean isCrc(ChecksumAlgorithm algorithm) {
+        return algorithm.algorithmId().startsWith("CRC");
+    }
+
+    private static byte[] computeHere(ChecksumAlgorithm algorithm, Content content, long offset, long bytes) {
         SdkChecksum checksum = SdkChecksum.forAlgorithm(algorithm);
         for (long done = 0; done < bytes; done += SLICE_BYTES) {
             Segments.forEachPiece(

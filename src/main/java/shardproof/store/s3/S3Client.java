@@ -1,4 +1,5 @@
 package shardproof.store.s3;
+import java.time.Instant;
 
 import java.io.IOException;
 import java.net.URI;
@@ -258,7 +259,7 @@ final class S3Client implements AutoCloseable {
                 answer, timeout, answer.plus(policy.attemptLimit()).minus(policy.stall()));
         URI url = location.url;
         String path = url.getRawPath() + request.encodedKey();
-        Map<String, String> headers = request.sign(url, path, location.region, keys);
+        Map<String, String> headers = request.sign(url, path, SignatureV4.of(keys, location.region, Instant.now()));
         String target = path + request.encodedQuery();
         Addresses.Address address = addresses.acquire(url.getHost());
         boolean failed = false;

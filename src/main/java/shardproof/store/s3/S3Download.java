@@ -13,6 +13,9 @@ final class S3Download implements HttpTransport.Sink {
     /** An attempt that brings this much has made progress, and does not count as a failure. */
     private static final int PROGRESS_BYTES = 64 << 10;
 
+    /** Checksums take arrays. This one is small enough to stay in the event loop's cache. */
+    private static final ThreadLocal<byte[]> PIECE = ThreadLocal.withInitial(() -> new byte[16 << 10]);
+
     private final ListedObject object;
     private final long offset;
     private final long size;
@@ -100,14 +103,15 @@ final class S3Download implements HttpTransport.Sink {
     }
 
     @Override
-    public void accept(byte[] bytes, int length) throws IOException {
-        if (length > size - filled) {
+    public void accept(MemorySegment piece) throws IOException {
+if (piece.byteSize() > size - filled) {
             throw new RetryableException("S3 sent other bytes than were asked for");
         }
-        receiver.accept(filled, MemorySegment.ofArray(bytes).asSlice(0, length));
-        filled += length;
-        if (running != null) {
-            running.update(bytes, 0, length);
+        receiver.accept(filled, piece);
+        filled += piece.byteSize();
+        SdkChecksum crc = running;
+if (crc != null) {
+Segments.forEachPiece(piece, PIECE.get(), (bytes, length) -> crc.update(bytes, 0, length));
         }
     }
 }

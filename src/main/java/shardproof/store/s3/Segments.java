@@ -22,7 +22,10 @@ final class Segments {
 
     /** Gives the content in pieces, each as an array and the length that is filled. */
     static void forEachPiece(MemorySegment content, ObjIntConsumer<byte[]> consumer) {
-        byte[] piece = new byte[(int) Math.min(PIECE_BYTES, content.byteSize())];
+        forEachPiece(content, new byte[(int) Math.min(PIECE_BYTES, content.byteSize())], consumer);
+    }
+
+    static void forEachPiece(MemorySegment content, byte[] piece, ObjIntConsumer<byte[]> consumer) {
         for (long offset = 0; offset < content.byteSize(); offset += piece.length) {
             int count = (int) Math.min(piece.length, content.byteSize() - offset);
             MemorySegment.copy(content, JAVA_BYTE, offset, piece, 0, count);

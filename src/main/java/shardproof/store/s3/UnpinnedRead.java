@@ -1,4 +1,5 @@
 package shardproof.store.s3;
+import java.lang.foreign.ValueLayout;
 
 import java.io.EOFException;
 import java.io.IOException;
@@ -63,11 +64,12 @@ final class UnpinnedRead implements HttpTransport.Sink {
     }
 
     @Override
-    public void accept(byte[] bytes, int count) throws IOException {
+    public void accept(MemorySegment piece) throws IOException {
+int count = Math.toIntExact(piece.byteSize());
         if (count > content.length - filled) {
             grow(2L * filled + count);
         }
-        System.arraycopy(bytes, 0, content, filled, count);
+        MemorySegment.copy(piece, ValueLayout.JAVA_BYTE, 0, content, filled, count);
         filled += count;
     }
 

@@ -117,7 +117,7 @@ class NettyTransportTest {
             }
 
             @Override
-            public void accept(byte[] bytes, int length) {}
+            public void accept(MemorySegment piece) {}
         });
         answer(server.accept(), HELLO).close();
 
