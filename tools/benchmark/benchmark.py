@@ -45,8 +45,9 @@ def contender(name: str, data: Data) -> Callable[[], Cost]:
     if name == "floor":
         return partial(contenders.floor, data)
     # The launcher of a finished build, so that neither building nor looking for the build is timed.
-    home = run([jvm.ROOT / "shardproof" if name == "shardproof" else name, "--home"]).output.strip()
-    return partial(contenders.shardproof, Path(home, "shardproof"), data)
+    home = run([jvm.ROOT / "shardproof" if engine == "shardproof" else engine, "--home"]).output.strip()
+    work = contenders.repair_cycle if form == "repair" else contenders.shardproof
+    return partial(work, Path(home, "shardproof"), data)
 
 
 def time_in_turn(names: Sequence[str], data: Data, repeats: int) -> bool:
@@ -77,8 +78,8 @@ def main() -> None:
     parser.add_argument(
         "--contenders",
         default=",".join(["shardproof", *ENGINES, "floor"]),
-        help="also the path of another version's launcher, and ENGINE:shared or ENGINE:apart for a peer's use of"
-        " threads (default: %(default)s)",
+        help="also the path of another version's launcher, shardproof:repair for a whole cycle with a repair, and"
+        " ENGINE:shared or ENGINE:apart for a peer's use of threads (default: %(default)s)",
     )
     options = parser.parse_args()
     os.environ |= {"POLARS_MAX_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}

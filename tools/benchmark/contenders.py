@@ -70,6 +70,21 @@ def shardproof(launcher: Path, data: Data) -> Cost:
     return cost
 
 
+def repair_cycle(launcher: Path, data: Data) -> Cost:
+    """Verifies, writes 1% of the archive's files anew, verifies again, and certifies. A peer needs two runs for this."""
+    with tempfile.TemporaryDirectory(prefix="state-", dir=data.folder.parent) as folder:
+        job = [data.folder / "job.yaml", "--state", Path(folder, "state")]
+        costs = [run([launcher, "verify", *job, "--json"], exits=(0, 1))]
+        for file in sorted((data.folder / "archive").rglob("*.parquet"))[::100]:
+            Path(shutil.copy(file, folder)).replace(file)
+        costs.append(run([launcher, "verify", *job, "--json"], exits=(0, 1)))
+        for cost in costs:
+            data.check(answer := json.loads(cost.output))
+        if sound := ",".join(str(each["shard"]) for each in answer["shards"] if each["verdict"] == "VERIFIED"):
+            costs.append(run([launcher, "certificate", *job, "--shards", sound, "--out", Path(folder, "out")]))
+    return replace(costs[0], cpu_s=sum(each.cpu_s for each in costs), wall_s=sum(each.wall_s for each in costs))
+
+
 def peer(engine: str, shared_threads: bool, data: Data) -> Cost:
     form = ["shared"] if shared_threads else []
     cost = run([sys.executable, Path(__file__).with_name("peers.py"), engine, data.folder, *form])

@@ -1,5 +1,4 @@
 package shardproof.cli;
-import shardproof.common.Parallel;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -26,6 +25,7 @@ import shardproof.cluster.WorkerNode;
 import shardproof.cluster.access.Credential;
 import shardproof.common.BadInputException;
 import shardproof.common.Json;
+import shardproof.common.Parallel;
 import shardproof.job.Locations;
 import shardproof.log.raft.Recovery;
 

@@ -1,6 +1,6 @@
 package shardproof.worker;
-import static com.google.common.base.Preconditions.checkState;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static shardproof.reconcile.BlockChecksums.BLOCK_BYTES;
 

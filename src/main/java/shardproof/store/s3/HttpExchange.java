@@ -48,8 +48,6 @@ import shardproof.store.s3.HttpTransport.Sink;
 final class HttpExchange {
     private static final int UPLOAD_PIECE_BYTES = 128 << 10;
 
-    
-
     private final Call call;
     private final @Nullable Sink sink;
     private final ChannelFuture opened;

@@ -61,7 +61,7 @@ interface HttpTransport extends AutoCloseable {
         void begin(Response head) throws IOException;
 
         /** The piece is valid only during the call. */
-void accept(MemorySegment piece) throws IOException;
+        void accept(MemorySegment piece) throws IOException;
     }
 
     /**

@@ -1,5 +1,4 @@
 package shardproof.store.s3;
-import shardproof.common.Parallel;
 
 import com.google.common.base.Ascii;
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import shardproof.common.Parallel;
 import shardproof.store.Mappings;
 import shardproof.store.s3.HttpTransport.Response;
 import software.amazon.awssdk.checksums.DefaultChecksumAlgorithm;
@@ -157,7 +157,8 @@ record ObjectChecksum(ChecksumAlgorithm algorithm, String value, int parts) {
         return is(whole.getChecksumBytes());
     }
 
-    private static byte[] compute(ChecksumAlgorithm algorithm, Content content, long offset, long bytes) throws IOException {
+    private static byte[] compute(ChecksumAlgorithm algorithm, Content content, long offset, long bytes)
+            throws IOException {
         return bytes > SLICE_BYTES && !isCrc(algorithm)
                 ? Parallel.offCarrier(content, _ -> computeHere(algorithm, content, offset, bytes))
                 : computeHere(algorithm, content, offset, bytes);

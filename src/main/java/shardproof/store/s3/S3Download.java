@@ -104,14 +104,14 @@ final class S3Download implements HttpTransport.Sink {
 
     @Override
     public void accept(MemorySegment piece) throws IOException {
-if (piece.byteSize() > size - filled) {
+        if (piece.byteSize() > size - filled) {
             throw new RetryableException("S3 sent other bytes than were asked for");
         }
         receiver.accept(filled, piece);
         filled += piece.byteSize();
         SdkChecksum crc = running;
-if (crc != null) {
-Segments.forEachPiece(piece, PIECE.get(), (bytes, length) -> crc.update(bytes, 0, length));
+        if (crc != null) {
+            Segments.forEachPiece(piece, PIECE.get(), (bytes, length) -> crc.update(bytes, 0, length));
         }
     }
 }

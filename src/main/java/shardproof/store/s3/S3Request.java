@@ -1,18 +1,14 @@
 package shardproof.store.s3;
-import java.util.NavigableMap;
 
 import com.google.common.net.PercentEscaper;
 import java.lang.foreign.MemorySegment;
 import java.net.URI;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.auth.credentials.AwsCredentials;
-import software.amazon.awssdk.http.SdkHttpMethod;
-import software.amazon.awssdk.http.SdkHttpRequest;
-import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
 
 /**
  * One request, not yet signed or encoded.
@@ -26,7 +22,7 @@ record S3Request(
         Map<String, String> query,
         Map<String, String> headers,
         @Nullable MemorySegment body) {
-    
+
     private static final PercentEscaper PATH = new PercentEscaper("-._~/", false);
     private static final PercentEscaper VALUE = new PercentEscaper("-._~", false);
 
@@ -57,7 +53,8 @@ record S3Request(
         int port = origin.getPort();
         boolean usualPort = port < 0 || port == (origin.getScheme().equals("https") ? 443 : 80);
         signed.put("host", usualPort ? origin.getHost() : origin.getHost() + ":" + port);
-        signature.sign(method, encodedPath, query.isEmpty() ? "" : encodedQuery().substring(1), signed);
+        signature.sign(
+                method, encodedPath, query.isEmpty() ? "" : encodedQuery().substring(1), signed);
         signed.put("user-agent", "shardproof");
         if (body != null) {
             signed.put("content-length", Long.toString(body.byteSize()));

@@ -42,7 +42,8 @@ final class SignatureV4 {
         time = TIME.format(now);
         List<String> parts = List.of(time.substring(0, time.indexOf('T')), region, "s3", "aws4_request");
         scope = String.join("/", parts);
-        HashFunction derived = Hashing.hmacSha256(("AWS4" + keys.secretAccessKey().trim()).getBytes(UTF_8));
+        HashFunction derived =
+                Hashing.hmacSha256(("AWS4" + keys.secretAccessKey().trim()).getBytes(UTF_8));
         for (String part : parts) {
             derived = Hashing.hmacSha256(derived.hashString(part, UTF_8).asBytes());
         }
@@ -74,9 +75,18 @@ final class SignatureV4 {
         }
         String names = String.join(";", headers.keySet());
         StringBuilder canonical = new StringBuilder(512);
-        canonical.append(method).append('\n').append(encodedPath).append('\n').append(query).append('\n');
-        headers.forEach((name, value) ->
-                canonical.append(name).append(':').append(SPACE.trimAndCollapseFrom(value, ' ')).append('\n'));
+        canonical
+                .append(method)
+                .append('\n')
+                .append(encodedPath)
+                .append('\n')
+                .append(query)
+                .append('\n');
+        headers.forEach((name, value) -> canonical
+                .append(name)
+                .append(':')
+                .append(SPACE.trimAndCollapseFrom(value, ' '))
+                .append('\n'));
         canonical.append('\n').append(names).append('\n').append(PAYLOAD);
         String signed = String.join("\n", ALGORITHM, time, scope, Sha256.hex(canonical.toString()));
         headers.put(

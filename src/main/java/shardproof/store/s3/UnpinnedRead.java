@@ -1,9 +1,9 @@
 package shardproof.store.s3;
-import java.lang.foreign.ValueLayout;
 
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.Optional;
 import shardproof.store.s3.HttpTransport.Response;
@@ -65,7 +65,7 @@ final class UnpinnedRead implements HttpTransport.Sink {
 
     @Override
     public void accept(MemorySegment piece) throws IOException {
-int count = Math.toIntExact(piece.byteSize());
+        int count = Math.toIntExact(piece.byteSize());
         if (count > content.length - filled) {
             grow(2L * filled + count);
         }

@@ -36,7 +36,7 @@ final class WholeRead {
 
     /** Returns the checksum that the bytes match, if the store keeps one. */
     Optional<ObjectChecksum> into(MemorySegment memory) throws IOException {
-MemorySegment into = Segments.forAnyThread(memory);
+        MemorySegment into = Segments.forAnyThread(memory);
         return repeat(() -> {
             if (file.size() <= PART_BYTES) {
                 return readAtOnce(into);

@@ -32,8 +32,12 @@ class SignatureV4Test {
         Instant now = Instant.parse("2027-12-31T23:58:00Z");
         for (int round = 0; round < 2000; round++) {
             now = now.plusMillis(random.nextInt(300));
-            URI origin = URI.create(
-                    any(List.of("https://b.s3.test", "https://s3.test:443", "http://s3.test:80", "http://s3.test:443", "http://[::1]:9000")));
+            URI origin = URI.create(any(List.of(
+                    "https://b.s3.test",
+                    "https://s3.test:443",
+                    "http://s3.test:80",
+                    "http://s3.test:443",
+                    "http://[::1]:9000")));
             AwsCredentials keys = any(List.of(
                     AwsBasicCredentials.create("id", "secret"),
                     AwsBasicCredentials.create("id ", " rotated\n"),
