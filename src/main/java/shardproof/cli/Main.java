@@ -13,11 +13,13 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
@@ -107,6 +109,7 @@ public final class Main {
         System.setProperty("picocli.converters.excludes", "java\\.sql\\..*");
         int status = ExitCode.CRASHED;
         try {
+            Preload.startFor(List.of(arguments));
             boolean relayed = arguments.length > 0 && arguments[0].equals("release") && RelayedOutput.isNeeded();
             var out = new PrintWriter(relayed ? new RelayedOutput() : new StandardOutput(), true, UTF_8);
             var err = new PrintWriter(new FileOutputStream(FileDescriptor.err), true, UTF_8);
@@ -130,9 +133,11 @@ public final class Main {
         Map<String, Class<?>> commands = commands();
         // Modelling a command takes reflection, which would be most of a short command's time if done for all.
         if (arguments.length > 0 && commands.containsKey(arguments[0])) {
-            commands = Map.of(arguments[0], commands.get(arguments[0]));
+            line.addSubcommand(arguments[0], commands.get(arguments[0]));
+        } else {
+            commands.forEach(
+                    (name, command) -> line.addSubcommand(name, arguments.length > 1 ? command : summary(command)));
         }
-        commands.forEach(line::addSubcommand);
         int status = line.setOut(out)
                 .setErr(err)
                 .registerConverter(Path.class, new LocalPath())
@@ -150,6 +155,12 @@ public final class Main {
         }
         err.flush();
         return status;
+    }
+
+    private static CommandSpec summary(Class<?> command) {
+        CommandSpec summary = CommandSpec.create();
+        summary.usageMessage().description(command.getAnnotation(Command.class).description());
+        return summary;
     }
 
     private static int wrongCall(ParameterException wrong, PrintWriter err) {
