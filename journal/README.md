@@ -133,6 +133,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Making a revocation take effect](revocation.md)
 - [The client: start-up, and fail-over without a time limit](http-client.md)
 - [The control nodes' HTTP server: Jetty in place of the JDK's](http-server.md)
+- [Short commands](short-commands.md)
 - [A bound on every reply](bounded-replies.md)
 - [A new leader gave up at its first snapshot](first-snapshot-race.md)
 
