@@ -152,7 +152,9 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Gates and tails at 120 million files](gates-and-tails-at-scale.md)
 - [A million files under writes](live-archive-load.md)
 - [Verifying 200 billion rows for real](two-hundred-billion-rows.md)
+- [A whole job on real machines](a-whole-job-on-real-machines.md)
 - [Scale runs and sizing of 0.3.0](scale-runs-of-0.3.0.md) is **replaced** by [two-hundred-billion-rows.md](two-hundred-billion-rows.md).
+- [A whole job on real machines](a-whole-job-on-real-machines.md)
 - [The control plane's figures in 0.3.0](control-plane-0.3.0.md)
 
 ## Speed
