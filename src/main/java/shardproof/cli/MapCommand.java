@@ -31,6 +31,7 @@ final class MapCommand extends Subcommand {
     @Override
     public Integer call() throws IOException {
         MapDraft map = MapDraft.of(job);
+        MapDraft.requireReplaceable(file);
         int kept = map.size();
         try (Store store = Stores.open()) {
             new SourceTenants(map, store).addAll();

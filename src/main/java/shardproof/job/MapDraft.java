@@ -12,6 +12,7 @@ import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
 import org.apache.commons.csv.QuoteMode;
 import shardproof.common.AtomicFiles;
+import shardproof.common.BadInputException;
 import shardproof.row.ColumnType;
 import shardproof.row.Values;
 
@@ -59,6 +60,17 @@ public final class MapDraft {
 
     public String text(byte[] value) {
         return Values.text(type, value);
+    }
+
+    /** Throws a {@code BadInputException} if the file exists, and is no map. A mistyped name could be a file of the archive. */
+    public static void requireReplaceable(Path file) throws IOException {
+        if (Files.exists(file) && Files.size(file) > 0) {
+            try {
+                CsvFile.readPairs(file, "value", "shard", MapFile.MAX_ENTRIES, (_, _, _) -> {});
+            } catch (BadInputException e) {
+                throw new BadInputException(file + ": exists, and is no shard map; give --out another name");
+            }
+        }
     }
 
     /** Replaces the file in one step. Equal maps give equal files. */

@@ -4,8 +4,12 @@ import com.google.common.util.concurrent.RateLimiter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Parallel;
 import shardproof.format.FileFault;
@@ -25,6 +29,8 @@ import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.job.Layout;
 import shardproof.job.MapDraft;
+import shardproof.job.RangeBounds;
+import shardproof.job.ShardRule;
 import shardproof.job.SourceDatabase;
 import shardproof.row.Column;
 import shardproof.row.ColumnVector;
@@ -47,11 +53,16 @@ public final class SourceTenants {
     private final Layout layout;
     private final Store store;
     private final int column;
+    private final @Nullable RangeBounds range;
+
+    /** The shards of the values in rows outside the range. Such a row needs no entry, so its tenant may have moved since. */
+    private final Map<String, Integer> outside = new ConcurrentHashMap<>();
 
     public SourceTenants(MapDraft map, Store store) {
         this.map = map;
         job = map.job();
         layout = new Layout(job);
+        range = job.rangeBounds();
         this.store = store.withProfiles(job.profiles());
         column = Column.names(job.columns()).indexOf(job.shardColumn());
     }
@@ -75,6 +86,11 @@ public final class SourceTenants {
                 readTable(shard, Objects.requireNonNull(job.sources().get(shard).database()));
             }
         }
+        outside.forEach((value, shard) -> {
+            if (shard != ShardRule.UNPLACED) {
+                map.add(HexFormat.of().parseHex(value), shard);
+            }
+        });
     }
 
     private void drain(List<StoredFile> files) {
@@ -131,24 +147,40 @@ public final class SourceTenants {
 
         @Override
         public boolean needs(int other) {
-            return other == column;
+            return other == column || (range != null && other == range.column());
         }
 
         @Override
         public int choose(RowReader.Batch batch, int[] wanted) throws FileFault {
             ColumnVector values = batch.column(column);
+            boolean wasInside = false;
             for (int row = 0; row < values.size(); row++) {
+                boolean inside = range == null
+                        || range.contains(
+                                encode(batch.column(range.column()), row).array(), 0);
                 if (values.lengths()[row] != ColumnVector.NULL_LENGTH
-                        && (row == 0 || !values.same(row, values, row - 1))) {
-                    value.clear();
-                    values.encode(row, value);
-                    add(value.toByteArray());
+                        && (row == 0 || inside != wasInside || !values.same(row, values, row - 1))) {
+                    add(encode(values, row).toByteArray(), inside);
                 }
+                wasInside = inside;
             }
             return 0;
         }
 
-        private void add(byte[] encoded) throws FileFault {
+        private Encoder encode(ColumnVector values, int row) {
+            value.clear();
+            values.encode(row, value);
+            return value;
+        }
+
+        private void add(byte[] encoded, boolean inside) throws FileFault {
+            if (!inside) {
+                outside.merge(
+                        HexFormat.of().formatHex(encoded),
+                        shard,
+                        (first, second) -> first.equals(second) ? shard : ShardRule.UNPLACED);
+                return;
+            }
             int known = map.add(encoded, shard);
             if (known != shard) {
                 throw FileFault.of(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import shardproof.input.Inputs;
@@ -12,6 +13,8 @@ import shardproof.input.Inputs;
 class MapCommandTest {
     @TempDir
     private Path root;
+
+    private String range = "";
 
     @Test
     void aMapGrowsWithEachExportAndKeepsTheEntriesOfThoseThatAreGone() throws Exception {
@@ -64,6 +67,28 @@ class MapCommandTest {
     }
 
     @Test
+    void aRowOutsideTheRangeAddsItsValueButContradictsNone() throws Exception {
+        export("source/0/part", "(7, 1), (8, 1), (9, 1)");
+        export("source/1/part", "(7, 2), (7, 10), (9, 2)");
+        range = "range: {column: id, from: 10}";
+
+        map("int").expect(0);
+
+        assertThat(root.resolve("map.csv")).hasContent("value,shard\n7,1\n8,0\n");
+    }
+
+    @Test
+    void noFileButAMapIsReplaced() throws Exception {
+        export("source/0/part", "(7, 1)");
+        map("int").expect(0);
+
+        for (String file : List.of("source/0/part", "job.yaml", "source")) {
+            Result.run("map", root.resolve("job.yaml"), "--out", root.resolve(file))
+                    .expect(2);
+        }
+    }
+
+    @Test
     void aJobWithAnotherRuleIsAWrongCall() {
         Result.run("map", Site.clean(root).job(), "--out", root.resolve("map.csv"))
                 .expect(2);
@@ -81,7 +106,7 @@ class MapCommandTest {
                 shards: {count: 2, column: tenant, rule: map, map: map.csv}
                 source: {path: "source/{shard}/"}
                 archive: {path: archive/}
-                """.formatted(type));
+                """.formatted(type) + range);
         return Result.run("map", job, "--out", root.resolve("map.csv"));
     }
 }
