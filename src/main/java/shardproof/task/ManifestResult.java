@@ -1,4 +1,5 @@
 package shardproof.task;
+import java.util.Map;
 
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
@@ -19,7 +20,11 @@ public sealed interface ManifestResult extends Result {
         }
     }
 
-    @JsonTypeName("sealed")
+    /** The digest of all the files as a listing has them, and of those that hold each shard's rows. */
+@JsonTypeName("file-sums")
+record FileSums(Digest listed, Map<Integer, Digest> byShard) implements ManifestResult {}
+
+@JsonTypeName("sealed")
     record Sealed(String sha256) implements ManifestResult {
         @Override
         public Stream<String> objects() {

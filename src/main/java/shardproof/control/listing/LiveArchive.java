@@ -1,4 +1,12 @@
 package shardproof.control.listing;
+import shardproof.task.ManifestResult;
+import shardproof.task.ManifestTask;
+import com.google.common.collect.Multimaps;
+import com.google.common.base.Suppliers;
+import java.util.function.IntPredicate;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.Set;
 
 import java.util.HashMap;
 import java.util.List;
@@ -32,21 +40,29 @@ import shardproof.task.Task;
  * new files have been read. Each verdict is then bound to the files that hold its rows, and other files may come and go.
  */
 public final class LiveArchive {
-    private LiveArchive() {}
+    /** Naming the files behind a void takes a merge of the whole archive. Beyond this size, nobody waits for another shard's. */
+private static final int FEW_CHUNKS = 256;
 
-    /** Reads a listing's new files, and notes in {@code causes} what has changed for each verdict that stands. */
-    static CompletableFuture<ListingCommand.LiveArchive> read(
-            Session session, ListingSnapshot listing, Map<Integer, String> causes) {
-        TaskFailures failures = new TaskFailures();
+private LiveArchive() {}
+
+    /**
+     * Reads a listing's new files, and notes in {@code causes} what has changed for each verdict that stands.
+     *
+     * @param asked the shards that its callers wait for; null for all
+     */
+static CompletableFuture<ListingCommand.LiveArchive> read(Session session, ListingSnapshot listing, @Nullable Set<Integer> asked, Map<Integer, String> causes) {
+TaskFailures failures = new TaskFailures();
         ScanStage sides = new ScanStage(session, listing, failures, new ManifestInspector(session), new Meter());
-        CompletableFuture<ScanStage.Archive> read = sides.archive();
+        CompletableFuture<ScanStage.Scans> read = sides.scan(FileRole.ARCHIVE);
+Supplier<CompletableFuture<ScanStage.Archive>> merged = Suppliers.memoize(() -> read.thenCompose(sides::merge));
+IntPredicate named = shard -> asked == null || asked.contains(shard) || listing.chunks().get(FileRole.ARCHIVE).size() <= FEW_CHUNKS;
         return read.handle((archive, failure) -> null)
                 .thenCompose(ended -> OtherJobs.crossCheck(session))
                 .thenCompose(checked -> read)
-                .thenCompose(archive -> filesByShard(sides, archive)
-                        .thenCompose(files -> explain(sides, archive, files, causes)
-                                .thenApply(explained -> new ListingCommand.LiveArchive(files, noTable(archive)))))
-                .exceptionally(failure -> {
+                .thenCompose(scans -> sumFiles(sides, scans)
+.thenCompose(sums -> filesByShard(sides, shard -> sums.getOrDefault(shard, Digest.EMPTY), merged))
+.thenCompose(files -> explain(sides, merged, files, named, causes).thenApply(explained -> new ListingCommand.LiveArchive(files, noTable(scans)))))
+.exceptionally(failure -> {
                     Result.Trouble trouble = TaskFailedException.of(failure);
                     if (trouble instanceof Result.Refused refused && !fileVanished(refused)) {
                         return new ListingCommand.LiveArchive(null, Judge.summary(refused.refusals()));
@@ -56,7 +72,22 @@ public final class LiveArchive {
                 });
     }
 
-    /** The scans that a listing's chunks have by now. Only in a live archive can a check replace them during a run. */
+    /** One changed scan changes two groups at most, and the sums of the others are kept. */
+private static CompletableFuture<Map<Integer, Digest>> sumFiles(ScanStage sides, ScanStage.Scans scans) {
+int mask = Integer.highestOneBit((int) Math.sqrt(scans.all().size())) - 1;
+return sides.failures().all(Multimaps.index(scans.all(), scan -> scan.chunk().groupHash() & mask).asMap().values().stream()
+.map(group -> new ManifestTask.SumFiles(new ScanStage.Scans(List.copyOf(group)).stored()))
+.map(task -> sides.session().run(FileRole.ARCHIVE, task, task)).toList())
+.thenApply(sums -> {
+Digest listed = sums.stream().map(ManifestResult.FileSums::listed).reduce(Digest.EMPTY, Digest::plus);
+if (!listed.equals(sides.listing().digest(FileRole.ARCHIVE))) { throw new TaskFailedException(Result.Refused.of(Judge.NOT_COVERED)); }
+Map<Integer, Digest> byShard = new HashMap<>();
+sums.forEach(sum -> sum.byShard().forEach((shard, files) -> byShard.merge(shard, files, Digest::plus)));
+return byShard;
+});
+}
+
+/** The scans that a listing's chunks have by now. Only in a live archive can a check replace them during a run. */
     static Map<Chunk, ScanResult.Scanned> finishedScans(Session session, ListingSnapshot listing) {
         Map<Chunk, ScanResult.Scanned> scans = new HashMap<>();
         if (session.job.live()) {
@@ -68,8 +99,7 @@ public final class LiveArchive {
     }
 
     /** Some faults let a file's rows be compared, as an audit needs, though it may hide a copy of any key. */
-    private static @Nullable Refusal noTable(ScanStage.Archive archive) {
-        List<Refusal> faults = archive.deferredFaults().stream()
+    private static @Nullable Refusal noTable(ScanStage.Scans scans) { List<Refusal> faults = scans.all().stream().flatMap(scan -> scan.deferredFaults().stream())
                 .filter(deferred -> deferred.shards() == null)
                 .map(ScanResult.Deferred::fault)
                 .toList();
@@ -91,22 +121,25 @@ public final class LiveArchive {
     }
 
     /** The digests by which each shard's files count. */
-    public static CompletableFuture<List<Digest>> filesByShard(ScanStage sides, ScanStage.Archive archive) {
+    public static CompletableFuture<List<Digest>> filesByShard(ScanStage sides, ScanStage.Archive archive) { return filesByShard(sides, archive::filesOf, () -> CompletableFuture.completedFuture(archive)); }
+
+private static CompletableFuture<List<Digest>> filesByShard(ScanStage sides, IntFunction<Digest> listed, Supplier<CompletableFuture<ScanStage.Archive>> merged) {
         LinkedArchive links = new LinkedArchive(sides.session(), sides.listing());
         return Futures.each(
                 sides.session().job.shards(),
                 shard -> links.digestOf(
                         shard,
-                        archive.filesOf(shard),
-                        () -> sides.pagesOf(shard, archive).thenApply(LiveArchive::files)));
+                        listed.apply(shard), () -> merged.get().thenCompose(archive -> sides.pagesOf(shard, archive)).thenApply(LiveArchive::files)));
     }
 
     public static CompletableFuture<?> explain(
-            ScanStage sides, ScanStage.Archive archive, List<Digest> files, Map<Integer, String> causes) {
+            ScanStage sides, ScanStage.Archive archive, List<Digest> files, Map<Integer, String> causes) { return explain(sides, () -> CompletableFuture.completedFuture(archive), files, _ -> true, causes); }
+
+private static CompletableFuture<?> explain(ScanStage sides, Supplier<CompletableFuture<ScanStage.Archive>> merged, List<Digest> files, IntPredicate named, Map<Integer, String> causes) {
         JobState state = sides.listing().state();
-        return Futures.each(changed(state, files), shard -> {
+        return Futures.each(changed(state, files).stream().filter(named::test).toList(), shard -> {
             String node = Objects.requireNonNull(state.shard(shard).standing()).archiveNode();
-            CompletableFuture<List<String>> names = sides.pagesOf(shard, archive)
+            CompletableFuture<List<String>> names = merged.get().thenCompose(archive -> sides.pagesOf(shard, archive))
                     .thenCompose(pages -> ChangeDetector.changes(sides.session(), node, files(pages)));
             return TaskFailures.ignore(names, List.of())
                     .thenAccept(changes -> ChangeDetector.note(shard, changes, causes));

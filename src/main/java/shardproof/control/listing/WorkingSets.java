@@ -25,10 +25,10 @@ public final class WorkingSets {
     /** A chunk, its scan's result, its page and its task, without the two paths that bound it. */
     private static final long CHUNK_BYTES = 2300;
 
-    /** A listing may split so many ranges without a turn. */
-    private static final int FREE_SPLITS = 16;
+    /** A listing that grows may split one range of each side without a turn, which can show a quarter of a million files. */
+private static final int FREE_SPLITS = 2;
 
-    /** Each listing of new files has thousands of ranges under way, whose chunks cannot be turned away any more. */
+/** Each listing of new files has thousands of ranges under way, whose chunks cannot be turned away any more. */
     private static final int MOST_GROWING = 4;
 
     private final LongSupplier freeHeapBytes;
@@ -83,7 +83,11 @@ public final class WorkingSets {
         private @Nullable CompletableFuture<FinishedWork> work;
 
         private CompletableFuture<Void> turnToGrow = Futures.done();
-        private long bytes;
+        
+/** The most since the job was last idle, because a run holds on to its first listing. */
+private long bytes;
+
+private long listedBytes; private boolean isGrowing;
         private int users;
         private int gates;
         private int splits;
@@ -111,8 +115,7 @@ public final class WorkingSets {
         }
 
         /** Notes what the chunks of a listing take so far, or those that the job had if that is more. */
-        void resize(long listedBytes) {
-            bytes = listedBytes;
+        void resize(long now) { isGrowing = now > bytes || (isGrowing && now == bytes); listedBytes = now; bytes = Math.max(bytes, now);
             evictIdle();
         }
 
@@ -123,14 +126,14 @@ public final class WorkingSets {
 
         /** Completes once a listing may go on with the rest of a range that had many new files. */
         CompletableFuture<Void> roomToGrow() {
-            if (++splits > FREE_SPLITS && turnToGrow.isDone()) {
+            if (isGrowing && ++splits > FREE_SPLITS && turnToGrow.isDone()) {
                 turnToGrow = once(this::tryToGrow);
             }
             return turnToGrow;
         }
 
         void endListing() {
-            splits = 0;
+            splits = 0; isGrowing = false;
             growing.remove(this);
         }
 
@@ -146,15 +149,15 @@ public final class WorkingSets {
                             .thenCompose(_ -> load())
                             .thenCompose(_ -> step.get())
                             .whenComplete((_, _) -> {
-                                users--;
+                                bytes = --users == 0 ? listedBytes : bytes;
                                 gates -= gate ? 1 : 0;
                             }));
         }
 
         private boolean tryToEnter(Object ticket, boolean gate) {
-            // Until a listing tells better: a chunk and its result take about twice their size as JSON.
+            // A chunk and its result take about twice their size as JSON.
             long packedBytes = 2 * session.ledger.packedWorkBytes(session.job.name());
-            bytes = bytes > 0 ? bytes : packedBytes;
+            bytes = Math.max(bytes, packedBytes);
             long others = bytesOf(set -> set.users > 0);
             boolean fits = others == 0 || others + bytes <= budgetBytes();
             boolean mayEnter = gate
@@ -176,11 +179,12 @@ public final class WorkingSets {
             boolean isDue = gates > 0
                     || bytesOf(set -> set.users > 0 && set.turnToGrow.isDone() && !set.equals(this))
                             <= budgetBytes() / 2;
-            if (isDue && growing.size() < MOST_GROWING + gates) {
+            boolean fits = bytesOf(set -> set.users > 0) <= budgetBytes();
+if ((isDue || fits) && growing.size() < MOST_GROWING + gates) {
                 growing.add(this);
             }
             return growing.contains(this)
-                    && (bytesOf(set -> set.users > 0) <= budgetBytes()
+                    && (fits
                             || gates > 0
                             || (isDue && growing.getFirst().equals(this)));
         }

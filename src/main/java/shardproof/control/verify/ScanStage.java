@@ -166,8 +166,9 @@ public record ScanStage(
         });
     }
 
-    public CompletableFuture<Archive> archive() {
-        return scan(FileRole.ARCHIVE).thenCompose(scans -> {
+    public CompletableFuture<Archive> archive() { return scan(FileRole.ARCHIVE).thenCompose(this::merge); }
+
+public CompletableFuture<Archive> merge(Scans scans) {
             CompletableFuture<List<Sum>> merged = new SummaryMerges(session, failures).ofArchive(scans);
             List<ScanResult.Deferred> deferred = scans.all().stream()
                     .flatMap(scan -> scan.deferredFaults().stream())
@@ -179,7 +180,6 @@ public record ScanStage(
                     merged,
                     (node, sums) -> new Archive(
                             scans, scans.files(), scans.sum(ScanResult.Scanned::rows), sums, deferred, node));
-        });
     }
 
     public CompletableFuture<Comparison> compare(int shard, Source source, Archive archive) {
@@ -294,7 +294,7 @@ public record ScanStage(
         return listed != null ? CompletableFuture.completedFuture(listed) : session.scans.scan(files);
     }
 
-    private CompletableFuture<Scans> scan(int owner) {
+    public CompletableFuture<Scans> scan(int owner) {
         List<CompletableFuture<ScanResult.ScanOutcome>> started = listing.chunks().get(owner).stream()
                 .map(files -> meter.count(files.chunk(), scan(files)))
                 .toList();
