@@ -1,8 +1,8 @@
 package shardproof.task;
-import java.util.Map;
 
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.manifest.Changes;
@@ -21,10 +21,10 @@ public sealed interface ManifestResult extends Result {
     }
 
     /** The digest of all the files as a listing has them, and of those that hold each shard's rows. */
-@JsonTypeName("file-sums")
-record FileSums(Digest listed, Map<Integer, Digest> byShard) implements ManifestResult {}
+    @JsonTypeName("file-sums")
+    record FileSums(Digest listed, Map<Integer, Digest> byShard) implements ManifestResult {}
 
-@JsonTypeName("sealed")
+    @JsonTypeName("sealed")
     record Sealed(String sha256) implements ManifestResult {
         @Override
         public Stream<String> objects() {

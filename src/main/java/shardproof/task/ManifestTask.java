@@ -16,10 +16,11 @@ public sealed interface ManifestTask<R extends Result> extends Task<R> {
             implements ManifestTask<ManifestResult.Paged>, Kept<ManifestResult.Paged> {}
 
     /** Adds up, by shard, the files of some scans of a live archive. A listing needs no more of them, so it merges no summaries. */
-@JsonTypeName("sum-files")
-record SumFiles(List<Stored> scans) implements ManifestTask<ManifestResult.FileSums>, Kept<ManifestResult.FileSums> {}
+    @JsonTypeName("sum-files")
+    record SumFiles(List<Stored> scans)
+            implements ManifestTask<ManifestResult.FileSums>, Kept<ManifestResult.FileSums> {}
 
-/** Stores a manifest node. */
+    /** Stores a manifest node. */
     @JsonTypeName("seal")
     record Seal(Node node) implements ManifestTask<ManifestResult.Sealed>, Kept<ManifestResult.Sealed> {}
 

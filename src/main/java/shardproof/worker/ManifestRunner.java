@@ -14,7 +14,7 @@ final class ManifestRunner {
             case ManifestTask.WritePages task ->
                 new Reconciliations(context, stores.scratch(), stores.evidence()).writePages(task);
             case ManifestTask.SumFiles task -> ShardFiles.sum(task, context, stores);
-case ManifestTask.Seal task -> manifests.seal(task);
+            case ManifestTask.Seal task -> manifests.seal(task);
             case ManifestTask.Inspect task -> manifests.inspect(task);
             case ManifestTask.InspectObjects task -> manifests.inspect(task);
             case ManifestTask.Diff task -> manifests.diff(task);

@@ -1,5 +1,6 @@
 package shardproof.worker;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -46,7 +47,11 @@ public final class Worker implements AutoCloseable {
     private static final Duration CLOSE_WAIT = Duration.ofSeconds(2);
     private static final Duration LEAVE_WAIT = Duration.ofMillis(1500);
     private static final int MAX_REPORTS = 32;
-    private static final int MAX_CONTEXTS = 32;
+
+    /** Beyond so many jobs, those that have had no new task for a while are dropped. Any number may be at work. */
+    private static final int KEPT_CONTEXTS = 32;
+
+    private static final Duration CONTEXT_IDLE = Duration.ofSeconds(10);
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
     private final String id = UUID.randomUUID().toString();
@@ -73,7 +78,7 @@ public final class Worker implements AutoCloseable {
     private long heartbeatMillis = HEARTBEAT.toMillis();
 
     /** What a job's ordinary tasks share, and what its light ones do. */
-    private record Contexts(TaskContext whole, TaskContext light) {}
+    private record Contexts(TaskContext whole, TaskContext light, Stopwatch sinceLastTask) {}
 
     private interface Step {
         void run() throws InterruptedException;
@@ -252,15 +257,20 @@ public final class Worker implements AutoCloseable {
                 if (!context.revision().equals(assignment.revision())) {
                     throw new CancellationException("the job has changed");
                 }
-                if (known != null || taskContexts.size() >= MAX_CONTEXTS) {
+                boolean anyDropped = taskContexts.size() >= KEPT_CONTEXTS
+                        && taskContexts
+                                .values()
+                                .removeIf(each -> each.sinceLastTask.elapsed().compareTo(CONTEXT_IDLE) > 0);
+                if (known != null || anyDropped) {
                     scanners.clear();
-                    taskContexts.clear();
                 }
                 TaskContext whole = new TaskContext(context, store, folder, slots, HEAP_BYTES, scanners);
                 whole.tellFindings(api);
-                known = new Contexts(whole, new TaskContext(whole, Assignment.SHARES_A_PLACE));
+                known = new Contexts(
+                        whole, new TaskContext(whole, Assignment.SHARES_A_PLACE), Stopwatch.createUnstarted());
                 taskContexts.put(assignment.job(), known);
             }
+            known.sinceLastTask.reset().start();
             capacity = known.whole.capacity;
             return assignment.light() ? known.light : known.whole;
         }

@@ -111,12 +111,12 @@ class EvidenceRemovalTest extends OnSite {
     @ValueSource(booleans = {false, true})
     void pagesThatAreReleasedDuringTheirRemovalStayReadable(boolean dies) throws IOException {
         site.verify();
-        // Four nodes go first, each with its copy. The next batch has the four pages.
-        site.store.once(WatchedStore.Moment.BEFORE_DELETE, "/evidence/", 9, () -> site.verifyAndRelease());
+        // One batch has the four nodes, and then the four pages.
+        site.store.once(WatchedStore.Moment.BEFORE_DELETE, "/evidence/", 5, () -> site.verifyAndRelease());
         if (dies) {
             var closed = new CompletableFuture<Void>();
             // The run in between deletes the list of what was unused, and three pages follow.
-            site.store.once(WatchedStore.Moment.BEFORE_DELETE, "/evidence/", 13, () -> {
+            site.store.once(WatchedStore.Moment.BEFORE_DELETE, "/evidence/", 9, () -> {
                 site.close();
                 closed.complete(null);
                 throw new IOException("the process has died");

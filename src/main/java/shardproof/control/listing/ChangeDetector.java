@@ -294,7 +294,8 @@ public final class ChangeDetector {
             ListingSnapshot listing, Scope scope, Map<Integer, String> causes) {
         return Housekeeping.planArchive(session, listing)
                 .thenCompose(planned -> scope.newFiles()
-                        ? LiveArchive.read(session, listing, scope.shards(), causes).thenApply(Optional::of)
+                        ? LiveArchive.read(session, listing, scope.shards(), causes)
+                                .thenApply(Optional::of)
                         : CompletableFuture.completedFuture(Optional.empty()));
     }
 

@@ -2,7 +2,9 @@ package shardproof.control.listing;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +22,7 @@ import shardproof.ledger.KeptResult;
 import shardproof.ledger.TaskCommand;
 import shardproof.rules.custody.ProofRule;
 import shardproof.task.Chunk;
+import shardproof.task.CompareResult;
 import shardproof.task.DatabaseResult;
 import shardproof.task.ListingResult;
 import shardproof.task.Result;
@@ -106,7 +109,15 @@ public final class Housekeeping {
     private CompletableFuture<Void> forgetUnused() {
         Set<String> used = session.tasks.used();
         Set<Chunk> chunks = Set.copyOf(session.ledger.chunks(job));
-        List<String> unused = session.ledger.results(job).entrySet().stream()
+        Map<String, KeptResult> results = session.ledger.results(job);
+        Set<String> merges = Maps.filterValues(
+                        results,
+                        kept -> kept.owner() == FileRole.ARCHIVE && kept.result() instanceof CompareResult.Merged)
+                .keySet();
+        // A listing of a live archive merges nothing, and most of the last round's merges will serve the next.
+        Set<String> spared = session.job.live() && Collections.disjoint(used, merges) ? merges : Set.of();
+        List<String> unused = results.entrySet().stream()
+                .filter(entry -> !spared.contains(entry.getKey()))
                 .filter(entry -> !(entry.getValue().result() instanceof DatabaseResult.Surveyed))
                 .filter(entry -> !(entry.getValue().result() instanceof ListingResult.Planned))
                 .filter(entry -> entry.getValue().result() instanceof ScanResult.ScanOutcome kept

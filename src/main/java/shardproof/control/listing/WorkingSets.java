@@ -26,9 +26,9 @@ public final class WorkingSets {
     private static final long CHUNK_BYTES = 2300;
 
     /** A listing that grows may split one range of each side without a turn, which can show a quarter of a million files. */
-private static final int FREE_SPLITS = 2;
+    private static final int FREE_SPLITS = 2;
 
-/** Each listing of new files has thousands of ranges under way, whose chunks cannot be turned away any more. */
+    /** Each listing of new files has thousands of ranges under way, whose chunks cannot be turned away any more. */
     private static final int MOST_GROWING = 4;
 
     private final LongSupplier freeHeapBytes;
@@ -83,11 +83,12 @@ private static final int FREE_SPLITS = 2;
         private @Nullable CompletableFuture<FinishedWork> work;
 
         private CompletableFuture<Void> turnToGrow = Futures.done();
-        
-/** The most since the job was last idle, because a run holds on to its first listing. */
-private long bytes;
 
-private long listedBytes; private boolean isGrowing;
+        /** The most since the job was last idle, because a run holds on to its first listing. */
+        private long bytes;
+
+        private long listedBytes;
+        private boolean isGrowing;
         private int users;
         private int gates;
         private int splits;
@@ -115,7 +116,10 @@ private long listedBytes; private boolean isGrowing;
         }
 
         /** Notes what the chunks of a listing take so far, or those that the job had if that is more. */
-        void resize(long now) { isGrowing = now > bytes || (isGrowing && now == bytes); listedBytes = now; bytes = Math.max(bytes, now);
+        void resize(long now) {
+            isGrowing = now > bytes || (isGrowing && now == bytes);
+            listedBytes = now;
+            bytes = Math.max(bytes, now);
             evictIdle();
         }
 
@@ -133,7 +137,8 @@ private long listedBytes; private boolean isGrowing;
         }
 
         void endListing() {
-            splits = 0; isGrowing = false;
+            splits = 0;
+            isGrowing = false;
             growing.remove(this);
         }
 
@@ -180,13 +185,11 @@ private long listedBytes; private boolean isGrowing;
                     || bytesOf(set -> set.users > 0 && set.turnToGrow.isDone() && !set.equals(this))
                             <= budgetBytes() / 2;
             boolean fits = bytesOf(set -> set.users > 0) <= budgetBytes();
-if ((isDue || fits) && growing.size() < MOST_GROWING + gates) {
+            if ((isDue || fits) && growing.size() < MOST_GROWING + gates) {
                 growing.add(this);
             }
             return growing.contains(this)
-                    && (fits
-                            || gates > 0
-                            || (isDue && growing.getFirst().equals(this)));
+                    && (fits || gates > 0 || (isDue && growing.getFirst().equals(this)));
         }
 
         private CompletableFuture<FinishedWork> load() {

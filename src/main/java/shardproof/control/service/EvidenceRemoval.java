@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Ordering;
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -54,6 +56,8 @@ public final class EvidenceRemoval {
     private static final int BATCH = 512;
 
     private static final int THREADS = 32;
+    private static final int NODES_PER_THREAD = 64;
+    private static final int LARGE_BYTES = 1 << 20;
 
     /** More than a run adds, so that the lists that wait become fewer, and few enough for the heap. */
     private static final int MOST_LISTS = 8;
@@ -183,14 +187,20 @@ public final class EvidenceRemoval {
                 .containsAll(job.runs().keySet());
     }
 
-    /** In batches. An archive's node can have many megabytes, and so is a batch of its own. */
+    /** In batches. A node of many megabytes is a batch of its own. */
     private List<List<String>> unreachable(EvidenceNames dropped, List<JobState> jobs, String inherited)
             throws IOException {
         if (evidence.servesSeveralClusters()) {
             return List.of();
         }
         Set<String> unused = new LinkedHashSet<>();
-        Set<String> archiveNodes = walk(dropped, evidence::find, unused::add, () -> false);
+        Set<String> large = new ConcurrentSkipListSet<>();
+        Parallel.Step<String, Optional<byte[]>> reader = name -> {
+            Optional<byte[]> content = evidence.find(name);
+            content.filter(bytes -> bytes.length > LARGE_BYTES).ifPresent(_ -> large.add(name));
+            return content;
+        };
+        walk(dropped, reader, unused::add, () -> false);
         inherited.lines().forEach(unused::remove);
         // All jobs' names would not fit the heap together. The job's own come first, since they seldom leave a
         // candidate.
@@ -203,7 +213,7 @@ public final class EvidenceRemoval {
         }
         spare(EvidenceNames.of(ledger.custodies().getLast()), unused);
         List<List<String>> batches = new ArrayList<>();
-        for (String node : archiveNodes) {
+        for (String node : large) {
             if (unused.remove(node)) {
                 batches.add(List.of(node));
             }
@@ -217,8 +227,8 @@ public final class EvidenceRemoval {
         walk(named, name -> Optional.of(evidence.get(name)), unused::remove, unused::isEmpty);
     }
 
-    /** Visits the names and all that they lead to, until {@code done}. Returns the archives' nodes that it has met. */
-    private Set<String> walk(
+    /** Visits the names and all that they lead to, until {@code done}.  */
+    private void walk(
             EvidenceNames names,
             Parallel.Step<String, Optional<byte[]>> reader,
             Consumer<String> visitor,
@@ -236,17 +246,24 @@ public final class EvidenceRemoval {
                     .filter(archiveNodes::add)
                     .ifPresent(visitor);
         };
-        for (List<String> roots : Iterables.partition(names.roots(), THREADS)) {
+        readEach(names.roots(), THREADS, reader, visitNode, done);
+        // A sealed root counts as both. An archive's nodes are large unless it is live, and only then are they many.
+        List<String> nodes = List.copyOf(Sets.difference(archiveNodes, names.roots()));
+        readEach(nodes, Math.clamp(nodes.size() / NODES_PER_THREAD, 1, THREADS / 4), reader, visitNode, done);
+    }
+
+    private void readEach(
+            Iterable<String> nodes,
+            int atOnce,
+            Parallel.Step<String, Optional<byte[]>> reader,
+            Consumer<byte[]> visitor,
+            BooleanSupplier done)
+            throws IOException {
+        for (List<String> some : Iterables.partition(nodes, atOnce)) {
             if (!done.getAsBoolean()) {
-                inParallel(roots, reader).forEach(content -> content.ifPresent(visitNode));
+                inParallel(some, reader).forEach(content -> content.ifPresent(visitor));
             }
         }
-        for (String node : List.copyOf(archiveNodes)) {
-            if (!done.getAsBoolean()) {
-                reader.apply(node).ifPresent(visitNode);
-            }
-        }
-        return archiveNodes;
     }
 
     private CompletableFuture<Void> delete(List<String> batch, String removal, Moment moment) {

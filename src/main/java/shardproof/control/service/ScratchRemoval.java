@@ -13,6 +13,7 @@ import shardproof.workstore.Scratch;
 /** Deletes the scratch of a job that the ledger no longer has. */
 public final class ScratchRemoval {
     private static final int PARALLEL_DELETES = 32;
+    private static final int MOST_IN_TURN = 1000;
 
     private ScratchRemoval() {}
 
@@ -26,10 +27,13 @@ public final class ScratchRemoval {
         List<String> paths = new ArrayList<>();
         try {
             store.listing().visit(folder, PathRange.ALL, file -> paths.add(file.path()));
-            return Parallel.map(paths, Stores.isRemote(folder) ? PARALLEL_DELETES : 1, path -> {
-                        store.delete(path);
-                        return path;
-                    })
+            return Parallel.map(
+                            paths,
+                            (Stores.isRemote(folder) || paths.size() > MOST_IN_TURN) ? PARALLEL_DELETES : 1,
+                            path -> {
+                                store.delete(path);
+                                return path;
+                            })
                     .size();
         } catch (IOException e) {
             throw new BadInputException(

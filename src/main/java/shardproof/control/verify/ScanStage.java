@@ -166,20 +166,22 @@ public record ScanStage(
         });
     }
 
-    public CompletableFuture<Archive> archive() { return scan(FileRole.ARCHIVE).thenCompose(this::merge); }
+    public CompletableFuture<Archive> archive() {
+        return scan(FileRole.ARCHIVE).thenCompose(this::merge);
+    }
 
-public CompletableFuture<Archive> merge(Scans scans) {
-            CompletableFuture<List<Sum>> merged = new SummaryMerges(session, failures).ofArchive(scans);
-            List<ScanResult.Deferred> deferred = scans.all().stream()
-                    .flatMap(scan -> scan.deferredFaults().stream())
-                    .toList();
-            CompletableFuture<String> sealed = session.job.live()
-                    ? CompletableFuture.completedFuture("")
-                    : seal(new Node(Map.of(), scans.pages()), true);
-            return sealed.thenCombine(
-                    merged,
-                    (node, sums) -> new Archive(
-                            scans, scans.files(), scans.sum(ScanResult.Scanned::rows), sums, deferred, node));
+    public CompletableFuture<Archive> merge(Scans scans) {
+        CompletableFuture<List<Sum>> merged = new SummaryMerges(session, failures).ofArchive(scans);
+        List<ScanResult.Deferred> deferred = scans.all().stream()
+                .flatMap(scan -> scan.deferredFaults().stream())
+                .toList();
+        CompletableFuture<String> sealed = session.job.live()
+                ? CompletableFuture.completedFuture("")
+                : seal(new Node(Map.of(), scans.pages()), true);
+        return sealed.thenCombine(
+                merged,
+                (node, sums) ->
+                        new Archive(scans, scans.files(), scans.sum(ScanResult.Scanned::rows), sums, deferred, node));
     }
 
     public CompletableFuture<Comparison> compare(int shard, Source source, Archive archive) {
