@@ -33,12 +33,6 @@ final class PostgresDialect extends Dialect {
     private static final DateTimeFormatter AFTER_YEAR =
             DateTimeFormatter.ofPattern("-MM-dd HH:mm:ss.SSSSSS", Locale.ROOT);
 
-    /**
-     * An index scan fetches a page for each row unless the key follows the heap. A bitmap fetches each page once, and with this much
-     * memory it stays exact for a slice whose rows all lie in different pages.
-     */
-    private static final String IN_HEAP_ORDER = "SET LOCAL enable_indexscan = off; SET LOCAL work_mem = '64MB'";
-
     @Override
     Connection connect(DatabaseUrl url, String password, Duration timeout) throws SQLException {
         var properties = new Properties();
@@ -142,15 +136,18 @@ final class PostgresDialect extends Dialect {
             throws SQLException, InputException, FileFault {
         String fields = Sql.list(table.columns(), this::reference)
                 + (computed.isEmpty() ? "" : ", " + Sql.list(computed, ComputedField::sql));
-        sql.execute(IN_HEAP_ORDER);
         CopyOut copy = sql.connection()
                 .unwrap(PGConnection.class)
                 .getCopyAPI()
                 .copyOut("COPY (SELECT %s FROM %s WHERE %s) TO STDOUT (FORMAT binary)"
                         .formatted(fields, from(table), condition));
         var stream = new CopyStream(new RowRecord(table, computed.size()), sink);
-        for (byte[] message = copy.readFromCopy(); message != null; message = copy.readFromCopy()) {
-            stream.accept(message);
+        try (var receiver = new CopyReceiver(copy)) {
+            for (List<byte[]> batch = receiver.next(); !batch.isEmpty(); batch = receiver.next()) {
+                for (byte[] message : batch) {
+                    stream.accept(message);
+                }
+            }
         }
         stream.finish(copy.getHandledRowCount());
     }
