@@ -142,12 +142,8 @@ final class PostgresDialect extends Dialect {
                 .copyOut("COPY (SELECT %s FROM %s WHERE %s) TO STDOUT (FORMAT binary)"
                         .formatted(fields, from(table), condition));
         var stream = new CopyStream(new RowRecord(table, computed.size()), sink);
-        try (var receiver = new CopyReceiver(copy)) {
-            for (List<byte[]> batch = receiver.next(); !batch.isEmpty(); batch = receiver.next()) {
-                for (byte[] message : batch) {
-                    stream.accept(message);
-                }
-            }
+        for (byte[] message = copy.readFromCopy(); message != null; message = copy.readFromCopy()) {
+            stream.accept(message);
         }
         stream.finish(copy.getHandledRowCount());
     }
