@@ -37,10 +37,15 @@ public sealed interface DatabaseTask<R extends Result> extends Task<R> {
      * Hashes a slice's rows, and checksums the same bytes.
      *
      * @param expectedRows what the scheduler books against the server's rate
+     * @param hashed false for the checksum alone. The digest is then empty.
      */
     @JsonTypeName("read-slice")
-    record ReadSlice(SourceDatabase database, int shard, RowSelection selection, KeySlice slice, long expectedRows)
-            implements OnServer<DatabaseResult.SliceRead>, Task.Kept<DatabaseResult.SliceRead> {}
+    record ReadSlice(SourceDatabase database, int shard, RowSelection selection, KeySlice slice, long expectedRows, boolean hashed)
+            implements OnServer<DatabaseResult.SliceRead>, Task.Kept<DatabaseResult.SliceRead> {
+public ReadSlice(SourceDatabase database, int shard, RowSelection selection, KeySlice slice, long expectedRows) {
+this(database, shard, selection, slice, expectedRows, true);
+}
+}
 
     /**
      * Makes a chunk of each slice that has rows.

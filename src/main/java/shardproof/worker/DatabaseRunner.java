@@ -1,5 +1,7 @@
 package shardproof.worker;
 
+import shardproof.reconcile.Digest;
+import shardproof.input.database.SliceSum;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -127,6 +129,10 @@ final class DatabaseRunner {
         for (int attempt = 1; ; attempt++) {
             RowScanner scanner = context.borrowScanner();
             try {
+                if (!task.hashed()) {
+                    SliceSum sum = database.checksum(task.selection(), task.slice());
+                    return new DatabaseResult.SliceRead(sum.rows(), sum.sha256(), Digest.EMPTY);
+                }
                 return SliceScan.run(database, task.selection(), task.slice(), task.shard(), scanner);
             } catch (InputException e) {
                 if (e.refusal().code() != Code.STORE_UNAVAILABLE || attempt == READ_ATTEMPTS) {

@@ -44,6 +44,7 @@ public final class TableRead {
 
     private final Session session;
     private final String scope;
+private final boolean hashed;
     private final Runnable requireWanted;
 
     /**
@@ -56,12 +57,14 @@ public final class TableRead {
 
     /**
      * @param scope a slice that was finished under the same one is not read again
+     * @param hashed whether the digests are wanted. Without them, no value is decoded.
      * @param requireWanted throws once nobody waits for the read
      */
-    public TableRead(Session session, DatabaseTask.CountTable count, String scope, Runnable requireWanted) {
+    public TableRead(Session session, DatabaseTask.CountTable count, String scope, boolean hashed, Runnable requireWanted) {
         this.session = session;
         this.count = count;
         this.scope = scope;
+this.hashed = hashed;
         this.requireWanted = requireWanted;
     }
 
@@ -149,7 +152,7 @@ public final class TableRead {
         var digests = new Digest[slices.size()];
         Queue<Integer> unread = new ArrayDeque<>(ContiguousSet.closedOpen(0, slices.size()));
         String reading = Json.sha256(
-                scope,
+scope, hashed,
                 session.state().readingOf(count.shard()),
                 count.database().address().place(),
                 table.selection(),
@@ -161,8 +164,8 @@ public final class TableRead {
                                 count.shard(),
                                 table.selection(),
                                 slices.get(index),
-                                sliceRows(table)),
-                        List.of(reading, slices.get(index)))
+                                sliceRows(table), hashed),
+List.of(reading, slices.get(index)))
                 .thenAccept(read -> {
                     sums[index] = new SliceSum(slices.get(index), read.rows(), read.sha256());
                     digests[index] = read.digest();

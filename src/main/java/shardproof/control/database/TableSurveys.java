@@ -201,7 +201,7 @@ public final class TableSurveys {
                     state.runs().keySet().stream().limit(1).toList(),
                     state.shard(shard).generation(),
                     step);
-            return survey(new TableRead(session, countOf(shard), scope, () -> {}), _ -> {})
+            return survey(new TableRead(session, countOf(shard), scope, false, () -> {}), _ -> {})
                     .thenAccept(found -> onRead.accept(shard, found.content()))
                     .exceptionally(failure -> {
                         Refusal refusal = TableRead.refusalOf(failure);

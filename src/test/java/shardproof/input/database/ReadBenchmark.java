@@ -71,6 +71,12 @@ final class ReadBenchmark {
                                 .copyOut("COPY revisions TO STDOUT (FORMAT binary)", OutputStream.nullOutputStream()));
                 time("count", () -> database.count(selection));
                 time("bounds", () -> database.slices(selection, sliceRows));
+                time("checksums", () -> {
+                    for (KeySlice slice : slices) {
+                        sums.add(database.checksum(selection, slice));
+                    }
+                    return sums;
+                });
                 time("slices", () -> {
                     sums.clear();
                     for (KeySlice slice : slices) {
