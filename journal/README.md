@@ -87,9 +87,11 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [The seam for inputs](input-seam.md)
 - [Planning Iceberg and Delta tables](table-planners.md)
 - [A table in the place of a listing](table-wiring.md)
+- [Planning a table once](table-speed.md)
 - [Reading PostgreSQL and MySQL](reading-databases.md)
 - [A release compares the database](database-release.md)
 - [A table as the source](database-source.md)
+- [Reading a database less](database-speed.md)
 - [Change capture and the guarded script](change-capture.md)
 - [Shards as they are really made](shard-rules.md)
 - [The shard map as bytes](shard-map.md)

@@ -30,6 +30,6 @@ The first rule now lies in `TableRead`, which every path uses. The second remain
 
 ## What it still costs
 
-- A first `verify` reads the table three times, where the proof needs two. The first survey could store the scan, but a scan's id is the hash of a version that only the read gives.
+- A first `verify` read the table three times, where the proof needs [two](database-speed.md).
 - Each slice is a chunk, so a job of 100 billion rows has 100,000 of them in the leader. Only tables of a few million rows were tried.
 - Under a rate, a drill-down books each slice that it may read, and so takes as long as a whole read.

@@ -53,7 +53,7 @@ the checksums. These are medians of three rounds in turn, after one for warming 
 
 The target of 80% is met only if the key follows the heap, and with the count and the bounds it is 75% even then. In the first case the client is the limit, and half of its time
 is what the driver takes for a bare COPY. In the second the server is, presumably since it fetches a page for each row. A table that is not cached will suffer more. An earlier run, at
-a load of 57 to 68, gave 91% and 54%. Nothing has been tuned, and reladiff and ClickHouse were not run again.
+a load of 57 to 68, gave 91% and 54%. [Later attempts](database-speed.md) show that the second case is far worse with more slices.
 
 The script deleted the 3 million rows in 10.9 s, or 15.0 s for the interleaved key, against 1.7 s for a plain `DELETE` that was rolled back (one run each).
 

@@ -16,7 +16,7 @@ listing tasks then merge their range of the runs, refuse a path that comes twice
 | The format is one of the archive's side settings. | Homes, terms, bundles and the ids of scans hold those already, so none can forget it. |
 | A scan keeps its chunk's list, which has the details. | Putting them into the summary would have every merge and inheritance read them. |
 | A damaged table fails the listing, and voids every verdict. | Listing it as empty would void too, but would drop all its scans, so that restoring one file cost a whole read. |
-| Each listing plans again. | Runs depend only on the state, and could be kept. But the second reading is the only check of the metadata's bytes, and the only way to see that a delete file is gone. |
+| Each listing reads the metadata again. | That is the only check of its bytes, and the only way to see that a delete file is gone. At first it also planned again, which [it now spares](table-speed.md). |
 | Each question about expiry resolves the table by itself. | The listing's state could have been handed on, but another job's home has no listing. |
 | Only a catalog on loopback is pinned. | Any other URL is in the job, and names the same place on every node. |
 | AWS keys sign only for the store's host, or Amazon's own for that service. | Otherwise a job file could send a worker's session token anywhere. |
@@ -84,5 +84,5 @@ The launcher then verified that table with `--state` on four cores, beside the s
 
 - Each range opens every run that overlaps it. That is quadratic, and beyond some tens of millions of files needs a real shuffle.
 - Another job's gate plans a home on one worker, as it lists a folder on one, and holds each file's name.
-- A worker holds all live delete files' entries, or all commits since a Delta checkpoint, and no budget counts them.
+- A worker holds all commits since a Delta checkpoint, and no budget counts them.
 - Every listing reads every delete file again.
