@@ -40,12 +40,19 @@ public sealed interface DatabaseTask<R extends Result> extends Task<R> {
      * @param hashed false for the checksum alone. The digest is then empty.
      */
     @JsonTypeName("read-slice")
-    record ReadSlice(SourceDatabase database, int shard, RowSelection selection, KeySlice slice, long expectedRows, boolean hashed)
+    record ReadSlice(
+            SourceDatabase database,
+            int shard,
+            RowSelection selection,
+            KeySlice slice,
+            long expectedRows,
+            boolean hashed)
             implements OnServer<DatabaseResult.SliceRead>, Task.Kept<DatabaseResult.SliceRead> {
-public ReadSlice(SourceDatabase database, int shard, RowSelection selection, KeySlice slice, long expectedRows) {
-this(database, shard, selection, slice, expectedRows, true);
-}
-}
+        public ReadSlice(
+                SourceDatabase database, int shard, RowSelection selection, KeySlice slice, long expectedRows) {
+            this(database, shard, selection, slice, expectedRows, true);
+        }
+    }
 
     /**
      * Makes a chunk of each slice that has rows.

@@ -1,7 +1,5 @@
 package shardproof.worker;
 
-import shardproof.reconcile.Digest;
-import shardproof.input.database.SliceSum;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -24,9 +22,11 @@ import shardproof.input.database.GuardScript;
 import shardproof.input.database.RowSelection;
 import shardproof.input.database.ScriptOptions;
 import shardproof.input.database.ServerPosition;
+import shardproof.input.database.SliceSum;
 import shardproof.job.Job;
 import shardproof.job.ListingFindings;
 import shardproof.manifest.Span;
+import shardproof.reconcile.Digest;
 import shardproof.scan.RowScanner;
 import shardproof.task.Chunk;
 import shardproof.task.DatabaseResult;

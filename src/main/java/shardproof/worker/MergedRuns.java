@@ -1,6 +1,5 @@
 package shardproof.worker;
 
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
@@ -49,7 +48,7 @@ final class MergedRuns {
     /** Visits identities in the order of folders, until the visitor returns false. It refuses a path that comes twice. */
     void visit(PathRange range, Predicate<StoredFile> visitor) throws IOException {
         PriorityQueue<SplitRun.Scan> scans =
-                new PriorityQueue<>(Comparator.comparing(SplitRun.Scan::nextKey, Arrays::compareUnsigned));
+                new PriorityQueue<>(Comparator.comparing(SplitRun.Scan::nextPath, PathRange.FOLDER_ORDER));
         Consumer<SplitRun.Scan> enqueue = scan -> {
             if (scan.hasNext()) {
                 scans.add(scan);

@@ -1,6 +1,5 @@
 package shardproof.worker;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -79,7 +78,6 @@ final class SplitRun {
         private final int lastGroup;
         private final Deque<Entry> fetched = new ArrayDeque<>();
         private int nextGroup;
-        private byte @Nullable [] nextKey;
 
         Scan(PathRange range, int filesAtOnce) throws IOException {
             this.range = range;
@@ -103,13 +101,7 @@ final class SplitRun {
             return fetched.getFirst().identity().path();
         }
 
-        byte[] nextKey() {
-            nextKey = nextKey != null ? nextKey : PathRange.folderOrderKey(nextPath());
-            return nextKey;
-        }
-
         Entry next() throws IOException {
-            nextKey = null;
             Entry entry = fetched.removeFirst();
             fill();
             return entry;

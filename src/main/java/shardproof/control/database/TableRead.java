@@ -44,7 +44,7 @@ public final class TableRead {
 
     private final Session session;
     private final String scope;
-private final boolean hashed;
+    private final boolean hashed;
     private final Runnable requireWanted;
 
     /**
@@ -60,11 +60,12 @@ private final boolean hashed;
      * @param hashed whether the digests are wanted. Without them, no value is decoded.
      * @param requireWanted throws once nobody waits for the read
      */
-    public TableRead(Session session, DatabaseTask.CountTable count, String scope, boolean hashed, Runnable requireWanted) {
+    public TableRead(
+            Session session, DatabaseTask.CountTable count, String scope, boolean hashed, Runnable requireWanted) {
         this.session = session;
         this.count = count;
         this.scope = scope;
-this.hashed = hashed;
+        this.hashed = hashed;
         this.requireWanted = requireWanted;
     }
 
@@ -152,7 +153,8 @@ this.hashed = hashed;
         var digests = new Digest[slices.size()];
         Queue<Integer> unread = new ArrayDeque<>(ContiguousSet.closedOpen(0, slices.size()));
         String reading = Json.sha256(
-scope, hashed,
+                scope,
+                hashed,
                 session.state().readingOf(count.shard()),
                 count.database().address().place(),
                 table.selection(),
@@ -164,8 +166,9 @@ scope, hashed,
                                 count.shard(),
                                 table.selection(),
                                 slices.get(index),
-                                sliceRows(table), hashed),
-List.of(reading, slices.get(index)))
+                                sliceRows(table),
+                                hashed),
+                        List.of(reading, slices.get(index)))
                 .thenAccept(read -> {
                     sums[index] = new SliceSum(slices.get(index), read.rows(), read.sha256());
                     digests[index] = read.digest();

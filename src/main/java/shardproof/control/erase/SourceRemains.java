@@ -84,7 +84,8 @@ record SourceRemains(Session session, ChangeDetector detector, Job asked) {
     /** The released slices tell a table that was dropped from one that has only left the search path. */
     private CompletableFuture<Long> rows(int shard, SourceDatabase database) {
         var evidence = new EvidenceStore(session.environment.store(), session.environment.workFolder());
-        var table = new TableRead(session, new DatabaseTask.CountTable(database, shard, null), "count", false, () -> {});
+        var table =
+                new TableRead(session, new DatabaseTask.CountTable(database, shard, null), "count", false, () -> {});
         ShardState state = session.state().shard(shard);
         return session.offLoop(() -> LicensedRows.of(state, evidence))
                 .thenCompose(licensed -> table.count(

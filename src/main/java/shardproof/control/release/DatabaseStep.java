@@ -120,7 +120,11 @@ final class DatabaseStep {
                 ? GUARDED
                 : "command " + requireNonNullElseGet(request.id(), session.environment::randomId);
         return new TableRead(
-                session, new DatabaseTask.CountTable(database, shard, request.sql()), scope, request.release(), patience::require);
+                session,
+                new DatabaseTask.CountTable(database, shard, request.sql()),
+                scope,
+                request.release(),
+                patience::require);
     }
 
     /** One read serves a table that is the source as its survey too. Beside an export, a wrong count spares the read. */
