@@ -26,6 +26,7 @@ public final class VectorChoice<K> {
     private final Supplier<Function<K, Object>> sample;
     private final AtomicLong bytes = new AtomicLong();
     private volatile K chosen;
+    private volatile boolean trying;
 
     /**
      * @param sample makes a function that runs a kernel and returns its results. It must take each of the kernel's
@@ -54,6 +55,11 @@ public final class VectorChoice<K> {
 
     /** Notes that the kernel has worked through so many bytes. */
     public void count(long more) {
+        if (trying) {
+            // On busy cores the trial and the compilers would get half a core each, while all others run the slower
+            // kernel.
+            Thread.yield();
+        }
         if (bytes.get() < BYTES_BEFORE_TRIAL) {
             long before = bytes.getAndAdd(more);
             if (before < BYTES_BEFORE_TRIAL && before + more >= BYTES_BEFORE_TRIAL && !Boolean.getBoolean(PLAIN_ONLY)) {
@@ -64,6 +70,15 @@ public final class VectorChoice<K> {
 
     /** Throws if the kernels' results ever differ. */
     void runTrial() {
+        trying = true;
+        try {
+            race();
+        } finally {
+            trying = false;
+        }
+    }
+
+    private void race() {
         loadModule();
         K challenger = vector.get();
         Function<K, Object> run = sample.get();

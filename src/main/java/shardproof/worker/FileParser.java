@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
@@ -25,6 +26,14 @@ import shardproof.workstore.ReadAhead;
 final class FileParser implements AutoCloseable {
     /** A file gets one more thread for each of these. */
     static final long BYTES_PER_THREAD = 24 << 20;
+
+    /** While all cores are busy, a further reader only takes memory. A file must be so many times larger to get one, for the job's end. */
+    private static final int CROWDED_FACTOR = 8;
+
+    /** The process's open parsers and their helpers. */
+    private static final AtomicInteger THREADS = new AtomicInteger();
+
+    private static final int CORES = Runtime.getRuntime().availableProcessors();
 
     private final TaskContext context;
     private final RowScanner.@Nullable RowFilter filter;
@@ -51,6 +60,7 @@ final class FileParser implements AutoCloseable {
     FileParser(TaskContext context, RowScanner.@Nullable RowFilter filter) {
         this.context = context;
         this.filter = filter;
+        THREADS.incrementAndGet();
     }
 
     /** Parses a whole split, whose file has been fetched. */
@@ -64,7 +74,8 @@ final class FileParser implements AutoCloseable {
     RowScanner.Result parse(RowSource source, long mostHelpers, FileRole.Data role, @Nullable BitSet chosen, Sink sink)
             throws IOException, FileFault {
         int helpers = 0;
-        while (helpers < mostHelpers && context.helpers.tryAcquire()) {
+        long wanted = Math.min(mostHelpers, Math.max(CORES - THREADS.get(), mostHelpers / CROWDED_FACTOR));
+        while (helpers < wanted && context.helpers.tryAcquire()) {
             helpers++;
         }
         if (helpers == 0) {
@@ -72,12 +83,17 @@ final class FileParser implements AutoCloseable {
             return parse(ownScanner, source, role, share(chosen, 0, 1), batch -> sink.accept(0, batch))
                     .get();
         }
-        close();
+        giveBackScanner();
         return parseOnThreads(helpers, source, role, chosen, sink);
     }
 
     @Override
     public void close() {
+        THREADS.decrementAndGet();
+        giveBackScanner();
+    }
+
+    private void giveBackScanner() {
         if (ownScanner != null) {
             context.giveBack(ownScanner);
             ownScanner = null;
@@ -103,8 +119,10 @@ final class FileParser implements AutoCloseable {
                 }
             }));
         }
+        THREADS.addAndGet(helpers);
         // The buffer must outlive every thread that reads it, even when one of them has failed.
         tasks.stream().map(Thread.ofPlatform().daemon()::start).toList().forEach(Uninterruptibles::joinUninterruptibly);
+        THREADS.addAndGet(-helpers);
         context.helpers.release(helpers);
         List<Part> parts = new ArrayList<>();
         for (FutureTask<Part> task : tasks) {

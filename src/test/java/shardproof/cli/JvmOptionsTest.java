@@ -26,7 +26,12 @@ class JvmOptionsTest {
         List<String> classes = Stream.concat(
                         ClassPath.from(getClass().getClassLoader()).getAllClasses().stream()
                                 .map(ClassPath.ClassInfo::getName),
-                        Stream.of("java.lang.classfile.CodeBuilder", "com.sun.crypto.provider.ElectronicCodeBook"))
+                        Stream.of(
+                                "java.lang.classfile.CodeBuilder",
+                                "com.sun.crypto.provider.ElectronicCodeBook",
+                                "sun.security.provider.DigestBase",
+                                "sun.security.provider.SHA2",
+                                "jdk.internal.misc.ScopedMemoryAccess"))
                 .filter(name -> !name.endsWith("Test"))
                 .toList();
 

@@ -22,7 +22,9 @@ final class BigEndian {
 
     /** The last eight bytes, or all if there are fewer. */
     static long toLong(byte[] bytes, int offset, int length) {
-        int taken = Math.min(length, Long.BYTES);
-        return Encoding.longAt(bytes, offset + length - taken) >> (Long.SIZE - Byte.SIZE * taken);
+        if (length >= Long.BYTES) {
+            return Encoding.longAt(bytes, offset + length - Long.BYTES);
+        }
+        return Encoding.longAt(bytes, offset) >> (Long.SIZE - Byte.SIZE * length);
     }
 }

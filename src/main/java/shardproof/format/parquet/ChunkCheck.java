@@ -19,6 +19,9 @@ final class ChunkCheck {
     /** A page tries its bounds on the whole dictionary if it has this many rows for each entry. */
     private static final int LEAST_ROWS_PER_ENTRY = 4;
 
+    /** With this many, it looks for an exact bound by its index. */
+    private static final int LEAST_ROWS_PER_SEARCHED_ENTRY = 16;
+
     private enum Check {
         PRECISION("a decimal has more digits than its precision, so query engines fail on it or change it"),
         UTF8("it is annotated as text and holds invalid UTF-8, which query engines refuse or change"),
@@ -252,6 +255,10 @@ final class ChunkCheck {
         }
         StoredValues values = page.isIndexed() ? context.entries : decoded;
         if (count > 0 && page.isIndexed()) {
+            if (sortOrder == null && dictionary.size() <= page.values / LEAST_ROWS_PER_SEARCHED_ENTRY) {
+                unreached.removeIf(bound -> bound.isAmong(decoded.indexes, count, dictionary, values));
+                return;
+            }
             dictionary.gather(decoded.indexes, count, values);
         }
         unreached.removeIf(bound -> bound.isAmong(values, count));

@@ -119,7 +119,7 @@ final class PageWindow implements AutoCloseable {
 
     /** A page that is little larger is better read whole. */
     private void widen() throws FileFault {
-        if (stream.missingBytes() > WIDE_BYTES) {
+        if (droppedBytes + filled + stream.missingBytes() > WIDE_BYTES) {
             byte[] wide = spare.take(WIDE_BYTES);
             System.arraycopy(bytes, 0, wide, 0, filled);
             bytes = wide;
