@@ -36,7 +36,8 @@ class Bench:
 
     @property
     def roots(self) -> dict[str, str]:
-        return {"tls": "s3://data"} | ({} if self.options.no_local else {"local": str(self.data.folder)})
+        remote = {} if self.options.no_tls else {"tls": "s3://data"}
+        return remote | ({} if self.options.no_local else {"local": str(self.data.folder)})
 
     def verify(self, cores: str, launcher: Path, root: str, *flags: object) -> Cost:
         """Each job has a new name, so that nothing of an earlier one is used again."""
@@ -128,6 +129,7 @@ def main() -> None:
     parser.add_argument("--warmups", type=int, default=2, help="pairs of jobs before a worker counts as warm")
     parser.add_argument("--repeats", type=int, default=3, help="of the warm jobs; 0 starts no worker")
     parser.add_argument("--no-cold", action="store_true")
+    parser.add_argument("--no-tls", action="store_true")
     parser.add_argument("--no-local", action="store_true")
     parser.add_argument("--java-options", default="")
     options = parser.parse_args()

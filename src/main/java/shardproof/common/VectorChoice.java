@@ -54,6 +54,7 @@ public final class VectorChoice<K> {
     }
 
     /** Notes that the kernel has worked through so many bytes. */
+    @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
     public void count(long more) {
         if (trying) {
             // On busy cores the trial and the compilers would get half a core each, while all others run the slower

@@ -132,12 +132,17 @@ public final class DifferenceTable {
         for (int number = 0; number < otherDense; number++) {
             dense[number].add(Packer.readWords(stored, 6 << otherBits), otherBits, sign);
         }
-        for (int left = Packer.readInt(stored); left > 0; left -= 2) {
+        long[] added = Packer.readWords(stored, Packer.readInt(stored));
+        for (int at = 1; sign < 0 && at < added.length; at += 2) {
+            added[at] = -added[at];
+        }
+        // In bulk, since merges come too late in a job for a loop to be optimised.
+        for (int done = 0, step; done < added.length; done += step, used += step) {
             if (used == entries.length) {
                 makeRoom();
             }
-            entries[used++] = stored.getLong();
-            entries[used++] = sign * stored.getLong();
+            step = Math.min(added.length - done, entries.length - used);
+            System.arraycopy(added, done, entries, used, step);
         }
     }
 
