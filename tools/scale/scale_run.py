@@ -215,6 +215,8 @@ class Run:
         self.meetings.meet("verified")
 
         figures: Figures = {"busy": busy_share(ticks_before, core_ticks())} | (faults.figures() if faults else {})
+        if faults and "worker" in faults.last_usage:
+            del figures["busy"]
         for program in PROGRAMS:
             killed = faults.last_usage.get(program) if faults else None
             cpu_seconds, figures[f"{program} peak"] = killed or machine.usage(program)
@@ -287,7 +289,7 @@ class Run:
             for when in ("busy", "busy before the faults", "busy after the faults"):
                 if busy := [usages[host][when] for host in hosts if when in usages[host]]:
                     spread = f"from {min(busy):.0%} to {max(busy):.0%}"
-                    self.say(f"{role} machines were {statistics.mean(busy):.0%} {when}, {spread}")
+                    self.say(f"{len(busy)} {role} machines were {statistics.mean(busy):.0%} {when}, {spread}")
         self.say(f"counters: {json.dumps(counters)}")
         if wrong := wrong_shards(self.expected(), status):
             raise RunError(f"NOT the generator's answer, in shards {wrong}")
