@@ -11,9 +11,10 @@ Files behaved alike. Nothing had looked at the source, since a released source c
 | Refuse only for released files at their released versions, or unchanged slices | A touched file and a slice with one late row still hold the rows, and a lost manifest would blind it. |
 | Read the source, and compare it with the archive | A half-deleted source has no digest to hold it to, and the operator needs that comparison for the repair anyway. |
 | Refuse while the job's source has any data file, or cannot be examined (`63ed3b07`) | It refused sound input: a shard that is accepted beside a new export, and a tenant that was erased after the fact. |
-| **Refuse `--shards` if rows are fewer, and a released file is there at any version, or the table has rows** | Chosen. It costs a listing and a count, and only after a loss. |
+| Refuse `--shards` only if rows are fewer | One late row hid a lost one. The act said "0 rows", and the next release printed the last copy. |
+| **Refuse `--shards` if an obligation is unproved, and a released file is there at any version, or the table has rows** | Chosen. It costs a listing and a count, and only after a loss. |
 
-`--match` names its tenants, so it relies on the advice in the report, as does a shard whose rows are altered but no fewer. `--despite-source` is for a loss that was meant, and for a table with only later rows.
+`--match` names its tenants, so it relies on the advice in the report. `--despite-source` is for a loss that was meant, and for a table with only later rows.
 Audits ask no database server, so their advice says that a table *may* still hold the rows. Files at a path that the job no longer names are not seen, and no release prints them again.
 
 ## After the shard rule has changed

@@ -55,10 +55,11 @@ An erasure first applied to whatever lay at its path. After a move, the next arc
 | Leave the path once the erasing job has | It was built first. It is wrong until that job is verified at the new path. |
 | Name the archive by its folder's inode, or by its files' checksums | S3 has no inode, and carrying an erasure out rewrites the files. |
 | Reach any archive in which an obligation of the erasure is proved | It would reach a second archive of the same export, such as one under a legal hold. |
-| **The same, but elsewhere only once the rows have left their home** | Chosen, as `ErasureReach`. A job whose source is the home is reached at its gate. |
+| The same, but elsewhere only once the rows are not proved at their home (`303c1163`) | A tester unmounted the home, or lost one row in it, or erased all of it. Each time the second archive got remainders for good, and its audit passed a loss. |
+| **Reach only the recorded home, while the rows are proved there** | Chosen, as `ErasureReach`. Only the operator can tell a move from a second copy beside a failed mount, and does so by verifying the job at its new path. A job whose source is the home is reached at its gate. |
 
-A job keeps an erasure from its first remainder on, and proofs use only the erasures that their job keeps. While another job's erasure is open, a job with the same key columns pays for one listing of that home in each run and gate,
-and for a read of its smallest obligation if files have changed. One with other key columns pays nothing.
+A job keeps an erasure from its first remainder on, and proofs use only the erasures that their job keeps. A job that sees only another month's folders of the home pays for one listing, and for a read of the smallest obligation if files have changed.
+Jobs with other archives pay nothing.
 
 Closing used to end an erasure for all jobs, which would have left a half-erased copy without its selector. It now spares the jobs whose rows lie elsewhere.
 

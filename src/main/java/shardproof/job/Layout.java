@@ -104,7 +104,7 @@ public final class Layout {
     }
 
     /** Whether the job has a range, and its archive's pattern spells out a folder {@code name=value} below a placeholder. */
-    static boolean seesPartOfArchive(Job job) {
+    public static boolean seesPartOfArchive(Job job) {
         return job.range() != null && PathPattern.archive(job).names().stream().anyMatch(NamePattern::spellsOutValue);
     }
 

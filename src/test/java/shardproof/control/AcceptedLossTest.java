@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Request;
 import shardproof.common.Code;
 
@@ -49,6 +51,15 @@ class AcceptedLossTest extends OnErasures {
 
         recorded(site.call(new Request.Erase(site.job(), "meant", null, true, List.of(0), false, Map.of(), true)));
         passes();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLossThatLeavesNoFewerRowsCountsToo(boolean altered) throws Exception {
+        site.verifyAndRelease();
+        site.write(archive(3), altered ? Row.altered(3) : Row.range(3, 2, 5));
+
+        assertThat(ask(null, true, false, 0).code()).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.common.Parallel;
@@ -132,19 +133,25 @@ class ErasureUnderChangeTest extends OnErasures {
 
     @ParameterizedTest
     @CsvSource({"false, 3", "false, 1", "true, 3", "true, 1"})
-    void aJobThatBeginsInTheMovedArchiveGetsItsRemainder(boolean verifiedThere, int left) throws Exception {
+    void aJobThatBeginsInTheMovedArchiveGetsItsRemainder(boolean verifiedFirst, int left) throws Exception {
         String early = Site.JOB + "range: {column: id, before: 7}\n";
         site.write("job.yaml", early);
         releaseAll();
         erase(tenants(3));
         site.write(archive(3), Row.range(3, 1, left));
         site.move("archive", "moved");
-        if (verifiedThere) {
-            site.verifyAs(early.replace("archive/", "moved/"));
+        String moved = early.replace("archive/", "moved/");
+        if (verifiedFirst) {
+            site.verifyAs(moved);
         }
         site.write("export/shard=0/part.parquet", Row.range(3, 7, 9));
         site.write("moved/workspace=3/later.parquet", Row.range(3, 7, 9));
-        releaseShard(another("moved/") + "range: {column: id, from: 7}\n");
+        String later = another("moved/") + "range: {column: id, from: 7}\n";
+        releaseShard(later);
+        if (!verifiedFirst) {
+            site.verifyAs(moved);
+            site.verifyAs(later);
+        }
 
         site.delete("moved/workspace=3");
 
@@ -196,10 +203,16 @@ class ErasureUnderChangeTest extends OnErasures {
         passes(6);
     }
 
-    @Test
-    void aSecondArchiveOfTheSameRowsOwesThemStill() throws Exception {
-        releaseAll();
-        erase(tenants(3));
+    @ParameterizedTest
+    @ValueSource(strings = {"whole", "away", "damaged", "all selected"})
+    void aSecondArchiveOfTheSameRowsOwesThemStill(String first) throws Exception {
+        releaseShard(Site.JOB);
+        erase(first.equals("all selected") ? tenants(0, 3) : tenants(3));
+        if (first.equals("away")) {
+            site.move("archive", "unmounted");
+        } else if (first.equals("damaged")) {
+            site.delete(archive(0));
+        }
         for (int workspace : List.of(0, 3)) {
             site.write("export/shard=0/" + workspace, Row.all(workspace));
             site.write(
@@ -211,6 +224,52 @@ class ErasureUnderChangeTest extends OnErasures {
         site.delete("second/workspace=3");
 
         assertThat(new Auditor(site).findings()).containsExactly("0 released-rows-differ");
+    }
+
+    /** The first month has selected rows only if {@code firstId} is 1. */
+    @ParameterizedTest
+    @CsvSource({"released, 1, 3", "released, 4, 2", "verified, 1, 3", "verified, 4, 2", "unknown, 1, 1"})
+    void anErasureSpansJobsThatEachSeeOneMonthsFolders(String second, int firstId, long counted) throws Exception {
+        String one = month(1);
+        String two = month(2);
+        releaseShard(one);
+        if (second.equals("released")) {
+            releaseShard(two);
+        } else if (second.equals("verified")) {
+            site.verifyAs(two);
+        }
+        site.write("job.yaml", one);
+        assertThat(erase(matching("id", firstId, 4, 5)).rows()).isEqualTo(counted);
+        releaseShard(two);
+
+        site.write("archive/workspace=3/month=1/part.parquet", Row.range(3, firstId == 1 ? 2 : 1, 3));
+        site.write("job.yaml", one);
+        passes();
+
+        site.write("job.yaml", two);
+        passes(2);
+        site.write("archive/workspace=3/month=2/part.parquet", Row.range(3, 5, 6));
+        passes(1);
+        site.write("archive/workspace=3/month=2/part.parquet", Row.range(3, 6, 6));
+        passes();
+        site.delete("archive/workspace=3/month=2");
+        assertThat(audit().lastAudit().passed()).isFalse();
+    }
+
+    /** Writes both sides of a month of three rows, and returns its job. */
+    private String month(int month) throws IOException {
+        if (month == 1) {
+            site.delete("archive");
+        }
+        List<Row> rows = Row.range(3, 3 * month - 2, 3 * month);
+        site.write("export-" + month + "/shard=0/part.parquet", rows);
+        site.write("archive/workspace=3/month=" + month + "/part.parquet", rows);
+        return Site.JOB
+                        .replace("notes", "month-" + month)
+                        .replace("count: 3", "count: 1")
+                        .replace("source/", "export-" + month + "/")
+                        .replace("{workspace}/", "{workspace}/month=" + month + "/")
+                + "range: {column: id, from: %d, before: %d}\n".formatted(3 * month - 2, 3 * month + 1);
     }
 
     private void writeCopy(String title, int firstId, int lastId) throws IOException {

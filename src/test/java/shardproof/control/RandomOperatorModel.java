@@ -428,21 +428,8 @@ final class RandomOperatorModel {
         erased.spread(job, open(job.name()), erasure -> hasArchiveOf(job, erasure));
     }
 
-    /** Rows that have left their home may have moved to any archive. */
     private boolean hasArchiveOf(RandomOperatorJob job, RandomOperatorErased.Announced erasure) {
-        return foldersOf(erasure).anyMatch(job.archiveTop()::equals)
-                || reachedBy(erasure)
-                        .anyMatch(moved -> isIn(moved, job.archiveTop())
-                                && open(moved.job().name()).stream()
-                                        .noneMatch(each -> !erased.owed(each).isEmpty()
-                                                && isIn(
-                                                        each,
-                                                        homes.apply(each.id()).folder())));
-    }
-
-    private boolean isIn(Promise promise, String folder) {
-        List<Row> rows = rowsOf(files.below(folder));
-        return erased.owed(promise).stream().allMatch(content -> content.isIn(rows));
+        return foldersOf(erasure).anyMatch(job.archiveTop()::equals);
     }
 
     private Stream<String> foldersOf(RandomOperatorErased.Announced erasure) {

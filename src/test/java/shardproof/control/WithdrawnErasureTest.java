@@ -11,7 +11,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.certificate.ActRecord;
-import shardproof.common.KnownBug;
 import shardproof.job.Selection;
 
 /** After a withdrawal, the archive owes what it would if that erasure had never been announced. */
@@ -51,12 +50,12 @@ class WithdrawnErasureTest extends OnErasures {
         assertThat(damaged()).hasSize(1);
     }
 
-    @Test
-    @KnownBug("an erasure that selects unverified rows too shares none with a later erasure")
-    void itHasSelectedALateRowBesideThoseOfAnotherErasure() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itHasSelectedALateRowBesideThoseOfAnotherErasure(boolean compacted) throws Exception {
         site.verify();
         site.certificate(0);
-        site.write(archive(3) + "-late", Row.range(3, 4, 4));
+        site.write(archive(3) + (compacted ? "" : "-late"), Row.range(3, compacted ? 1 : 4, 4));
         ActRecord mistake = erase(tenants(3));
         erase(matching("body", "body 3/1"));
         site.write(archive(3), Row.range(3, 2, 3));
@@ -64,6 +63,8 @@ class WithdrawnErasureTest extends OnErasures {
         recorded(withdraw(mistake));
 
         passes();
+        site.write(archive(3), Row.range(3, 3, 3));
+        assertThat(audit().lastAudit().passed()).isFalse();
     }
 
     @Test

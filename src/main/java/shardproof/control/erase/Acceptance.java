@@ -180,7 +180,7 @@ final class Acceptance {
         total.rows = missing.values().stream().mapToLong(Long::longValue).sum();
         found.stream()
                 .flatMap(each -> each.rows().unproved().stream())
-                .filter(owed -> total.obligations.contains(owed.id()) && missing.getOrDefault(owed.shard(), 0L) > 0)
+                .filter(owed -> total.obligations.contains(owed.id()))
                 .forEach(owed -> total.losing.addAll(presentShardsOf(owed)));
     }
 

@@ -42,7 +42,10 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
                             .requireNoneLost(
                                     selected.lost().contains(stored.erasure()) ? List.of(stored.sha256()) : List.of());
                     total.count(scanned.job().job(), selected.selected().getOrDefault(stored.erasure(), 0L));
-                    total.anyLeft |= !selected.left().isEmpty();
+                    if (!selected.left().isEmpty()) {
+                        total.anyLeft = true;
+                        total.sharers.add(scanned.job().job().name());
+                    }
                     return scanned.search().pending();
                 })
                 .thenCompose(pending -> Futures.each(

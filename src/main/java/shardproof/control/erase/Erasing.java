@@ -32,6 +32,7 @@ import shardproof.control.session.Futures;
 import shardproof.control.session.Session;
 import shardproof.control.session.TaskFailedException;
 import shardproof.job.FileRole;
+import shardproof.job.Layout;
 import shardproof.job.Selection;
 import shardproof.job.Selector;
 import shardproof.ledger.Command;
@@ -260,13 +261,14 @@ public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns
         });
     }
 
-    /** The job's name, and then those of the others whose archives lie in its own. */
+    /** The job's name, and then those of the others that owe rows in its archive, or see other files of it. */
     private List<String> sharing(JobState own) {
         return Stream.concat(
                         Stream.of(own),
                         ledger.others(own.job().name()).stream()
                                 .filter(other -> other.home(null).hasFolderOf(own.home(null))
-                                        && !other.custody().open().isEmpty()))
+                                        && (!other.custody().open().isEmpty()
+                                                || Layout.seesOtherFiles(own.job(), other.job()))))
                 .map(state -> state.job().name())
                 .toList();
     }

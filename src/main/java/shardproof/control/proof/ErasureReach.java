@@ -16,20 +16,21 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import shardproof.control.session.Futures;
 import shardproof.control.verify.ScanStage;
+import shardproof.job.Layout;
 import shardproof.ledger.JobState;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.custody.Act;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Erasure;
 import shardproof.rules.custody.ErasureRule;
-import shardproof.rules.custody.Home;
+import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.Provable;
 import shardproof.task.ProofTask;
 
 /**
- * Finds the open erasures of other jobs that apply to a scanned one. An erasure follows its rows, and not a path: its archive
- * is the home of a job that keeps it while that job's rows are proved there, and otherwise any archive in which they are.
+ * Finds the open erasures of other jobs that apply to a scanned one. An erasure's archive is the home of a job that keeps it,
+ * while that job's rows are proved there. Rows that are found anywhere else may be a second copy, which owes them still.
  * A job keeps the erasure from its first remainder on.
  *
  * @param atGate whether the job is about to let its source go. Only then does an erasure follow it from there into its copy.
@@ -57,18 +58,24 @@ record ErasureReach(ScanStage sides, ScanStage.Archive archive, boolean atGate) 
 
     private CompletableFuture<Boolean> reaches(Custody keeper) {
         List<Provable> witnesses = witnesses(keeper);
-        List<Home> homes = witnesses.stream()
-                .map(each -> each.home().withNode(null))
-                .distinct()
+        List<Provable> here = witnesses.stream()
+                .filter(each -> each.home().hasFolderOf(job().home(null)))
                 .toList();
-        if (homes.stream().anyMatch(job().home(null)::hasFolderOf)) {
-            return holdsAny(keeper, witnesses);
+        boolean copies = atGate
+                && witnesses.stream()
+                        .map(each -> each.home().withNode(null))
+                        .distinct()
+                        .anyMatch(home -> ErasureRule.isSourceOf(job().job(), home));
+        if (copies) {
+            return (keeper.open().isEmpty() ? completedFuture(true) : anyAtHome(keeper, keeper.open()))
+                    .thenCompose(atHome -> atHome ? completedFuture(true) : holdsAny(keeper, witnesses));
         }
-        boolean copies = atGate && homes.stream().anyMatch(home -> ErasureRule.isSourceOf(job().job(), home));
-        if (!copies && witnesses.stream().noneMatch(each -> ErasureRule.mayBeTableOf(job().job(), each))) {
-            return completedFuture(false);
-        }
-        return isAtHome(keeper).thenCompose(atHome -> atHome ? completedFuture(copies) : holdsAny(keeper, witnesses));
+        List<Obligation> unseen = keeper.open().stream()
+                .filter(owed -> owed.home().hasFolderOf(job().home(null)))
+                .filter(owed -> Layout.seesPartOfArchive(job().job())
+                        && !owed.home().path().equals(job().job().archivePath()))
+                .toList();
+        return holdsAny(keeper, here).thenCompose(held -> held ? completedFuture(true) : anyAtHome(keeper, unseen));
     }
 
     /** The records whose rows tell the erasure's archive from any other. A job that owes none yet has its verdicts. */
@@ -87,15 +94,13 @@ record ErasureReach(ScanStage sides, ScanStage.Archive archive, boolean atGate) 
     }
 
     /** A remainder without rows is proved anywhere, and so shows nothing. */
-    private CompletableFuture<Boolean> isAtHome(Custody keeper) {
+    private CompletableFuture<Boolean> anyAtHome(Custody keeper, List<Obligation> obligations) {
         var homes = new HomeProofs(sides.session(), ProofTask.Without.NOTHING);
-        return keeper.open().isEmpty()
-                ? completedFuture(true)
-                : any(
-                        keeper.open().stream()
-                                .filter(owed -> keeper.lineage(owed).stream().allMatch(ErasureRule::hasRows))
-                                .toList(),
-                        some -> homes.proved(some).thenApply(found -> !found.equals(HomeProofs.AtHomes.NONE)));
+        return any(
+                obligations.stream()
+                        .filter(owed -> keeper.lineage(owed).stream().allMatch(ErasureRule::hasRows))
+                        .toList(),
+                some -> homes.proved(some).thenApply(found -> !found.equals(HomeProofs.AtHomes.NONE)));
     }
 
     private CompletableFuture<Boolean> holdsAny(Custody keeper, List<Provable> witnesses) {

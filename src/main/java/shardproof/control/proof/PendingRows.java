@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import shardproof.control.session.Futures;
@@ -19,6 +20,8 @@ import shardproof.task.StoredSelector;
 
 /** Sums up what erasures have yet to take from a scanned archive, and which of them takes what. No sum is made twice. */
 final class PendingRows {
+    private static final int MOST_OTHER_PICKS = 4;
+
     private final ScannedFiles files;
     private final OpenErasures open;
     private final Map<List<?>, CompletableFuture<SelectedSums>> sums = new HashMap<>();
@@ -70,6 +73,33 @@ final class PendingRows {
 
     private CompletableFuture<Remainder> share(
             Remainder resting, int shard, ProofTask.Pick pick, StoredSelector added, SelectedSums.Change change) {
+        CompletableFuture<Map<Set<String>, Remainder.Pending>> best = pending(resting, shard, pick, added);
+        for (ProofTask.Pick other : withoutLateRows(shard, pick)) {
+            best = best.thenCompose(found ->
+                    resting.partsIn(found) == resting.parts().size()
+                            ? completedFuture(found)
+                            : pending(resting, shard, other, added)
+                                    .thenApply(next -> resting.partsIn(next) > resting.partsIn(found) ? next : found));
+        }
+        return best.thenApply(
+                found -> resting.sharing(added.erasure(), found, open.redactions(), change.overlapping()));
+    }
+
+    /** A pick that gives a remainder may have late rows that an erasure hides. Those of the last few proofs may not. */
+    private List<ProofTask.Pick> withoutLateRows(int shard, ProofTask.Pick pick) {
+        return open.custody().open(shard).reversed().stream()
+                .flatMap(owed -> Stream.concat(
+                        Stream.ofNullable(files.earlierPaths(owed))
+                                .map(only -> new ProofTask.Pick(pick.reading(), only, null, pick.erased())),
+                        files.keysFor(owed).stream()
+                                .map(keys -> new ProofTask.Pick(pick.reading(), null, keys, pick.erased()))))
+                .distinct()
+                .limit(MOST_OTHER_PICKS)
+                .toList();
+    }
+
+    private CompletableFuture<Map<Set<String>, Remainder.Pending>> pending(
+            Remainder resting, int shard, ProofTask.Pick pick, StoredSelector added) {
         return Futures.each(resting.parts().keySet(), by -> {
                     List<StoredSelector> own = pick.erased().stream()
                             .filter(each -> by.contains(each.erasure()))
@@ -87,8 +117,7 @@ final class PendingRows {
                                     (before, after) ->
                                             Map.entry(by, new Remainder.Pending(before.taken(), after.taken())));
                 })
-                .thenApply(pending -> resting.sharing(
-                        added.erasure(), ImmutableMap.copyOf(pending), open.redactions(), change.overlapping()));
+                .thenApply(ImmutableMap::copyOf);
     }
 
     private CompletableFuture<SelectedSums.Change> change(int shard, ProofTask.Pick pick, List<StoredSelector> added) {

@@ -2,8 +2,6 @@ package shardproof.rules.custody;
 
 import com.google.common.base.Splitter;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -85,16 +83,6 @@ public final class ErasureRule {
     public static boolean hasRows(Provable record) {
         Digest rows = record.digest();
         return rows != null && rows.count() > 0;
-    }
-
-    /** Whether the job's archive has the record's key columns, so that it is worth a search for its rows. */
-    public static boolean mayBeTableOf(Job job, Provable record) {
-        List<String> names = job.columns().stream()
-                .flatMap(column -> job.archiveSettings().namesInFiles(column.name()).stream())
-                .toList();
-        return record.terms().key().stream()
-                .noneMatch(column ->
-                        Collections.disjoint(names, record.home().settings().namesInFiles(column)));
     }
 
     /** Whether the job reads some of this archive as a source. A folder that the archive skips is no part of it. */

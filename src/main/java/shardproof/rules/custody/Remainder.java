@@ -106,6 +106,14 @@ public record Remainder(
                 .forgetting(Sets.union(unknown(), other.unknown()));
     }
 
+    /** How many of the {@link #parts} have been found whole, and without other rows. */
+    public long partsIn(Map<Set<String>, Pending> pending) {
+        Map<Set<String>, Digest> parts = parts();
+        return pending.entrySet().stream()
+                .filter(each -> each.getValue().before.equals(within(parts, each.getKey())))
+                .count();
+    }
+
     /**
      * Lets a further erasure keep the rows that it selects too. That is done for each part whose rows are all in the archive
      * and have no other beside them, since a sum with a negative row would let a top-up pass without that row.
