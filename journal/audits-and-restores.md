@@ -55,3 +55,14 @@ passed over a shard that its own ledger had just called `unaccounted`.
 
 The readable terms only add fields, and 0.3.0's manual has auditors test for `…:v1`. A range narrows the claim, though, and an old script must not take it for
 a claim about the whole table. So a statement is `v2` exactly when it has a range.
+
+## A bundle from a damaged work store
+
+If the work store has lost part of a manifest, `bundle` saves the rest and names the shards. If it has lost the shard map, `bundle` and `audit` take the job file's,
+provided that it is the same. `bundle` also names any release that 0.3.0 imported without signatures, and leaves out its documents.
+
+## A restore that conflicts
+
+`restore` exits with 2 if the job has releases here under another hash key or other terms, as when a wave was released in a new state before the restore, or if a shard
+was released here with other rows and neither release is known to follow the other. The ledger still takes the bundle's obligations, so audits test them, but keep that bundle. It also exits with 2 if a part of a manifest is damaged. Everything else is then
+restored, so restore another copy of the bundle too.

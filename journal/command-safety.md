@@ -24,3 +24,9 @@ beside `inspect-evidence`.
 A bundle encrypts only the audit state. With the whole file encrypted, an auditor would need the passphrase to read a
 certificate, and with it would get the hash key. PBKDF2 is weaker than a memory-hard function against guessing, but it
 is in every JDK, and a bundle must still open in ten years.
+
+## A killed release
+
+If `release` is killed, a pipe or a file has received only whole names. A file is written by `setsid cat`, which outlives it. A loss of
+power, or a kill of that process too, can still cut a redirected list, so use one only if `release` has exited by itself.
+On a cluster, a `check` or `release` that is killed ends there too, and records nothing unless it was already committing.

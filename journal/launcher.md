@@ -53,3 +53,12 @@ A trial start tells a JVM that cannot start from a MISMATCH. Staying as the JVM'
 miss the JVM. So the launcher remembers a trial that passed, with its flags, limits, cgroup, JDK and boot. It never does so under a user's own flags, or without
 overcommitment. `--help` fell from 0.78, 0.75 and 0.58 s in 0.6.0 to 0.68, 0.70 and 0.56, with all other changes since. The goal of 0.6 times is missed.
 A limit on processes that is reached only later can still end a start with 1, as it could between a trial and its start.
+
+## Its statuses and options
+
+`./shardproof` builds into `.build/` if the sources have changed, and exits with 70 if it cannot. `JAVA_HOME` chooses the JDK.
+`SHARDPROOF_JAVA_OPTS` adds flags such as `-Xmx8g`. A JVM that cannot start would exit with 1, like a MISMATCH, so the launcher makes a trial start
+first, and exits with 70 if that fails. It remembers a trial that passed in `~/.cache/shardproof/`, or below `XDG_CACHE_HOME`. A JVM that crashes, or that the system refuses memory, ends with 134. Only nodes then write the JVM's report,
+since it goes to standard output too; `-XX:-SuppressFatalErrorMessage` turns it on for other commands.
+`--home` and `--java-home` print the
+build's folder and the JDK's. In a checkout, `scripts/package` packs a release archive into `dist/`.

@@ -112,3 +112,19 @@ since a worker there would pass files that the real store has lost. To correct a
 
 One name can still lead to two stores, as behind a load balancer with a stale replica. No request can show that. To improve the odds, each listing of a range goes to another
 worker than the one before, and on any S3 but Amazon's, `check` and `release` list three times and ask up to three workers about expiry. Each listing can void, and the earliest date counts.
+
+## How workers are admitted, and how findings spread
+
+To a worker with a failed mount or a wrong endpoint, files are simply absent or out of date, and nothing in its answers shows a fault. Asking more nodes does not
+help, since they often share one mistake. So each job is pinned to [places](../docs/stores.md#places), which a node derives from its own settings without a request.
+The leader asks each worker once for its places, and gives the job's tasks only to those at the pins. A worker derives its places again before it reports that
+anything is absent, so a mount that fails later voids nothing.
+
+The leader never lists or reads the input, and needs no rights to it. A listing is held against the verdict, never against another node's listing.
+Each range goes to another worker than the last time, if there is one, and any difference voids like a changed file.
+
+## A finding belongs to the file
+
+An archive file that fails a read puts in doubt every job whose archive holds its path, at once. After each round, all that the job has
+read on either side is also held against the other jobs' archives, by name, size and version, which finds other bytes and other paths.
+A job in doubt forgets its scans of the file, so only a new read ends the doubt.

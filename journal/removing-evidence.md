@@ -49,3 +49,11 @@ Its rule "only scratch is deleted" became "no part of any verdict's manifest is 
 
 They still stay, at most one for each task that was under way. We weighed three ways to find them, and built none. A note in scratch before each write costs two more requests for every page. A worker that reports what it has written
 is too late for a `forget` just after a `cancel`, and may die. And a search of `evidence/` cannot tell an abandoned root from that of a release which the ledger has lost.
+
+## What is kept
+
+The work store keeps a manifest while a verdict, a release or one of its shard's last 100 events names it. `forget` deletes a job's
+manifests, except the lists of archive files behind certificates that were handed out. While another job has a run, the deletion waits for the end of a later one.
+After a restore or a recovery, whatever is there at the end of the first run stays for good, since it may belong to a lost release. Nothing is deleted from a work
+store that two clusters have used.
+Never delete `evidence/removing/`, which may hold the only copy of a page.

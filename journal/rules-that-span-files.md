@@ -56,3 +56,29 @@ The listing's share is about 13 core-seconds more for 120 million files, so it w
 The first version looked above a top folder with the default identity, since only the top folder had a profile. On a
 cluster with two accounts that asked the wrong store. It also took every failed listing there for a denied one, so a burst
 of errors could have hidden a table's log. Only a denial counts now, and `PlannerOnS3Test` has both cases.
+
+## When an export counts as unfinished
+
+An export counts as unfinished, and its shard is refused whatever `skip` says, if:
+
+- a `_temporary/` folder lies in the shard's folder, beside it, or higher up within the source's top folder or its partitions, or one
+  that lies still higher holds a task's copy of the source's path;
+- a subfolder, or a folder that `{*}` matches or leads to, holds no `_SUCCESS` at any depth, while one beside it does. One shard's own marker
+  says nothing about another shard, but an unmarked batch of several shards refuses them all; or
+- RDS's JSON files give the export or this table another status than `COMPLETE`, or mention neither.
+
+## Columns in a source's folders
+
+A source folder `name=value`, such as `region=eu/`, holds a column, whose values go when the files are deleted. If the job lists that column,
+files may leave it to the folder, and a file that holds it must agree with the folder. There a float of 32 bits may be in its shortest form, and bytes
+may be in hex, as text, or with DuckDB's escapes. Otherwise the shard is refused, unless the job leaves the folder out:
+
+- The source's `uncompared` names it. `uncompared: [day=]` leaves out only the folders, where the files hold a compared column `day`.
+- The pattern spells it out without `{*}`, as in `day=2027-01-03/shard={shard}/`. The certificate records that pattern.
+  Such a folder gives its value only to a column that the files lack and that is not `optional`.
+
+DuckDB takes a folder `name=NULL`, in any letter case, for NULL, and other engines for text. A file that leaves its column to such a folder is refused.
+Rename the folder to `name=__HIVE_DEFAULT_PARTITION__` for NULL, or to `name=%4EULL` for the text.
+
+A skipped file holds rows if it begins or ends with `PAR1`, unless its footer shows that it has none. An archive file is refused if it lies in NULL's folder for a key column,
+or under an empty name as in `a//b`.

@@ -92,3 +92,14 @@ Four sound cases passed in 0.6.0 by a guess and now need an act, since each has 
 - any lossy job, after a trial whose source was deleted before the trial was forgotten.
 
 Certified rows that were compacted with later ones still cannot be picked, since no proof uses the key index yet. That refusal now ends with one `withdraw`.
+
+## What counts as left out
+
+Beside the cases in the manual, a job leaves something out for one obligation in each of these cases:
+
+- The job's `keptUntil` is earlier than the obligation's.
+- The source lies in a folder named after an owed column that the job does not compare.
+- It lacks a column that the home keeps in folder names, and no other that every file had to have.
+- It reads two owed columns as one.
+- It has `units`, and does not meet condition 1 for a column to which the home gives a unit.
+- Some of its files lack an owed column, and the job fills in another value than the obligation's default or NULL.

@@ -34,3 +34,17 @@ A 100 MB comment took minutes, because the YAML parser copies the line at each r
 first, up to 3 million characters, and parsed from one buffer: 0.2 s to refuse. A map's lines are counted before any is parsed:
 1.3 s to refuse 60 million. One within the limit that does not fit the heap is refused only when it has filled it, which
 took 11 s for 20 million values in 512 MB. Each is one run, with the JVM's start.
+
+## What it guesses, in full
+
+`shardproof init SOURCE ARCHIVE` reads a sample of both folders and writes a job file, with the evidence for each guess in a comment.
+It keeps the source's types unless another type loses nothing, so the text `00501` stays a `string`, in an array too.
+A sample cannot show that of a `timestamp`, `time`, `decimal` or `float`, which ignore zeros and offsets. So text gets such a type only if RDS reports it.
+Otherwise the type is written as a comment below the column. Put it in place of that line if the database's column has this type. Text that is a `uuid`,
+`date` or `bool` throughout the sample gets that type, which keeps each value but not its spelling, such as upper case.
+It tries the rules `modulo`, `vitess` and `crc32`, and takes folders such as `db1/` to `db4/`, or Vitess's key ranges, for named shards.
+If no rule places the sampled rows, you supply bounds or a map.
+
+Where the archive's sample cannot be read as the source's type, `init` takes a type that both sides fit, or says that there is none.
+It writes the settings that the sample needs, such as `names`, `units`, `defaults` or `uncompared`, as comments marked `proposed`. Remove
+the `#` from those that are right. It exits with 2 for a table format, or for an archive whose folders contradict its rows.
