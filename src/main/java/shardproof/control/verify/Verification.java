@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
@@ -79,6 +80,7 @@ public final class Verification {
     private List<Refusal> faults = List.of();
     private Meter meter = new Meter();
     private @Nullable ListingSnapshot lastListing;
+    private CompletableFuture<?> keeping = Futures.done();
     private int doubtRounds;
     private int changedRounds;
     private int lossRounds;
@@ -124,6 +126,7 @@ public final class Verification {
                         ? Findings.resolve(session, session.state())
                         : Futures.done())
                 .thenRun(() -> meter.phase("tidying"))
+                .thenCompose(done -> keeping)
                 .thenCompose(done -> detector.betweenListings(tidying::clear))
                 .exceptionallyCompose(this::giveUp)
                 .thenCompose(done -> audits.record(note))
@@ -170,21 +173,40 @@ public final class Verification {
         List<Integer> owners = new ArrayList<>(scope());
         owners.add(FileRole.ARCHIVE);
         owners.addAll(audits.sources());
-        long began = session.alarms.ticks();
-        CompletableFuture<ListingSnapshot> listed = list(owners);
-        scanSourcesMeanwhile();
-        resumeScansMeanwhile();
-        return listed.thenCombine(besideListing.get(), (listing, done) -> listing)
-                .thenCompose(listing -> {
-                    long listingTicks = session.alarms.ticks() - began;
+        return resumeOrList(owners)
+                .thenCombine(besideListing.get(), (listed, done) -> listed)
+                .thenCompose(listed -> {
+                    ListingSnapshot listing = listed.listing();
                     lastListing = listing;
                     List<Integer> shards = open(listing.state());
                     Round round = new Round(session, detector, listing, meter, caller, afresh);
                     return housekeeping
                             .get()
                             .plan(listing, audits.isWanted() ? concat(shards, FileRole.ARCHIVE) : shards)
-                            .thenCompose(planned -> round.run(shards, listingTicks, audits))
+                            .thenCompose(planned -> round.run(shards, listed.ticks(), audits))
                             .thenCompose(done -> after(round));
+                });
+    }
+
+    private CompletableFuture<KeptListing.Timed> resumeOrList(List<Integer> owners) {
+        var kept = new KeptListing(session, lastRun);
+        return (lastListing == null
+                        ? kept.find()
+                        : CompletableFuture.completedFuture(Optional.<KeptListing.Timed>empty()))
+                .thenCompose(found -> {
+                    if (found.isPresent()) {
+                        JobLog.phase(session.job, "going on with the last leader's listing");
+                        return detector.admitWorkers().thenApply(admitted -> found.get());
+                    }
+                    long began = session.alarms.ticks();
+                    CompletableFuture<ListingSnapshot> listed = list(owners);
+                    scanSourcesMeanwhile();
+                    resumeScansMeanwhile();
+                    return listed.thenApply(listing -> {
+                        var timed = new KeptListing.Timed(listing, session.alarms.ticks() - began);
+                        keeping = CompletableFuture.allOf(keeping, kept.keep(timed));
+                        return timed;
+                    });
                 });
     }
 

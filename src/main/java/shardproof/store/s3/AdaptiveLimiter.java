@@ -9,7 +9,10 @@ import java.util.concurrent.Semaphore;
  * nothing.
  */
 final class AdaptiveLimiter {
-    static final int LEAST = 8;
+    static final int LEAST = 4;
+
+    /** Requests that hang must not hold up all others. */
+    private static final int LEAST_IF_LATE = 8;
 
     private static final double STEP_UP = 1.0 / 8;
     private static final double STEP_DOWN = 1.0 / 2;
@@ -48,6 +51,7 @@ final class AdaptiveLimiter {
 
     synchronized void release(Load load) {
         int before = bound();
+        double least = load == Load.LATE ? Math.min(bound, LEAST_IF_LATE) : LEAST;
         if (load == Load.FINE) {
             fall = Math.max(0, fall - STEP_UP);
             bound += STEP_UP;
@@ -60,7 +64,7 @@ final class AdaptiveLimiter {
             // An overload that comes before the last one is undone is no stray, and counts double.
             bound -= fall > STEP_DOWN ? 2 * STEP_DOWN : STEP_DOWN;
         }
-        bound = Math.clamp(bound, LEAST, most);
+        bound = Math.clamp(bound, least, most);
         permits.add(1 + bound() - before);
     }
 
