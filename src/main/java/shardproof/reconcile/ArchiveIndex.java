@@ -1,5 +1,7 @@
 package shardproof.reconcile;
 
+import java.util.Set;
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -18,9 +20,6 @@ import shardproof.workstore.Scratch;
  * under 18 bits a row, and mistakes about one absent key in 45,000 for a present one.
  */
 public final class ArchiveIndex extends KeyIndex {
-    /** For more shards than this, one request for a whole run is cheaper than one for each. */
-    private static final int FEW_SHARDS = 4;
-
     private final Map<Integer, Packer> shards = new TreeMap<>();
     private int[] starts = new int[0];
 
@@ -74,22 +73,18 @@ public final class ArchiveIndex extends KeyIndex {
 
     /** Tells the row group of each row of a run that may have one of the wanted keys. */
     public static void find(Scratch.Index run, Wanted wanted, Consumer<Place> found) throws IOException {
-        List<Block> blocks = new ArrayList<>();
-        if (wanted.shardsWithKeys().size() > FEW_SHARDS) {
-            blocks.addAll(run.read(MIXED, Integer.MAX_VALUE));
-        } else {
-            blocks.addAll(run.read(MIXED, MIXED));
-            for (int shard : wanted.shardsWithKeys()) {
-                blocks.addAll(run.read(shard, shard));
-            }
+        for (int shard : Sets.union(Set.of(MIXED), wanted.shardsWithKeys())) {
+            run.forEach(shard, shard, PIECE_BYTES, block -> find(block, wanted, found));
         }
-        for (Block block : blocks) {
-            long[] keys = wanted.keysOf(block.id());
-            for (Segment segment = new Segment(block.content()); keys.length > 0 && segment.next(); ) {
-                Shape shape = Shape.of(segment.payload.getInt(), block.id());
-                for (int left = countMatches(segment.payload, shape, keys); left > 0; left--) {
-                    found.accept(segment.place());
-                }
+    }
+
+    /** The same for one block. */
+    public static void find(Block block, Wanted wanted, Consumer<Place> found) {
+        long[] keys = wanted.keysOf(block.id());
+        for (Segment segment = new Segment(block.content()); keys.length > 0 && segment.next(); ) {
+            Shape shape = Shape.of(segment.payload.getInt(), block.id());
+            for (int left = countMatches(segment.payload, shape, keys); left > 0; left--) {
+                found.accept(segment.place());
             }
         }
     }

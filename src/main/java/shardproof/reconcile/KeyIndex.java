@@ -1,5 +1,7 @@
 package shardproof.reconcile;
 
+import shardproof.workstore.Draft;
+import org.jspecify.annotations.Nullable;
 import static shardproof.scan.RowBatch.BUCKETS;
 
 import java.io.IOException;
@@ -29,11 +31,18 @@ public abstract sealed class KeyIndex permits SourceIndex, ArchiveIndex {
     /** A run that is smaller is copied into the next, so that a chunk which keeps growing has few runs. */
     private static final int SMALL_RUN_BYTES = 1 << 20;
 
+    /** A check of keys holds an eighth of a run at a time, so a run may have as many times the memory of its writer. */
+    private static final int MOST_FILLS = 8;
+
+    /** For a reader of whole runs that has no budget to spare. */
+    static final int PIECE_BYTES = 8 << 20;
+
     private final Scratch scratch;
     private final long limitBytes;
     private final List<Ref> runs = new ArrayList<>();
     private final Map<Integer, Pending> pendingByThread = new TreeMap<>();
     private long heldBytes;
+    private @Nullable Draft draft;
 
     /** A row group, by the serial number of its file. */
     public record Place(int serial, int rowGroup) {}
@@ -50,6 +59,11 @@ public abstract sealed class KeyIndex permits SourceIndex, ArchiveIndex {
     KeyIndex(Scratch scratch, long budgetBytes) {
         this.scratch = scratch;
         limitBytes = budgetBytes * 2 / 5;
+    }
+
+    /** Lets runs outgrow the memory, since each costs every check of keys a request. */
+    public final void gatherIn(Draft large) {
+        draft = large;
     }
 
     /** Adds rows that one of the threads which share a file has read. */
@@ -86,24 +100,22 @@ public abstract sealed class KeyIndex permits SourceIndex, ArchiveIndex {
                 runs.add(ref);
                 continue;
             }
-            for (Block block : run.read(MIXED, Integer.MAX_VALUE)) {
+            run.forEach(MIXED, Integer.MAX_VALUE, PIECE_BYTES, block -> {
                 for (Segment segment = new Segment(block.content()); segment.next(); ) {
                     if (!removed.contains(segment.serial)) {
                         begin(segment.group, segment.place(), segment.payload.remaining())
                                 .put(segment.payload);
                     }
                 }
-            }
-            storeIfFull();
+                storeIfFull();
+            });
         }
     }
 
     /** Stores what is held, and returns every run. Throws {@link UncheckedIOException}, as a full run does. */
     public final List<Ref> finish() {
         pendingByThread.values().forEach(this::encode);
-        if (heldBytes > 0) {
-            store();
-        }
+        store(true);
         return List.copyOf(runs);
     }
 
@@ -128,8 +140,8 @@ public abstract sealed class KeyIndex permits SourceIndex, ArchiveIndex {
 
     final void storeIfFull() {
         if (heldBytes >= limitBytes) {
-            store();
-        }
+ store(false);
+ }
     }
 
     private void encode(Pending pending) {
@@ -140,11 +152,22 @@ public abstract sealed class KeyIndex permits SourceIndex, ArchiveIndex {
         }
     }
 
-    private void store() {
-        List<Block> blocks = takeBlocks(heldBytes);
+    private void store(boolean last) {
+        Draft large = draft != null && (!last || draft.bytes() > 0) ? draft : null;
+        // All fills of a run must cut their blocks alike.
+        List<Block> blocks = heldBytes == 0 ? List.of() : takeBlocks(large != null ? limitBytes : heldBytes);
         heldBytes = 0;
         try {
-            runs.add(scratch.put(blocks));
+            if (large != null) {
+                for (Block block : blocks) {
+                    large.add(block);
+                }
+                if (last || large.bytes() >= MOST_FILLS * limitBytes) {
+                    runs.add(large.store());
+                }
+            } else if (!blocks.isEmpty()) {
+                runs.add(scratch.put(blocks));
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -53,7 +53,7 @@ public record Slice(int first, int last) {
      * their indexes. A table of all slices would take {@code tableBytes}.
      */
     boolean tooScattered(Scratch scratch, List<Ref> runs, long tableBytes, long budgetBytes) {
-        boolean manyRequests = scratch.readAhead().requests() > 1 && share(tableBytes) > 2 * budgetBytes;
+        boolean manyRequests = scratch.isRemote() && share(tableBytes) > 2 * budgetBytes;
         return manyRequests || runs.stream().mapToLong(Ref::indexBytes).sum() > budgetBytes / 4;
     }
 

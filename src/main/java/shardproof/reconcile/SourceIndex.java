@@ -57,18 +57,14 @@ public final class SourceIndex extends KeyIndex {
     /** Tells the row group of each row of a run that may have one of the wanted keys. */
     public static void find(Scratch scratch, Scratch.Index run, Wanted wanted, Consumer<Place> found)
             throws IOException {
-        Sink sink = (segment, fingerprints, size) -> {
-            for (int left = wanted.countNamed(fingerprints, size); left > 0; left--) {
-                found.accept(segment.place());
-            }
-        };
+        Sink sink = finder(wanted, found);
         List<Integer> groups = Arrays.stream(wanted.keysOf(MIXED))
                 .mapToObj(key -> (int) (key >>> (DifferenceTable.KEY_BITS - Byte.SIZE)))
                 .distinct()
                 .toList();
         long groupBytes = run.bytes(0, GROUPS - 1) / GROUPS;
         if (groups.size() * (groupBytes + REQUEST_BYTES) > GROUPS * groupBytes) {
-            forEach(read(run, 0, GROUPS - 1), 0, GROUPS - 1, sink);
+            run.forEach(0, GROUPS - 1, PIECE_BYTES, block -> find(block, wanted, found));
             return;
         }
         scratch.readAhead()
@@ -77,6 +73,31 @@ public final class SourceIndex extends KeyIndex {
                         _ -> groupBytes,
                         group -> read(run, group, group),
                         (group, blocks) -> forEach(blocks, group, group, sink));
+    }
+
+    /** The same for one block. */
+    public static void find(Block block, Wanted wanted, Consumer<Place> found) {
+        forEach(List.of(block), 0, GROUPS - 1, finder(wanted, found));
+    }
+
+    private static Sink finder(Wanted wanted, Consumer<Place> found) {
+        return (segment, fingerprints, size) -> {
+            for (int left = wanted.countNamed(fingerprints, size); left > 0; left--) {
+                found.accept(segment.place());
+            }
+        };
+    }
+
+    /** Takes over some groups' segments as they are, but under another serial number. */
+    void copy(List<Block> blocks, int first, int last, int serial) {
+        for (Block block : blocks) {
+            for (Segment segment = new Segment(block.content()); segment.next(); ) {
+                if (segment.group >= first && segment.group <= last) {
+                    begin(segment.group, new Place(serial, 0), segment.payload.remaining()).put(segment.payload);
+                }
+            }
+            storeIfFull();
+        }
     }
 
     /** The blocks that may hold the groups from {@code first} to {@code last}. */
@@ -131,7 +152,9 @@ public final class SourceIndex extends KeyIndex {
                     .filter(Objects::nonNull)
                     .map(Packer::content)
                     .toList();
-            blocks.add(new Block(first, Packer.join(parts)));
+            if (!parts.isEmpty()) {
+ blocks.add(new Block(first, Packer.join(parts)));
+}
         }
         Arrays.fill(groups, null);
         return blocks;

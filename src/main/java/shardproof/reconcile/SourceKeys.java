@@ -42,13 +42,12 @@ public record SourceKeys(List<Ref> runs, long rows) {
         LongStream.Builder keys = LongStream.builder();
         int last = SourceIndex.GROUPS - 1;
         for (Ref run : runs) {
-            SourceIndex.forEach(
-                    SourceIndex.read(scratch.open(run), 0, last),
+            scratch.forEach(run, KeyIndex.PIECE_BYTES, block -> SourceIndex.forEach(List.of(block),
                     0,
                     last,
                     (_, fingerprints, size) -> Arrays.stream(fingerprints, 0, size)
                             .filter(each -> Math.floorMod(each, shares) == share)
-                            .forEach(keys));
+                            .forEach(keys)));
         }
         return keys.build().sorted().toArray();
     }

@@ -13,13 +13,15 @@ import shardproof.workstore.Ref;
 import shardproof.workstore.Scratch;
 
 /**
- * The digests of the files that have too many for their {@link FileRecord}. They lie in blocks of their own at the start
+ * The digests of the files that have too many for their {@link FileRecord}. They lie in blocks of their own at the end
  * of a scan's summary, which only a later scan of the chunk reads, to subtract a file that has gone. Until the summary is
  * written they wait on the worker's own disk.
  */
 public final class SpareDigests {
-    /** Tracking so many cells of one file takes 6 MB. They are all those of 32 shards. */
-    static final int MOST_FILE_CELLS = 1 << 17;
+    /** So many cells of one file are tracked under any budget. They are all those of 32 shards. */
+    static final int LEAST_FILE_CELLS = 1 << 17;
+
+    private static final int TRACKED_CELL_BYTES = 48;
 
     private static final int BLOCK_BYTES = 1 << 20;
 
@@ -29,17 +31,21 @@ public final class SpareDigests {
     /** With a last one that is not full, and the list of the files. */
     public static final int MOST_BLOCKS = MOST_FULL_BLOCKS + 2;
 
-    /** The block that lists the files' serials follows their digests, and precedes the records. */
-    private static final int SERIALS = FileRecord.BLOCK - 1;
+    /** The block that lists the files' serials follows their digests. */
+    private static final int SERIALS = Integer.MAX_VALUE - 1;
 
-    private static final int FIRST = FileRecord.BLOCK - MOST_BLOCKS;
+    private static final int FIRST = SERIALS + 1 - MOST_BLOCKS;
+
+    /** A worker with 1 GB a core tracks all cells of 200 shards. */
+    final int mostFileCells;
 
     private final Scratch own;
     private final List<Ref> full = new ArrayList<>();
     private final List<Integer> serials = new ArrayList<>();
     private Packer last = new Packer();
 
-    SpareDigests(Scratch own) {
+    SpareDigests(Scratch own, long budgetBytes) {
+ mostFileCells = Math.clamp(budgetBytes / TRACKED_CELL_BYTES, LEAST_FILE_CELLS, Integer.MAX_VALUE);
         this.own = own;
     }
 

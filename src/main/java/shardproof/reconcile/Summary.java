@@ -49,6 +49,9 @@ public final class Summary {
     /** A scan's digests may always take this much, in which those of 200 shards fit. */
     public static final long LEAST_DIGEST_BYTES = 32 << 20;
 
+    /** A stored summary's records of 2,000 files, and its first shard, seldom take more. */
+    public static final int LIKELY_HEAD_BYTES = 5 << 19;
+
     /** So many shards of an earlier scan are read at once. */
     private static final int INHERITED_SHARDS = 256;
 
@@ -104,7 +107,7 @@ public final class Summary {
                 offenderCap,
                 budgetBytes,
                 new DigestTable(shardCount, digestBytes, new DigestOverflow(own, shardCount, digestBytes / 4)),
-                new SpareDigests(own));
+                new SpareDigests(own, budgetBytes / 2));
     }
 
     private Summary(
@@ -133,7 +136,7 @@ public final class Summary {
                 bytes / FILE_BYTES_PER_DIGEST, digestRoomBytes > 0 ? MANY_CELLS : FEW_CELLS, Integer.MAX_VALUE);
         failedFileDigests = mayFail ? Integer.MAX_VALUE : Math.max(fileDigests, MANY_CELLS);
         digests.beginFile(
-                Math.max(failedFileDigests, spare != null && spare.hasRoom() ? SpareDigests.MOST_FILE_CELLS : 0));
+                Math.max(failedFileDigests, spare != null && spare.hasRoom() ? spare.mostFileCells : 0));
         fileShards.clear();
         fileMisplaced.clear();
     }
@@ -169,7 +172,7 @@ public final class Summary {
     public FileRecord endFile(int serial, boolean sound, BlockChecksums checksums, @Nullable Refusal deferredFault) {
         FileCells cells = digests.endFile(sound ? fileDigests : failedFileDigests, MANY_CELLS);
         if (spare != null && cells.detail() != FileCells.Detail.DIGESTS) {
-            FileCells all = digests.endFile(SpareDigests.MOST_FILE_CELLS, 0);
+            FileCells all = digests.endFile(spare.mostFileCells, 0);
             if (all.detail() == FileCells.Detail.DIGESTS) {
                 spare.add(serial, all.stored());
             }
@@ -265,11 +268,8 @@ public final class Summary {
         shard.files = shard.files.plus(new Digest(Packer.readCount(stored), stored.getLong(), stored.getLong()));
     }
 
-    /** Hands over what a scan keeps of each file. Those blocks precede the shards'. */
+    /** Hands over what a scan keeps of each file. That block precedes the shards'. */
     public void writeFiles(List<FileRecord> records, Sink sink) throws IOException {
-        if (spare != null) {
-            spare.write(sink);
-        }
         sink.accept(FileRecord.block(records));
     }
 
@@ -293,6 +293,9 @@ public final class Summary {
                 out.count(shard.files.count()).word(shard.files.high()).word(shard.files.low());
                 sink.accept(new Block(number, out.content()));
             }
+        }
+        if (spare != null) {
+            spare.write(sink);
         }
     }
 

@@ -1,5 +1,9 @@
 package shardproof.reconcile;
 
+import shardproof.workstore.ReadAhead;
+import shardproof.workstore.Draft;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.ListMultimap;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
@@ -31,7 +35,7 @@ public final class Uniqueness {
     private static final int TABLE_BYTES_PER_ROW = 32;
 
     /** More repeats than this in one slice are not traced to their runs. */
-    private static final int MOST_TRACED = 64;
+    private static final int MOST_TRACED = 1024;
 
     private final int mostNamed;
     private final int rotation;
@@ -94,11 +98,33 @@ public final class Uniqueness {
     }
 
     /**
+     * Copies one slice of many runs into {@code into}, so that the checks of its {@code parts} need few requests. In the place of a
+     * file's number, the copy has its run's, counted from {@code firstRun}.
+     */
+    public static List<Ref> regroup(Scratch scratch, List<Ref> runs, int firstRun, Slice slice, int parts, long budgetBytes, Draft into) throws IOException {
+        // A check holds its part of a run in memory, so few parts need smaller runs.
+        SourceIndex copy = new SourceIndex(scratch, Math.min(budgetBytes, budgetBytes * parts / 16));
+        copy.gatherIn(into);
+        int[] number = {firstRun};
+        readSlice(scratch, runs, slice, 0, budgetBytes, (_, blocks) -> copy.copy(blocks, firstGroup(slice), lastGroup(slice), number[0]++));
+        return copy.finish();
+    }
+
+    /** A run that does not span all slices is taken to have {@code likelyBytes} of this one. */
+ private static void readSlice(Scratch scratch, List<Ref> runs, Slice slice, long likelyBytes, long budgetBytes, ReadAhead.Sink<Ref, List<Block>> sink) throws IOException {
+        new ReadAhead(scratch.readAhead().requests(), budgetBytes / 2)
+                .forEach(runs, run -> run.indexBytes() + Math.max(likelyBytes, slice.share(run.bytes())),
+                        run -> SourceIndex.read(scratch.open(run), firstGroup(slice), lastGroup(slice)), sink);
+    }
+
+    /**
      * The same as {@link #check}, after copying the slice to {@code own} with two requests for each run. The copy is
      * grouped by the fingerprints' second byte, which cuts the slice as finely as the first cuts a whole shard.
+     *
+     * @param regrouped whether {@link #regroup} has made the runs
      */
     public static Finding gatherAndCheck(
-            Scratch scratch, List<Ref> runs, long shardRows, Slice slice, int cap, long budgetBytes, Scratch own)
+            Scratch scratch, List<Ref> runs, long shardRows, Slice slice, int cap, long budgetBytes, Scratch own, boolean regrouped)
             throws IOException {
         SourceIndex copy = new SourceIndex(own, budgetBytes / 2);
         long[] waiting = new long[KeyIndex.MOST_SEGMENT_ROWS];
@@ -109,26 +135,23 @@ public final class Uniqueness {
             copy.storeIfFull();
             size[0] = 0;
         };
-        SourceIndex.Sink sink = (_, fingerprints, count) -> {
-            if (size[0] + count > waiting.length) {
+        int[] runsRead = {0};
+        SourceIndex.Sink sink = (segment, fingerprints, count) -> {
+            int origin = regrouped ? segment.serial : runsRead[0];
+            if (origin != number[0] || size[0] + count > waiting.length) {
                 flush.run();
+                number[0] = origin;
             }
             for (int row = 0; row < count; row++) {
                 waiting[size[0] + row] = Long.rotateLeft(fingerprints[row], Byte.SIZE);
             }
             size[0] += count;
         };
-        scratch.readAhead()
-                .within(budgetBytes / 4)
-                .forEach(
-                        runs,
-                        run -> run.indexBytes() + slice.share(budgetBytes / 2),
-                        run -> SourceIndex.read(scratch.open(run), firstGroup(slice), lastGroup(slice)),
-                        (_, blocks) -> {
-                            SourceIndex.forEach(blocks, firstGroup(slice), lastGroup(slice), sink);
-                            flush.run();
-                            number[0]++;
-                        });
+        readSlice(scratch, runs, slice, regrouped ? slice.share(shardRows) * Long.BYTES / runs.size() : 0, budgetBytes, (_, blocks) -> {
+            SourceIndex.forEach(blocks, firstGroup(slice), lastGroup(slice), sink);
+            runsRead[0]++;
+        });
+        flush.run();
         List<Ref> copies = copy.finish();
         Uniqueness searched = new Uniqueness(mostNamed(shardRows, cap), Byte.SIZE)
                 .search(own, copies, slice.share(shardRows), Slice.ALL, budgetBytes);
@@ -143,12 +166,13 @@ public final class Uniqueness {
     /** Finds the runs that hold the repeats, in a copy that has each run's number in the place of a file's. */
     private List<Integer> trace(Scratch own, List<Ref> copies) throws IOException {
         SortedSet<Integer> runs = new TreeSet<>();
-        for (long repeat : firstRepeats) {
-            int group = (int) (repeat >>> (Long.SIZE - Byte.SIZE));
+        ListMultimap<Integer, Long> byGroup = Multimaps.index(firstRepeats, repeat -> (int) (repeat >>> (Long.SIZE - Byte.SIZE)));
+        for (int group : byGroup.keySet()) {
+            long[] sought = Longs.toArray(byGroup.get(group));
             for (Ref copy : copies) {
                 SourceIndex.forEach(
                         SourceIndex.read(own.open(copy), group, group), group, group, (segment, values, size) -> {
-                            if (Arrays.stream(values, 0, size).anyMatch(value -> value == repeat)) {
+                            if (Arrays.stream(values, 0, size).anyMatch(value -> Longs.contains(sought, value))) {
                                 runs.add(segment.serial);
                             }
                         });

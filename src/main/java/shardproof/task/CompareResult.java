@@ -25,6 +25,9 @@ public sealed interface CompareResult extends Result {
         }
     }
 
+    @JsonTypeName("regrouped")
+    record Regrouped(List<Ref> runs) implements CompareResult {}
+
     @JsonTypeName("counted")
     record Counted(long collisions) implements CompareResult {}
 

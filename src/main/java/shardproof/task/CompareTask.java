@@ -14,12 +14,16 @@ import shardproof.workstore.Ref;
 public sealed interface CompareTask<R extends Result> extends Task<R> {
     /** Looks for repeated fingerprints in a slice of a shard's source. The {@code packs} have indexes of its runs. */
     @JsonTypeName("check-unique")
-    record CheckUnique(int shard, long shardRows, List<Ref> runs, Slice slice, int cap, List<Ref> packs)
-            implements CompareTask<CompareResult.Checked>, Kept<CompareResult.Checked> {
+    record CheckUnique(int shard, long shardRows, List<Ref> runs, Slice slice, int cap, List<Ref> packs, boolean regrouped) implements CompareTask<CompareResult.Checked>, Kept<CompareResult.Checked> {
         public CheckUnique(int shard, long shardRows, List<Ref> runs, Slice slice, int cap) {
-            this(shard, shardRows, runs, slice, cap, List.of());
+            this(shard, shardRows, runs, slice, cap, List.of(), false);
         }
     }
+
+    /** Copies a slice of some of a source's runs into fewer runs, for so many {@code parts} to check.
+     * The first has the number {@code firstRun} in its shard. */
+    @JsonTypeName("regroup")
+    record Regroup(List<Ref> runs, int firstRun, Slice slice, int parts, List<Ref> packs) implements CompareTask<CompareResult.Regrouped> {}
 
     /** Copies objects that many tasks need, or only their indexes, into one. */
     @JsonTypeName("pack")
@@ -32,8 +36,12 @@ public sealed interface CompareTask<R extends Result> extends Task<R> {
 
     /** Adds up summaries, for the shards from {@code fromShard} to before {@code toShard}. */
     @JsonTypeName("merge")
-    record Merge(List<Ref> summaries, int fromShard, int toShard)
-            implements CompareTask<CompareResult.Merged>, Kept<CompareResult.Merged> {}
+    record Merge(List<Ref> summaries, int fromShard, int toShard, boolean ofSource)
+            implements CompareTask<CompareResult.Merged>, Kept<CompareResult.Merged> {
+        public Merge(List<Ref> summaries, int fromShard, int toShard) {
+            this(summaries, fromShard, toShard, false);
+        }
+    }
 
     /** Compares the summaries of a shard's sides. {@code repeats} and {@code repeated} come from its uniqueness checks. */
     @JsonTypeName("compare")

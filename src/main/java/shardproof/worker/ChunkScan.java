@@ -52,7 +52,7 @@ final class ChunkScan {
     private final KeyIndex index;
     private final SkippedFiles skipped;
 
-    private ChunkScan(TaskContext context, TaskStores stores, ScanTask.Scan task, SpillDirectory own) {
+    private ChunkScan(TaskContext context, TaskStores stores, ScanTask.Scan task, SpillDirectory own, Draft runs) {
         this.context = context;
         this.stores = stores;
         this.task = task;
@@ -62,14 +62,17 @@ final class ChunkScan {
         index = archive
                 ? new ArchiveIndex(stores.scratch(), context.budgetBytes / 2)
                 : new SourceIndex(stores.scratch(), context.budgetBytes);
+        if (stores.scratch().isRemote()) {
+            index.gatherIn(runs);
+        }
     }
 
     static ScanResult.ScanOutcome run(TaskContext context, TaskStores stores, InputReader reader, ScanTask.Scan task)
             throws IOException {
         List<Split> splits = FileLists.splits(stores.scratch(), task.files());
         for (int attempt = 1; ; attempt++) {
-            try (SpillDirectory own = context.newOwnDisk()) {
-                return new ChunkScan(context, stores, task, own).run(reader, splits);
+            try (SpillDirectory own = context.newOwnDisk(); Draft runs = context.newDraft(stores.scratch())) {
+                return new ChunkScan(context, stores, task, own, runs).run(reader, splits);
             } catch (FileScans.BadRead bad) {
                 if (attempt == ATTEMPTS) {
                     throw new RefusalException(Result.Refused.of(bad.refusal));

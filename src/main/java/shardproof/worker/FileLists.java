@@ -59,7 +59,7 @@ final class FileLists {
     }
 
     static List<Split> splits(Scratch scratch, Ref list) throws IOException {
-        List<Block> blocks = scratch.open(list).read(0, DETAILS);
+        List<Block> blocks = scratch.load(list).read(0, DETAILS);
         List<StoredFile> identities = SplitBlocks.identities(blocks.getFirst());
         return blocks.size() == 1
                 ? identities.stream().map(Split::of).toList()

@@ -48,17 +48,38 @@ record Reconciliations(TaskContext context, Scratch scratch, EvidenceStore evide
         List<Ref> runs = task.runs();
         long rows = task.shardRows();
         long budget = context.budgetBytes;
-        scratch.unpack(task.packs(), Set.copyOf(runs), budget / 8);
+        scratch.unpack(task.packs(), Set.copyOf(runs), budget / 4);
         if (!Uniqueness.tooScattered(scratch, runs, rows, task.slice(), budget)) {
             return new CompareResult.Checked(Uniqueness.check(scratch, runs, rows, task.slice(), task.cap(), budget));
         }
         try (SpillDirectory own = context.newOwnDisk()) {
             return new CompareResult.Checked(
-                    Uniqueness.gatherAndCheck(scratch, runs, rows, task.slice(), task.cap(), budget, own.scratch));
+                    Uniqueness.gatherAndCheck(scratch, runs, rows, task.slice(), task.cap(), budget, own.scratch, task.regrouped()));
+        }
+    }
+
+    CompareResult.Regrouped regroup(CompareTask.Regroup task) throws IOException {
+        scratch.unpack(task.packs(), Set.copyOf(task.runs()), context.budgetBytes / 8);
+        try (Draft draft = context.newDraft(scratch)) {
+            return new CompareResult.Regrouped(Uniqueness.regroup(scratch, task.runs(), task.firstRun(), task.slice(), task.parts(), context.budgetBytes, draft));
         }
     }
 
     CompareResult.Merged merge(CompareTask.Merge task) throws IOException {
+        return task.ofSource() ? mergeSource(task.summaries(), task.fromShard()) : mergeInPasses(task);
+    }
+
+    /** A source's one shard lies at the start of each summary, so that one request fetches it with the index. */
+    private CompareResult.Merged mergeSource(List<Ref> summaries, int shard) throws IOException {
+        Summary sum = context.newSummary();
+        scratch.readAhead().within(context.budgetBytes / 2).forEach(summaries, ref -> Math.min(ref.bytes(), Summary.LIKELY_HEAD_BYTES),
+                ref -> scratch.open(ref, Summary.LIKELY_HEAD_BYTES).read(shard, shard), (_, blocks) -> blocks.forEach(sum::add));
+        List<Block> blocks = new ArrayList<>();
+        sum.write(Long.MAX_VALUE, blocks::add);
+        return new CompareResult.Merged(scratch.put(blocks), sum.rows());
+    }
+
+    private CompareResult.Merged mergeInPasses(CompareTask.Merge task) throws IOException {
         List<Scratch.Index> summaries = scratch.open(task.summaries());
         int to = Math.min(task.toShard(), context.job.shardCount());
         Map<Integer, Digest> files = new TreeMap<>();

@@ -1,5 +1,6 @@
 package shardproof.worker;
 
+import shardproof.reconcile.Summary;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
@@ -114,18 +115,13 @@ record Target(
                 .computeIfAbsent(place.serial(), _ -> HashMultiset.create())
                 .add(place.rowGroup());
         for (Ref ref : wanted.hasKeys() ? scan.index() : List.<Ref>of()) {
-            Scratch.Index run = wanted.needsWholeIndex() ? scratch.load(ref) : scratch.open(ref);
-            if (wanted.side() == Side.ARCHIVE) {
-                ArchiveIndex.find(run, wanted, found);
-            } else {
-                SourceIndex.find(scratch, run, wanted, found);
-            }
+            search(scratch, ref, wanted, context.budgetBytes / 2, found);
         }
         List<Target> targets = new ArrayList<>();
         if (rowsBySerial.isEmpty() && !wanted.hasBuckets()) {
             return targets;
         }
-        List<FileRecord> records = FileRecord.read(scratch.open(scan.summary()));
+        List<FileRecord> records = FileRecord.read(scratch.open(scan.summary(), Summary.LIKELY_HEAD_BYTES));
         if (!rowsBySerial.isEmpty() || records.stream().anyMatch(wanted::wantsBucketsOf)) {
             Function<StoredFile, Split> splits = splitsOf(stores, scan);
             for (ScannedFile file : ScannedFile.of(context.job, stores, scan.page(), records)) {
@@ -142,6 +138,17 @@ record Target(
             }
         }
         return targets;
+    }
+
+    private static void search(Scratch scratch, Ref run, Wanted wanted, long budgetBytes, Consumer<KeyIndex.Place> found) throws IOException {
+        boolean archive = wanted.side() == Side.ARCHIVE;
+        if (wanted.needsWholeIndex()) {
+            scratch.forEach(run, budgetBytes, archive ? block -> ArchiveIndex.find(block, wanted, found) : block -> SourceIndex.find(block, wanted, found));
+        } else if (archive) {
+            ArchiveIndex.find(scratch.open(run), wanted, found);
+        } else {
+            SourceIndex.find(scratch, scratch.open(run), wanted, found);
+        }
     }
 
     /** Gives the split of each identity on the scan's page. */

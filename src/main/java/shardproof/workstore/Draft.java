@@ -1,5 +1,9 @@
 package shardproof.workstore;
 
+import shardproof.common.Sha256;
+import java.util.Comparator;
+import java.security.MessageDigest;
+import com.google.common.hash.HashCode;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -24,64 +28,102 @@ public final class Draft implements AutoCloseable {
     private final long limitBytes;
 
     /** The file keeps this much free before the blocks, for their index. */
-    private final int mostIndexBytes;
+    private final int indexRoom;
 
     private final List<Block> held = new ArrayList<>();
-    private final Scratch.IndexWriter index;
+    private final List<Moved> moved = new ArrayList<>();
     private long heldBytes;
+    private long bytes;
     private @Nullable FileChannel file;
 
-    public Draft(Scratch scratch, int mostBlocks, long limitBytes, Path folder) {
+    /** A block in the file. It was hashed before it was written, so a fault of the disk makes the object count as lost. */
+    private record Moved(int id, long offset, int bytes, HashCode sha256) {}
+
+    public Draft(Scratch scratch, int likelyBlocks, long limitBytes, Path folder) {
         this.scratch = scratch;
         this.folder = folder;
         this.limitBytes = limitBytes;
-        index = new Scratch.IndexWriter(mostBlocks);
-        mostIndexBytes = index.capacity();
+        indexRoom = new Scratch.IndexWriter(likelyBlocks).capacity();
     }
 
-    /** Their ids must ascend. */
+    /** Blocks may come in any order, and share an id. Unless the ids ascend, they are copied on the disk once more. */
     public void add(Block block) throws IOException {
+        boolean ascends = held.isEmpty() || held.getLast().id() < block.id();
         held.add(block);
         heldBytes += block.content().remaining();
-        if (heldBytes > limitBytes) {
+        bytes += block.content().remaining();
+        if (heldBytes > limitBytes || !ascends) {
             moveToFile();
         }
     }
 
-    /** Gives the very object that {@link Scratch#put} gives for these blocks. */
+    /** Of the blocks so far. */
+    public long bytes() {
+        return bytes;
+    }
+
+    /** Gives the very object that {@link Scratch#put} gives for these blocks, and begins another. */
     public Ref store() throws IOException {
-        if (file == null) {
-            return scratch.put(held);
-        }
-        FileChannel whole = moveToFile();
-        long end = whole.position();
-        int start = mostIndexBytes - index.content().remaining();
-        write(whole.position(start), index.content());
-        try (Arena arena = Arena.ofShared()) {
-            return scratch.put(index, whole.map(FileChannel.MapMode.READ_ONLY, start, end - start, arena));
-        }
+        Ref stored = file == null ? scratch.put(held) : storeSorted(moveToFile());
+        close();
+        return stored;
     }
 
     @Override
     public void close() throws IOException {
+        held.clear();
+        moved.clear();
+        heldBytes = 0;
+        bytes = 0;
         if (file != null) {
             file.close();
+            file = null;
+        }
+    }
+
+    private Ref storeSorted(FileChannel blocks) throws IOException {
+        List<Moved> sorted = moved.stream().sorted(Comparator.comparingInt(Moved::id)).toList();
+        var index = new Scratch.IndexWriter(sorted.size());
+        sorted.forEach(block -> index.add(block.id(), block.bytes(), block.sha256().asBytes()));
+        if (sorted.equals(moved) && index.capacity() <= indexRoom) {
+            return put(index, blocks, indexRoom - index.capacity());
+        }
+        try (FileChannel copy = newFile()) {
+            write(copy, index.content());
+            for (Moved block : sorted) {
+                for (long done = 0; done < block.bytes(); ) {
+                    done += blocks.transferTo(block.offset() + done, block.bytes() - done, copy);
+                }
+            }
+            return put(index, copy, 0);
+        }
+    }
+
+    private Ref put(Scratch.IndexWriter index, FileChannel object, int start) throws IOException {
+        write(object.position(start), index.content());
+        try (Arena arena = Arena.ofShared()) {
+            return scratch.put(index, object.map(FileChannel.MapMode.READ_ONLY, start, index.capacity() + bytes, arena));
         }
     }
 
     private FileChannel moveToFile() throws IOException {
         if (file == null) {
-            Files.createDirectories(folder);
-            file = FileChannel.open(Files.createTempFile(folder, "draft", null), READ, WRITE, DELETE_ON_CLOSE);
-            file.position(mostIndexBytes);
+            file = newFile().position(indexRoom);
         }
+        MessageDigest digest = Sha256.digest();
         for (Block block : held) {
-            index.add(block);
+            digest.update(block.content().duplicate());
+            moved.add(new Moved(block.id(), file.position(), block.content().remaining(), HashCode.fromBytes(digest.digest())));
             write(file, block.content());
         }
         held.clear();
         heldBytes = 0;
         return file;
+    }
+
+    private FileChannel newFile() throws IOException {
+        Files.createDirectories(folder);
+        return FileChannel.open(Files.createTempFile(folder, "draft", null), READ, WRITE, DELETE_ON_CLOSE);
     }
 
     private static void write(FileChannel to, ByteBuffer bytes) throws IOException {

@@ -1,5 +1,8 @@
 package shardproof.workstore;
 
+import shardproof.store.Stores;
+import java.util.function.Consumer;
+import java.util.Iterator;
 import com.google.common.base.Preconditions;
 import com.google.common.collect.Lists;
 import java.io.EOFException;
@@ -27,6 +30,7 @@ import shardproof.store.Store;
 /**
  * A job's immutable objects that can be recomputed. An object is an index (the format's version, then each block's id,
  * length and SHA-256) followed by the blocks. No byte is used before it is checked, so writes need no sync.
+ * Objects lie in 16 folders, by the first digit of their names, since stores limit the requests to each.
  */
 public final class Scratch {
     private static final int VERSION = 1;
@@ -37,6 +41,9 @@ public final class Scratch {
     private final Store store;
     private final ObjectWriter writer;
     private final String folder;
+
+    /** See {@link #named}. */
+    private final String namePrefix;
     private final LongConsumer onRead;
     private final LongAdder writtenBytes;
 
@@ -49,10 +56,11 @@ public final class Scratch {
 
     /** {@code onRead} is told the bytes of each read, from any thread. */
     public Scratch(Store store, ObjectWriter writer, String workFolder, String jobId, LongConsumer onRead) {
-        this(store, writer, folder(workFolder, jobId), onRead, new LongAdder());
+        this(store, writer, folder(workFolder, jobId), "", onRead, new LongAdder());
     }
 
-    private Scratch(Store store, ObjectWriter writer, String folder, LongConsumer onRead, LongAdder writtenBytes) {
+    private Scratch(Store store, ObjectWriter writer, String folder, String namePrefix, LongConsumer onRead, LongAdder writtenBytes) {
+ this.namePrefix = namePrefix;
         this.writtenBytes = writtenBytes;
         this.writer = writer;
         this.onRead = onRead;
@@ -62,7 +70,7 @@ public final class Scratch {
 
     /** The objects whose names have this prefix before their hash, so that one sweep can remove just them. */
     public Scratch named(String prefix) {
-        return new Scratch(store, writer, folder + prefix + "-", onRead, writtenBytes);
+        return new Scratch(store, writer, folder, prefix + "-", onRead, writtenBytes);
     }
 
     public static int blocksOf(Ref ref) {
@@ -89,8 +97,8 @@ public final class Scratch {
     /** Stores an object that begins with this index. */
     Ref put(IndexWriter index, MemorySegment object) throws IOException {
         ByteBuffer entries = index.content();
-        Ref ref = new Ref(Sha256.hex(MemorySegment.ofBuffer(entries)), entries.remaining());
-        writer.write(folder + ref.sha256(), object, Store.Durability.CACHED);
+        Ref ref = new Ref(Sha256.hex(MemorySegment.ofBuffer(entries)), entries.remaining(), object.byteSize());
+        writer.write(folderOf(ref) + ref.sha256(), object, Store.Durability.CACHED);
         writtenBytes.add(object.byteSize());
         return ref;
     }
@@ -124,25 +132,27 @@ public final class Scratch {
 
     /** Reads an object's index, or throws {@link LostObjectException}. */
     public Index open(Ref ref) throws IOException {
-        byte[] start = unpacked.get(ref);
-        return start == null
-                ? new Index(ref, read(ref, 0, ref.indexBytes()), null)
-                : new Index(
-                        ref, Arrays.copyOf(start, ref.indexBytes()), start.length > ref.indexBytes() ? start : null);
+        return open(ref, 0);
     }
 
-    /** The same, but one request fetches the blocks too. They stay in memory as long as the index does. */
+    /** The same, but the request to a remote store also fetches up to {@code aheadBytes} of the first blocks. */
+    public Index open(Ref ref, long aheadBytes) throws IOException {
+        byte[] start = unpacked.get(ref);
+        long bytes = isRemote() ? Math.min(ref.bytes(), ref.indexBytes() + aheadBytes) : 0;
+        return new Index(ref, start != null ? start : read(ref, 0, Math.toIntExact(Math.max(bytes, ref.indexBytes()))));
+    }
+
+    /** Hands over all of an object's blocks, in as few requests of {@code pieceBytes} as it can. */
+    public void forEach(Ref ref, long pieceBytes, Consumer<Block> sink) throws IOException {
+        open(ref, pieceBytes).forEach(Integer.MIN_VALUE + 1, Integer.MAX_VALUE, pieceBytes, sink);
+    }
+
+    /** Opens an object with one request that fetches all its blocks too. They stay in memory as long as the index does. */
     public Index load(Ref ref) throws IOException {
         if (unpacked.containsKey(ref)) {
             return open(ref);
         }
-        try {
-            byte[] object = WorkObjects.read(store, folder, ref.sha256(), store::read);
-            onRead.accept(object.length);
-            return new Index(ref, Arrays.copyOf(object, ref.indexBytes()), object);
-        } catch (NoSuchFileException e) {
-            throw lost(ref);
-        }
+        return new Index(ref, fetch(ref, store::read));
     }
 
     /**
@@ -159,7 +169,7 @@ public final class Scratch {
                         whole ? this::load : this::open,
                         (Ref _, Index index) -> blocks.add(new Block(
                                 blocks.size() - 1,
-                                ByteBuffer.wrap(index.loaded != null ? index.loaded : index.entries))));
+                                ByteBuffer.wrap(index.start))));
         return put(blocks);
     }
 
@@ -198,7 +208,7 @@ public final class Scratch {
         PathRange range = prefix.isEmpty() ? PathRange.ALL : new PathRange(folder + prefix, folder + prefix + "~");
         store.listing().visit(folder, range, file -> {
             String name = file.path().substring(folder.length());
-            if (!live.test(name) && name.startsWith(prefix)) {
+            if (!live.test(name.substring(name.indexOf('/') + 1)) && name.startsWith(prefix)) {
                 dead.add(name);
             }
             return dead.size() < MAX_DEAD;
@@ -218,20 +228,37 @@ public final class Scratch {
         return writtenBytes.sum();
     }
 
+    /** Whether its store charges by the request. */
+    public boolean isRemote() {
+        return Stores.isRemote(folder);
+    }
+
     public ReadAhead readAhead() {
         return ReadAhead.forPath(folder);
     }
 
     private byte[] read(Ref ref, long offset, int length) throws IOException {
-        try {
-            byte[] bytes = length == 0
-                    ? new byte[0]
-                    : WorkObjects.read(store, folder, ref.sha256(), path -> store.read(path, offset, length));
-            onRead.accept(length);
-            return bytes;
-        } catch (NoSuchFileException | EOFException e) {
-            throw lost(ref);
+        return length == 0 ? new byte[0] : fetch(ref, path -> store.read(path, offset, length));
+    }
+
+    /** The versions that recorded no size kept all objects in one folder. */
+    private byte[] fetch(Ref ref, ReadAhead.Fetch<String, byte[]> request) throws IOException {
+        Iterator<String> folders = (ref.bytes() == 0 && namePrefix.isEmpty() ? List.of(folderOf(ref), folder) : List.of(folderOf(ref))).iterator();
+        while (true) {
+            try {
+                byte[] bytes = WorkObjects.read(store, folders.next(), ref.sha256(), request);
+                onRead.accept(bytes.length);
+                return bytes;
+            } catch (NoSuchFileException | EOFException e) {
+                if (!folders.hasNext()) {
+                    throw lost(ref);
+                }
+            }
         }
+    }
+
+    private String folderOf(Ref ref) {
+        return folder + (namePrefix.isEmpty() ? ref.sha256().charAt(0) + "/" : namePrefix);
     }
 
     private static LostObjectException lost(Ref ref) {
@@ -253,7 +280,11 @@ public final class Scratch {
             Preconditions.checkArgument(block.id() > previous, "block ids must ascend");
             previous = block.id();
             digest.update(block.content().duplicate());
-            entries.putInt(block.id()).putInt(block.content().remaining()).put(digest.digest());
+            add(block.id(), block.content().remaining(), digest.digest());
+        }
+
+        void add(int id, int bytes, byte[] sha256) {
+            entries.putInt(id).putInt(bytes).put(sha256);
         }
 
         int capacity() {
@@ -271,16 +302,18 @@ public final class Scratch {
         private final byte[] entries;
         private final int[] ids;
         private final long[] offsets;
-        private final byte @Nullable [] loaded;
+        /** The object's first bytes, which are at least its index. */
+        private byte[] start;
 
-        private Index(Ref ref, byte[] entries, byte @Nullable [] loaded) throws LostObjectException {
+        private Index(Ref ref, byte[] start) throws LostObjectException {
+            entries = start.length == ref.indexBytes() ? start : Arrays.copyOf(start, ref.indexBytes());
             if (!Sha256.hex(entries).equals(ref.sha256())
                     || ByteBuffer.wrap(entries).getInt() != VERSION) {
                 throw lost(ref);
             }
-            this.loaded = loaded;
+            this.start = start;
             this.ref = ref;
-            this.entries = entries;
+            
             ids = new int[entries.length / ENTRY_BYTES];
             offsets = new long[ids.length + 1];
             offsets[0] = entries.length;
@@ -303,24 +336,38 @@ public final class Scratch {
 
         /** Reads and checks the blocks with ids from {@code first} to {@code last}, in one request. */
         public List<Block> read(int first, int last) throws IOException {
-            int from = countUpTo(first - 1);
-            int to = countUpTo(last);
-            if (loaded != null && loaded.length < offsets[to]) {
-                throw lost(ref);
+            return blocks(countUpTo(first - 1), countUpTo(last));
+        }
+
+        /** The same in requests of {@code pieceBytes}, or of one block. It lets go of the blocks that came with the index. */
+        public void forEach(int first, int last, long pieceBytes, Consumer<Block> sink) throws IOException {
+            for (int from = countUpTo(first - 1), end = countUpTo(last); from < end; ) {
+                long limit = offsets[from + 1] <= start.length ? start.length : offsets[from] + pieceBytes;
+                int to = from + 1;
+                while (to < end && offsets[to + 1] <= limit) {
+                    to++;
+                }
+                blocks(from, to).forEach(sink);
+                start = entries;
+                from = to;
             }
-            long base = loaded != null ? 0 : offsets[from];
-            byte[] bytes = loaded != null ? loaded : Scratch.this.read(ref, base, Math.toIntExact(bytes(first, last)));
+        }
+
+        private List<Block> blocks(int from, int to) throws IOException {
+            boolean held = offsets[to] <= start.length;
+            long base = held ? 0 : offsets[from];
+            byte[] bytes = held ? start : Scratch.this.read(ref, base, Math.toIntExact(offsets[to] - base));
             MessageDigest digest = Sha256.digest();
             List<Block> blocks = new ArrayList<>(to - from);
             for (int block = from; block < to; block++) {
-                int start = (int) (offsets[block] - base);
+                int at = (int) (offsets[block] - base);
                 int length = (int) (offsets[block + 1] - offsets[block]);
                 int expected = entry(block) + 2 * Integer.BYTES;
-                digest.update(bytes, start, length);
+                digest.update(bytes, at, length);
                 if (!Arrays.equals(digest.digest(), 0, Sha256.BYTES, entries, expected, expected + Sha256.BYTES)) {
                     throw lost(ref);
                 }
-                blocks.add(new Block(ids[block], ByteBuffer.wrap(bytes, start, length)));
+                blocks.add(new Block(ids[block], ByteBuffer.wrap(bytes, at, length)));
             }
             return blocks;
         }
@@ -332,7 +379,11 @@ public final class Scratch {
 
         private int countUpTo(int id) {
             int found = Arrays.binarySearch(ids, id);
-            return found >= 0 ? found + 1 : -found - 1;
+            int count = found >= 0 ? found : -found - 1;
+            while (count < ids.length && ids[count] == id) {
+                count++;
+            }
+            return count;
         }
 
         private static int entry(int block) {

@@ -1,5 +1,9 @@
 package shardproof.load;
 
+import java.util.stream.Stream;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.Objects;
+import java.util.NavigableSet;
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Maps;
 import java.util.HexFormat;
@@ -58,12 +62,16 @@ import shardproof.workstore.Ref;
  * @param damaged the shards whose archive has {@link #DAMAGED_KEYS} altered rows
  * @param pagesByNode of each manifest node that has been sealed
  * @param merged the summaries that merges have given
+ * @param unkept the objects that the next sweep deletes
  */
-record Answers(Estate estate, Set<Integer> damaged, Map<String, List<Page>> pagesByNode, Set<Ref> merged) {
+record Answers(Estate estate, Set<Integer> damaged, Map<String, List<Page>> pagesByNode, Set<Ref> merged, NavigableSet<String> unkept) {
     static final int DAMAGED_KEYS = 1000;
 
-    /** A worker with 8 GB and 24 tasks stores a run of a source's index whenever it holds this many rows. */
-    static final int RUN_ROWS = 10_800_000;
+    /** Of each task, in a worker with 8 GB and 24 tasks. */
+    static final long BUDGET_BYTES = (8L << 30) / 2 / 24;
+
+    /** A scan holds this much of a source's index, and half as much of the archive's. Up to eight such fills make a run. */
+    private static final long FILL_BYTES = BUDGET_BYTES * 2 / 5;
 
     static final int RUN_BLOCKS = 256;
     static final double SOURCE_INDEX_ROW_BYTES = 6.6;
@@ -81,7 +89,7 @@ record Answers(Estate estate, Set<Integer> damaged, Map<String, List<Page>> page
     private static final long ODD = 0x5851_f42d_4c95_7f2dL;
 
     Answers(Estate estate, Set<Integer> damaged) {
-        this(estate, damaged, new ConcurrentHashMap<>(), ConcurrentHashMap.newKeySet());
+        this(estate, damaged, new ConcurrentHashMap<>(), ConcurrentHashMap.newKeySet(), new ConcurrentSkipListSet<>());
     }
 
     static Digest digest(long count) {
@@ -93,12 +101,24 @@ record Answers(Estate estate, Set<Integer> damaged, Map<String, List<Page>> page
         return digest(span.files()).plus(new Digest(0, numberIn(span.id()), 0));
     }
 
-    /** About how many runs a shard's source leaves: each scan's last one is not full. */
+    /** About how many runs a shard's source leaves, which is one for each scan. */
     static long runs(Estate estate) {
-        return estate.rows() / estate.shards() * 11 / 10 / RUN_ROWS + 1;
+        return estate.bytesPerSide() / estate.shards() * 11 / 10 / ListingTask.ListFiles.chunkBytesOf(estate.bytesPerSide()) + 1;
     }
 
-    Result of(Task<?> any) {
+    Result of(Task<?> task) {
+        Result result = answer(task);
+        Stream<Ref> written = switch (result) {
+            case ListingResult.Listed listed -> listed.chunks().stream().flatMap(each -> Stream.ofNullable(each.list()));
+            case CompareResult.Regrouped copies -> copies.runs().stream();
+            case CompareResult.Collected pack -> Stream.of(pack.leads());
+            default -> Stream.empty();
+        };
+        written.map(Ref::sha256).forEach(unkept::add);
+        return result;
+    }
+
+    private Result answer(Task<?> any) {
         return switch (any) {
             case DatabaseTask<?> _ -> throw new IllegalArgumentException("the load has no database");
             case ListingTask.ListFiles task -> new ModelledLister(estate, task).run();
@@ -107,7 +127,8 @@ record Answers(Estate estate, Set<Integer> damaged, Map<String, List<Page>> page
             case CompareTask.CheckUnique task -> checked(task);
             case CompareTask.Pack task ->
                 new CompareResult.Collected(ref(task, 0, 1 + task.objects().size()));
-            case CompareTask.CountCollisions _ -> new CompareResult.Counted(collisions());
+            case CompareTask.Regroup task -> new CompareResult.Regrouped(runs(task, bytes(task.runs(), task.slice()), FILL_BYTES * Math.min(task.parts(), 16) / 16));
+            case CompareTask.CountCollisions task -> new CompareResult.Counted(rows(task.repeated()));
             case CompareTask.Merge task -> {
                 Ref sum = ref(task, rows(task.summaries()), estate.shards());
                 merged.add(sum);
@@ -130,8 +151,13 @@ record Answers(Estate estate, Set<Integer> damaged, Map<String, List<Page>> page
                 pagesByNode.put(name, task.node().pages());
                 yield new ManifestResult.Sealed(name);
             }
-            case ManifestTask.Inspect _, ScratchTask.Sweep _ -> new Result.Named(List.of());
-            case ManifestTask.InspectObjects _, ScratchTask.Delete _ -> new Result.Done();
+            case ScratchTask.Sweep task -> new Result.Named(List.copyOf(unkept.subSet(task.prefix(), task.prefix() + "~")));
+            case ScratchTask.Delete task -> {
+                task.names().forEach(unkept::remove);
+                yield new Result.Done();
+            }
+            case ManifestTask.Inspect _ -> new Result.Named(List.of());
+            case ManifestTask.InspectObjects _ -> new Result.Done();
             case ManifestTask.Diff _ -> new ManifestResult.Differences(List.of(), List.of(), List.of(), 0);
             case CustodyTask.FingerprintFiles task -> fingerprints(task);
             case CustodyTask.CountDeletable _ -> new CustodyResult.FileCount(0);
@@ -167,27 +193,38 @@ record Answers(Estate estate, Set<Integer> damaged, Map<String, List<Page>> page
         return Collisions.couldExplain(1, rows) ? (long) Math.ceil(Math.scalb((double) rows * (double) rows, -65)) : 0;
     }
 
-    /** The first slice has all collisions, each between two runs. */
+    /** Collisions are spread evenly, and each lies between two runs. */
     private CompareResult.Checked checked(CompareTask.CheckUnique task) {
-        long repeats = task.slice().first() == 0 ? collisions() : 0;
-        List<Integer> runs = new SplittableRandom(task.shard())
-                .ints(2 * repeats, 0, task.runs().size())
+        long repeats = share(collisions(), task.slice());
+        List<Integer> runs = new SplittableRandom(Objects.hash(task.shard(), task.slice())).ints(2 * repeats, 0, task.regrouped() ? (int) runs(estate) / 2 : task.runs().size())
                 .boxed()
                 .toList();
         return new CompareResult.Checked(
-                new Uniqueness.Finding(share(task.shardRows(), task.slice()), repeats, null, runs));
+                new Uniqueness.Finding(share(task.shardRows(), task.slice()), repeats, repeats == 0 ? null : ref(List.of(task.shard(), task.slice()), repeats, 1), runs));
     }
 
     private ScanResult.Scanned scanned(Chunk chunk) {
         String id = chunk.span().id();
         long rows = rows(chunk);
         boolean source = chunk.owner() != FileRole.ARCHIVE;
-        List<Ref> runs = LongStream.range(0, Math.ceilDiv(rows, source ? RUN_ROWS : 3 * RUN_ROWS / 2))
-                .mapToObj(run -> ref(id + run, RUN_ROWS, RUN_BLOCKS))
-                .toList();
+        List<Ref> runs = source ? runs(id, (long) ((double) rows * SOURCE_INDEX_ROW_BYTES), FILL_BYTES) : runs(id, (long) ((double) rows * ARCHIVE_INDEX_ROW_BYTES), FILL_BYTES / 2);
         int files = chunk.span().files();
         Ref digests = ref(id, rows, source ? 2 : 2 + estate.shards());
-        return new ScanResult.Scanned(chunk, digest(files), files, rows, Json.sha256("page", id), digests, runs);
+        return new ScanResult.Scanned(chunk, digest(chunk.span()), files, rows, Json.sha256("page", id), digests, runs);
+    }
+
+    private static List<Ref> runs(Object identity, long bytes, long fillBytes) {
+        return LongStream.iterate(bytes, left -> left > 0, left -> left - 8 * fillBytes)
+                .mapToObj(left -> {
+                    long own = Math.min(left, 8 * fillBytes);
+                    return new Ref(name(identity, left), RUN_INDEX_BYTES * (int) Math.ceilDiv(own, fillBytes), own);
+                })
+                .toList();
+    }
+
+    /** Of a slice of each. */
+    static long bytes(List<Ref> runs, Slice slice) {
+        return share(runs.stream().mapToLong(Ref::bytes).sum(), slice);
     }
 
     static int files(CustodyTask.FingerprintFiles task) {

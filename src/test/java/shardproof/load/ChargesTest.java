@@ -1,5 +1,16 @@
 package shardproof.load;
 
+import shardproof.workstore.Scratch;
+import shardproof.workstore.Ref;
+import shardproof.task.CompareTask;
+import shardproof.reconcile.SourceIndex;
+import shardproof.reconcile.Slice;
+import shardproof.reconcile.RandomRows;
+import org.junit.jupiter.api.io.TempDir;
+import java.util.SplittableRandom;
+import java.util.Collections;
+import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -96,6 +107,38 @@ class ChargesTest {
             assertThat(costs.of(task, result).workRequests())
                     .as(task.getClass().getSimpleName())
                     .isEqualTo((double) store.requests.sum());
+        }
+    }
+
+    @Test
+    void tasksOnScratchAreChargedTheirRequestsToWithinTwo(@TempDir Path folder) throws IOException {
+        Estate estate = Estate.TARGET;
+        var store = new MemoryStore(estate);
+        var scratch = new Scratch(store, StepTimes.WORK, StepTimes.JOB_ID);
+        var dice = new SplittableRandom(1);
+        List<Ref> runs = new ArrayList<>();
+        for (int scan = 0; scan < 20; scan++) {
+            var index = new SourceIndex(scratch, 1 << 20);
+            RandomRows.forEach(5000, 1, 0, dice, batch -> index.add(0, 0, batch));
+            runs.addAll(index.finish());
+        }
+        List<Ref> packs = List.of(scratch.pack(runs, false));
+        Slice slice = Slice.ALL.split(8, 1).getFirst();
+        TaskContext context = StepTimes.taskContext(estate, store, folder);
+        Costs costs = new Costs(new Answers(estate, Set.of()), 1);
+
+        for (Task<?> task : List.of(
+                new CompareTask.Pack(runs, false),
+                new CompareTask.Regroup(runs, 0, slice, 4, packs),
+                new CompareTask.CheckUnique(0, 1 << 27, runs, slice, 1000, packs, false),
+                new CompareTask.Merge(Collections.nCopies(20, StepTimes.summary(scratch, 1, 100_000)), 0, 1, true),
+                new CompareTask.Merge(Collections.nCopies(4, StepTimes.summary(scratch, 150, 4_000_000)), 0, 150))) {
+            store.requests.reset();
+            Result result = StepTimes.run(task, context);
+
+            assertThat(costs.of(task, result).workRequests())
+                    .as(task.getClass().getSimpleName())
+                    .isCloseTo((double) store.requests.sum(), within(2.0));
         }
     }
 

@@ -1,5 +1,8 @@
 package shardproof.load;
 
+import shardproof.task.CompareResult;
+import shardproof.workstore.Ref;
+import shardproof.reconcile.Summary;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -60,7 +63,7 @@ record Costs(Answers answers, double compression) {
     /** A chunk of the archive has fewer workspaces than this. */
     private static final int MOST_SHARDS_PER_SCAN = 150;
 
-    private static final int SHARDS_PER_MERGE_PASS = 50;
+    private static final int SHARDS_PER_MERGE_PASS = (int) (Answers.BUDGET_BYTES / 2 >> 20);
     private static final int PACK_BYTES = 64 * Answers.RUN_INDEX_BYTES;
     private static final int PACKS_AT_ONCE = 4;
     private static final double SEARCHED_ROW_CORE_SECONDS = 3e-9;
@@ -124,13 +127,13 @@ record Costs(Answers answers, double compression) {
                         copy.workRequests());
             }
             case ScanTask.Scan task ->
-                onRows(answers.rows(task.chunk()), 2 + result.objects().count());
+                onRows(answers.rows(task.chunk()), 1 + result.objects().count());
             case CompareTask.CheckUnique task -> {
                 long rows = Answers.share(task.shardRows(), task.slice());
                 long runs = task.runs().size();
                 long requests =
                         runs + (task.packs().isEmpty() ? runs : task.packs().size());
-                long bytes = (long) ((double) rows * Answers.SOURCE_INDEX_ROW_BYTES) + runs * Answers.RUN_INDEX_BYTES;
+                long bytes = Answers.bytes(task.runs(), task.slice()) + task.runs().stream().mapToLong(Ref::indexBytes).sum();
                 double coreSeconds = (double) rows * CHECKED_ROW_CORE_SECONDS
                         + (double) requests * REQUEST_CORE_SECONDS
                         + (double) bytes * DOWNLOAD_CORE_SECONDS_PER_BYTE;
@@ -143,13 +146,12 @@ record Costs(Answers answers, double compression) {
                         * (task.side() == Side.ARCHIVE
                                 ? Answers.ARCHIVE_INDEX_ROW_BYTES
                                 : Answers.SOURCE_INDEX_ROW_BYTES);
-                // With a thousand keys a shard a run is loaded whole, unless few shards of the archive are searched.
-                long requestsPerRun =
-                        task.side() == Side.SOURCE || answers.damaged().size() > 4 ? 1 : 2;
-                long requests = 3
+                // With a thousand keys a shard all of a run is read, unless few shards of the archive are searched.
+                boolean whole = task.side() == Side.SOURCE || answers.damaged().size() > 4;
+                long requests = 3 + 2L * task.scans().size()
                         + task.scans().stream()
-                                .mapToLong(scan ->
-                                        3 + requestsPerRun * scan.index().size())
+                                .flatMap(scan -> scan.index().stream())
+                                .mapToLong(run -> whole ? Math.ceilDiv(run.bytes(), Answers.BUDGET_BYTES / 2) : 1 + answers.damaged().size())
                                 .sum();
                 double rowsAgain = answers.filesReadAgain(task)
                         * (double) new Estate.Side(estate, task.side() == Side.ARCHIVE).fileRows();
@@ -164,10 +166,15 @@ record Costs(Answers answers, double compression) {
                 long runs = task.scans().stream()
                         .mapToLong(scan -> scan.index().size())
                         .sum();
-                long blockBytes = (long) (Answers.RUN_ROWS * Answers.SOURCE_INDEX_ROW_BYTES / Answers.RUN_BLOCKS);
-                yield onScratch(runs * (1 + answers.collisions()), runs * answers.collisions() * blockBytes)
-                        .over(compression);
+                long groups = ((CompareResult.Counted) result).collisions();
+                groups = Math.min(groups, Math.ceilDiv(groups * Answers.RUN_BLOCKS, answers.collisions()));
+                long groupBytes = task.scans().getFirst().index().getFirst().bytes() / Answers.RUN_BLOCKS;
+                yield onScratch(2 + runs * (3 + groups), runs * groups * groupBytes).over(compression);
             }
+            case CompareTask.Regroup task ->
+                onScratch(1L + task.runs().size() + ((CompareResult.Regrouped) result).runs().size(), 2 * Answers.bytes(task.runs(), task.slice())).over(compression);
+            case CompareTask.Merge task when task.ofSource() ->
+                onScratch(1L + task.summaries().size(), (long) task.summaries().size() * Summary.LIKELY_HEAD_BYTES).over(compression);
             case CompareTask.Merge task -> {
                 long scans = task.summaries().size();
                 int shards = task.toShard() - task.fromShard();

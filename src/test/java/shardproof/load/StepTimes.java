@@ -51,7 +51,7 @@ import shardproof.workstore.Scratch;
  */
 final class StepTimes {
     static final String WORK = "s3://work/";
-    private static final String JOB_ID = "load";
+    static final String JOB_ID = "load";
     private static final Estate ESTATE = Estate.TARGET;
 
     /** What a first listing makes of the target. */
@@ -102,14 +102,14 @@ final class StepTimes {
                         "", Estate.ARCHIVE_ROOT, PathRange.ALL, List.of(), List.of(FileRole.ARCHIVE), 1L << 50));
 
         List<Ref> group = new ArrayList<>();
-        Ref scan = summary(ESTATE.shards(), ESTATE.rows() / ARCHIVE_SCANS);
+        Ref scan = summary(scratch,ESTATE.shards(), ESTATE.rows() / ARCHIVE_SCANS);
         group.addAll(Collections.nCopies(ARCHIVE_SCANS / GROUPS, scan));
         var merged = (CompareResult.Merged) time("Merge", new CompareTask.Merge(group, 0, ESTATE.shards()));
         time(
                 "Compare",
                 new CompareTask.Compare(
                         0,
-                        Collections.nCopies(SOURCE_SCANS, summary(1, ESTATE.rows() / ESTATE.shards() / SOURCE_SCANS)),
+                        Collections.nCopies(SOURCE_SCANS, summary(scratch,1, ESTATE.rows() / ESTATE.shards() / SOURCE_SCANS)),
                         Collections.nCopies(GROUPS, merged.summary()),
                         0,
                         List.of(),
@@ -174,10 +174,10 @@ final class StepTimes {
         return result;
     }
 
-    private Ref summary(int shards, long rows) throws IOException {
+    static Ref summary(Scratch scratch, int shards, long rows) throws IOException {
         Summary summary = new Summary(ESTATE.shards(), 1000, Long.MAX_VALUE);
         summary.beginFile(0, false);
-        RandomRows.forEach(rows, shards, 0, dice, summary::add);
+        RandomRows.forEach(rows, shards, 0, new SplittableRandom(1), summary::add);
         List<Block> blocks = new ArrayList<>();
         summary.write(Long.MAX_VALUE, blocks::add);
         return scratch.put(blocks);

@@ -28,7 +28,7 @@ class SpareDigestsTest {
     @Test
     void filesAreTakenOutOneScanAfterAnother() throws IOException {
         List<List<One>> files = new ArrayList<>(
-                List.of(rows(5000), rows(70_000), rows(9), rows(SpareDigests.MOST_FILE_CELLS), rows(2000), rows(3)));
+                List.of(rows(5000), rows(70_000), rows(9), rows(SpareDigests.LEAST_FILE_CELLS), rows(2000), rows(3)));
         Summary summary = newSummary();
         List<FileRecord> records = scan(summary, files);
         assertThat(disk.objects).as("full blocks").isNotEmpty();
@@ -62,7 +62,7 @@ class SpareDigestsTest {
     }
 
     @Test
-    @KnownBug("the repair of a file that touches more than 131,072 buckets has its whole chunk read again")
+    
     void soIsAFileThatFillsMoreThan32Shards() throws IOException {
         Summary summary = newSummary();
         List<FileRecord> records = scan(summary, List.of(rows(SHARDS * BUCKETS), rows(9)));

@@ -1,5 +1,10 @@
 package shardproof.reconcile;
 
+import com.google.common.collect.Iterables;
+import shardproof.workstore.Draft;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -133,7 +138,7 @@ class UniquenessTest {
         Uniqueness.Finding direct = Uniqueness.check(scratch, runs, rows.size(), slice, CAP, AMPLE);
 
         assertThat(direct.repeats()).isPositive();
-        assertThat(Uniqueness.gatherAndCheck(scratch, runs, rows.size(), slice, CAP, 20_000, own))
+        assertThat(Uniqueness.gatherAndCheck(scratch, runs, rows.size(), slice, CAP, 20_000, own, false))
                 .usingRecursiveComparison()
                 .ignoringFields("runs")
                 .isEqualTo(direct);
@@ -149,10 +154,45 @@ class UniquenessTest {
         }
 
         Uniqueness.Finding found = Uniqueness.gatherAndCheck(
-                scratch, runs, 30_000, Slice.ALL, CAP, 100_000, new Scratch(store, "/own/", "job"));
+                scratch, runs, 30_000, Slice.ALL, CAP, 100_000, new Scratch(store, "/own/", "job"), false);
 
         assertThat(found.repeats()).isOne();
         assertThat(found.runs()).containsExactly(2, 8);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {20_000, 300_000, AMPLE})
+    void regroupedRunsHaveTheSameRepeatsAndTellWhereTheyCameFrom(long budget, @TempDir Path folder) throws IOException {
+        List<Long> repeated = List.of(0L, 0x1234_5678_9abc_def0L, -1L);
+        List<Ref> runs = new ArrayList<>();
+        Set<Integer> holding = new TreeSet<>();
+        List<Uniqueness.Finding> found = new ArrayList<>();
+        try (var draft = new Draft(scratch, 1, 10_000, folder)) {
+            for (int scan = 0; scan < 10; scan++) {
+                List<Long> rows = spread(1000 * scan + 10);
+                if (scan == 2 || scan == 8) {
+                    Collections.copy(rows, repeated);
+                    holding.add(runs.size());
+                }
+                var index = new SourceIndex(scratch, 40_000);
+                index.gatherIn(draft);
+                for (List<Long> file : Lists.partition(rows, 1000)) {
+                    index.add(0, random.nextInt(1000), new Rows(Lists.transform(file, value -> One.keyed(0, value))));
+                }
+                runs.add(Iterables.getOnlyElement(index.finish()));
+            }
+            for (Slice wide : Slice.ALL.split(2, 1)) {
+                List<Ref> copies = new ArrayList<>(Uniqueness.regroup(scratch, runs.subList(0, 4), 0, wide, 4, budget, draft));
+                copies.addAll(Uniqueness.regroup(scratch, runs.subList(4, 10), 4, wide, 4, budget, draft));
+                for (Slice slice : wide.split(8, 1)) {
+                    found.add(Uniqueness.gatherAndCheck(scratch, copies, 45_100, slice, CAP, 100_000, new Scratch(store, "/own/", "job"), true));
+                }
+            }
+        }
+
+        assertThat(found.stream().mapToLong(Uniqueness.Finding::rows).sum()).isEqualTo(45_100);
+        assertThat(found).map(Uniqueness.Finding::repeats).containsExactly(2L, 0L, 0L, 0L, 0L, 0L, 0L, 1L);
+        assertThat(List.of(found.getFirst(), found.getLast())).map(Uniqueness.Finding::runs).containsOnly(List.copyOf(holding));
     }
 
     @Test

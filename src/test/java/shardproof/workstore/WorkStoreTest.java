@@ -1,5 +1,7 @@
 package shardproof.workstore;
 
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
@@ -44,7 +46,7 @@ class WorkStoreTest {
     @ValueSource(booleans = {false, true})
     void everyChangedByteAndEveryTruncationIsALoss(boolean loaded) throws IOException {
         Ref ref = scratch.put(List.of(block(0, "first"), block(1, "second")));
-        String path = "/store/scratch/job/" + ref.sha256();
+        String path = "/store/scratch/job/" + ref.sha256().charAt(0) + "/" + ref.sha256();
         byte[] whole = store.objects.get(path);
 
         for (int at = 0; at < whole.length; at++) {
@@ -75,7 +77,7 @@ class WorkStoreTest {
                         .toList());
 
         List<String> lost = List.of(refs.get(3).sha256(), refs.get(150).sha256());
-        lost.forEach(name -> store.delete(folder + "scratch/job/" + name));
+        lost.forEach(name -> store.delete(folder + "scratch/job/" + name.charAt(0) + "/" + name));
 
         assertThatExceptionOfType(LostObjectException.class)
                 .isThrownBy(() -> anywhere.open(refs))
@@ -85,13 +87,42 @@ class WorkStoreTest {
     @Test
     void aSweepTakesOnlyItsJobsDeadObjectsWithThePrefix() throws IOException {
         List<String> kept = List.of(
-                "/store/evidence/a1", "/store/scratch/job/a1", "/store/scratch/job/b2", "/store/scratch/job2/a2");
+                "/store/evidence/a1", "/store/scratch/job/a/a1", "/store/scratch/job/a1", "/store/scratch/job/b2", "/store/scratch/job2/a2");
         Lists.asList("/store/scratch/job/a2", kept.toArray(String[]::new))
                 .forEach(path -> store.objects.put(path, new byte[1]));
+
+        store.objects.put("/store/scratch/job/a/a3", new byte[1]);
 
         scratch.delete(scratch.dead("a", "a1"::equals));
 
         assertThat(store.objects.keySet()).containsExactlyElementsOf(kept);
+    }
+
+    @Test
+    void anObjectOfAnEarlierVersionIsFoundInTheJobsOwnFolder() throws IOException {
+        Ref ref = scratch.putWhole(new byte[] {7});
+        store.objects.put("/store/scratch/job/" + ref.sha256(), store.objects.remove(store.objects.keySet().iterator().next()));
+
+        assertThat(scratch.readWhole(new Ref(ref.sha256(), ref.indexBytes()))).containsExactly(7);
+        assertThat(scratch.readWhole(ref.sha256())).containsExactly(7);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 100})
+    void aDraftSortsItsBlocksAndTheyAreReadInPiecesOfAnySize(int bytes, @TempDir Path folder) throws IOException {
+        var remote = new Scratch(store, "s3://bucket/", "job");
+        try (var draft = new Draft(remote, 1, bytes, folder)) {
+            for (Block block : List.of(block(1, "a"), block(5, "bc"), block(-1, "d"), block(1, "ef"), block(1, "g"))) {
+                draft.add(block);
+            }
+            Ref ref = draft.store();
+            List<Block> read = new ArrayList<>();
+            remote.forEach(ref, bytes, read::add);
+
+            assertThat(texts(read)).containsExactly("-1:d", "1:a", "1:ef", "1:g", "5:bc");
+            assertThat(texts(remote.open(ref).read(1, 1))).containsExactly("1:a", "1:ef", "1:g");
+            assertThat(texts(remote.open(ref, bytes).read(2, 9))).containsExactly("5:bc");
+        }
     }
 
     @Test

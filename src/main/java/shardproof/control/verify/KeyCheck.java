@@ -1,5 +1,8 @@
 package shardproof.control.verify;
 
+import java.util.stream.IntStream;
+import java.util.ArrayList;
+import com.google.common.base.Suppliers;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
@@ -31,26 +34,48 @@ record KeyCheck(Session session, TaskFailures failures, int shard, ScanStage.Sca
     private static final long LEAST_CHECK_ROWS = 2_000_000;
     private static final long MOST_CHECK_ROWS = 2_000_000_000;
 
+    /** With more checks than this, the runs are regrouped first. Their requests would grow as the square of the rows. */
+    private static final int MOST_DIRECT_CHECKS = 2 * CHECKS;
+
     /** Of so many {@code fingerprints}, {@code count} had been seen before. The objects {@code first} name the first of them. */
     record Repeats(long fingerprints, long count, List<Ref> first) {}
+
+    /** The runs that some checks read, and the packs of their indexes. */
+    private record Input(List<Ref> runs, List<Ref> packs) {}
 
     CompletableFuture<Repeats> run() {
         long rows = scans.sum(ScanResult.Scanned::rows);
         List<Ref> runs = scans.index();
         int cap = session.job.offenderCap();
         String runsId = Json.sha256(shard, rows, runs, cap);
-        List<Slice> slices = Uniqueness.slices(rows, Math.clamp(rows / CHECKS, LEAST_CHECK_ROWS, MOST_CHECK_ROWS));
-        Supplier<CompletableFuture<List<Ref>>> indexes = Packs.of(session, runs, false, slices.size());
-        return failures.all(slices.stream()
-                        .map(slice -> session.run(
-                                shard,
-                                CompareTask.CheckUnique.class,
-                                List.of(runsId, slice),
-                                () -> indexes.get()
-                                        .thenApply(packs ->
-                                                new CompareTask.CheckUnique(shard, rows, runs, slice, cap, packs))))
+        List<Slice> slices = Uniqueness.slices(rows, Math.clamp(Math.ceilDiv(rows, CHECKS), LEAST_CHECK_ROWS, MOST_CHECK_ROWS));
+        boolean regrouped = slices.size() > MOST_DIRECT_CHECKS;
+        Supplier<CompletableFuture<Input>> whole = Suppliers.memoize(() -> packed(runs, slices.size()));
+        List<CompletableFuture<CompareResult.Checked>> checks = new ArrayList<>();
+        for (List<Slice> neighbours : Lists.partition(slices, slices.size() / (regrouped ? CHECKS : 1))) {
+            Supplier<CompletableFuture<Input>> input = regrouped ? Suppliers.memoize(() -> whole.get().thenCompose(all -> regroup(all, neighbours))) : whole;
+            neighbours.forEach(slice -> checks.add(session.run(
+                    shard,
+                    CompareTask.CheckUnique.class,
+                    List.of(runsId, slice),
+                    () -> input.get().thenApply(own -> new CompareTask.CheckUnique(shard, rows, own.runs(), slice, cap, own.packs(), regrouped)))));
+        }
+        return failures.all(checks).thenCompose(all -> withoutCollisions(Lists.transform(all, CompareResult.Checked::finding)));
+    }
+
+    private CompletableFuture<Input> packed(List<Ref> runs, int readers) {
+        return Packs.of(session, runs, false, readers).get().thenApply(packs -> new Input(runs, packs));
+    }
+
+    /** Each task takes the runs of one pack. A row that is lost on the way is missed in the count of fingerprints. */
+    private CompletableFuture<Input> regroup(Input all, List<Slice> neighbours) {
+        var slice = new Slice(neighbours.getFirst().first(), neighbours.getLast().last());
+        List<List<Ref>> batches = Lists.partition(all.runs(), Packs.OBJECTS);
+        return failures.all(IntStream.range(0, batches.size())
+                        .mapToObj(batch -> session.run(new CompareTask.Regroup(
+                                batches.get(batch), batch * Packs.OBJECTS, slice, neighbours.size(), all.packs().stream().skip(batch).limit(1).toList())))
                         .toList())
-                .thenCompose(checks -> withoutCollisions(Lists.transform(checks, CompareResult.Checked::finding)));
+                .thenCompose(copies -> packed(copies.stream().flatMap(copy -> copy.runs().stream()).toList(), neighbours.size()));
     }
 
     /**
@@ -67,22 +92,19 @@ record KeyCheck(Session session, TaskFailures failures, int shard, ScanStage.Sca
         if (!Collisions.couldExplain(found.count(), found.fingerprints())) {
             return completedFuture(found);
         }
-        var task = new CompareTask.CountCollisions(shard, withRepeats(slices).stored(), found.first());
-        return failures.watch(session.scans.watchSecondRead(shard, session.run(shard, task, task)))
-                .thenApply(counted -> counted.collisions() == found.count()
-                        ? new Repeats(found.fingerprints(), 0, List.of())
-                        : found);
+        return failures.all(slices.stream().filter(slice -> slice.repeats() > 0).map(this::hasOnlyCollisions).toList())
+                .thenApply(settled -> settled.contains(false) ? found : new Repeats(found.fingerprints(), 0, List.of()));
+    }
+
+    private CompletableFuture<Boolean> hasOnlyCollisions(Uniqueness.Finding slice) {
+        var task = new CompareTask.CountCollisions(shard, withRepeats(slice).stored(), Stream.ofNullable(slice.repeated()).toList());
+        return session.scans.watchSecondRead(shard, session.run(shard, task, task)).thenApply(counted -> counted.collisions() == slice.repeats());
     }
 
     /** The scans that may hold a repeated fingerprint. One that is wrongly left out can only lower the count of collisions. */
-    private ScanStage.Scans withRepeats(List<Uniqueness.Finding> slices) {
+    private ScanStage.Scans withRepeats(Uniqueness.Finding slice) {
         List<Ref> runs = scans.index();
-        Set<Ref> holding = new HashSet<>();
-        for (Uniqueness.Finding slice : slices) {
-            if (slice.repeats() > 0) {
-                holding.addAll(slice.runs() == null ? runs : Lists.transform(slice.runs(), runs::get));
-            }
-        }
+        Set<Ref> holding = Set.copyOf(slice.runs() == null ? runs : Lists.transform(slice.runs(), runs::get));
         return new ScanStage.Scans(scans.all().stream()
                 .filter(scan -> scan.index().stream().anyMatch(holding::contains))
                 .toList());

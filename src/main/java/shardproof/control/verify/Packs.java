@@ -13,7 +13,7 @@ import shardproof.workstore.Ref;
 
 /** Has small objects that many tasks will read copied into a few large ones, since a remote store charges by the request. */
 final class Packs {
-    private static final int OBJECTS = 64;
+    static final int OBJECTS = 64;
     private static final int LEAST_READERS = 4;
 
     private Packs() {}

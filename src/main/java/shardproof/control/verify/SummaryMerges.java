@@ -43,7 +43,7 @@ record SummaryMerges(Session session, TaskFailures failures) {
     private static final int SECOND_LEVEL_PARTS = 8;
 
     CompletableFuture<List<Ref>> ofSource(int shard, Scans scans) {
-        var task = new CompareTask.Merge(scans.summaries(), shard, shard + 1);
+        var task = new CompareTask.Merge(scans.summaries(), shard, shard + 1, true);
         return scans.all().size() <= MOST_COMPARED
                 ? completedFuture(task.summaries())
                 : failures.watch(session.run(shard, task, task)).thenApply(merged -> List.of(merged.summary()));
