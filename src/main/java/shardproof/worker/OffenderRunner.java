@@ -96,7 +96,7 @@ record OffenderRunner(TaskContext context, TaskStores stores, Scratch list) {
         }
         try (SpillDirectory own = context.newOwnDisk()) {
             List<Join.Input> copies =
-                    Join.gather(list, inputs, task.shard(), task.shardBytes(), task.slice(), own.scratch);
+                    Join.gather(list, inputs, task.shard(), task.shardBytes(), task.slice(), budget, own.scratch);
             return files.finish(join.run(own.scratch, copies, task.shardBytes(), task.slice(), budget));
         }
     }

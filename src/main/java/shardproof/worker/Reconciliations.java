@@ -162,7 +162,7 @@ record Reconciliations(TaskContext context, Scratch scratch, EvidenceStore evide
             Join join = runJoin(
                     task,
                     own.scratch,
-                    Join.gather(scratch, inputs, task.shard(), task.shardBytes(), task.slice(), own.scratch));
+                    Join.gather(scratch, inputs, task.shard(), task.shardBytes(), task.slice(), context.budgetBytes, own.scratch));
             return result(
                     task,
                     join,

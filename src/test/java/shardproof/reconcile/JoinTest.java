@@ -73,7 +73,7 @@ class JoinTest {
         for (Slice slice : Slice.ALL.split(2, 1)) {
             Join join = Join.run(scratch, inputs, SHARD, bytes, slice, 5000, 2, joinBudget);
             Scratch own = new Scratch(new MemoryStore(), "/own/", "job");
-            List<Join.Input> gathered = Join.gather(scratch, inputs, SHARD, bytes, slice, own);
+            List<Join.Input> gathered = Join.gather(scratch, inputs, SHARD, bytes, slice, 1 << 20, own);
             assertThat(Join.run(own, gathered, SHARD, bytes, slice, 5000, 2, joinBudget))
                     .usingRecursiveComparison()
                     .ignoringFields("runs")
