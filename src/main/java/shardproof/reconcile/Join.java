@@ -135,11 +135,18 @@ public final class Join {
 
     /** Copies one slice of each input, with two requests for each at most, and returns the copies in the same order. */
     public static List<Input> gather(
-            Scratch scratch, List<Input> inputs, int shard, long shardBytes, Slice slice, long budgetBytes, Scratch into)
+            Scratch scratch,
+            List<Input> inputs,
+            int shard,
+            long shardBytes,
+            Slice slice,
+            long budgetBytes,
+            Scratch into)
             throws IOException {
         long expectedBytes = slice.share(shardBytes) / inputs.size();
         List<Input> copies = new ArrayList<>();
-        scratch.readAhead().within(budgetBytes / 2)
+        scratch.readAhead()
+                .within(budgetBytes / 2)
                 .forEach(
                         inputs,
                         input -> input.run().indexBytes() + expectedBytes,

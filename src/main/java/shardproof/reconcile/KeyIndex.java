@@ -1,7 +1,5 @@
 package shardproof.reconcile;
 
-import shardproof.workstore.Draft;
-import org.jspecify.annotations.Nullable;
 import static shardproof.scan.RowBatch.BUCKETS;
 
 import java.io.IOException;
@@ -13,8 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import shardproof.scan.RowBatch;
 import shardproof.workstore.Block;
+import shardproof.workstore.Draft;
 import shardproof.workstore.Ref;
 import shardproof.workstore.Scratch;
 
@@ -140,8 +140,8 @@ public abstract sealed class KeyIndex permits SourceIndex, ArchiveIndex {
 
     final void storeIfFull() {
         if (heldBytes >= limitBytes) {
- store(false);
- }
+            store(false);
+        }
     }
 
     private void encode(Pending pending) {

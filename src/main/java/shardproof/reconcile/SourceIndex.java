@@ -93,7 +93,8 @@ public final class SourceIndex extends KeyIndex {
         for (Block block : blocks) {
             for (Segment segment = new Segment(block.content()); segment.next(); ) {
                 if (segment.group >= first && segment.group <= last) {
-                    begin(segment.group, new Place(serial, 0), segment.payload.remaining()).put(segment.payload);
+                    begin(segment.group, new Place(serial, 0), segment.payload.remaining())
+                            .put(segment.payload);
                 }
             }
             storeIfFull();
@@ -153,8 +154,8 @@ public final class SourceIndex extends KeyIndex {
                     .map(Packer::content)
                     .toList();
             if (!parts.isEmpty()) {
- blocks.add(new Block(first, Packer.join(parts)));
-}
+                blocks.add(new Block(first, Packer.join(parts)));
+            }
         }
         Arrays.fill(groups, null);
         return blocks;

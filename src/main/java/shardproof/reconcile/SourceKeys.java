@@ -42,12 +42,16 @@ public record SourceKeys(List<Ref> runs, long rows) {
         LongStream.Builder keys = LongStream.builder();
         int last = SourceIndex.GROUPS - 1;
         for (Ref run : runs) {
-            scratch.forEach(run, KeyIndex.PIECE_BYTES, block -> SourceIndex.forEach(List.of(block),
-                    0,
-                    last,
-                    (_, fingerprints, size) -> Arrays.stream(fingerprints, 0, size)
-                            .filter(each -> Math.floorMod(each, shares) == share)
-                            .forEach(keys)));
+            scratch.forEach(
+                    run,
+                    KeyIndex.PIECE_BYTES,
+                    block -> SourceIndex.forEach(
+                            List.of(block),
+                            0,
+                            last,
+                            (_, fingerprints, size) -> Arrays.stream(fingerprints, 0, size)
+                                    .filter(each -> Math.floorMod(each, shares) == share)
+                                    .forEach(keys)));
         }
         return keys.build().sorted().toArray();
     }

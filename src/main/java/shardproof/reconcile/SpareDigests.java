@@ -45,7 +45,7 @@ public final class SpareDigests {
     private Packer last = new Packer();
 
     SpareDigests(Scratch own, long budgetBytes) {
- mostFileCells = Math.clamp(budgetBytes / TRACKED_CELL_BYTES, LEAST_FILE_CELLS, Integer.MAX_VALUE);
+        mostFileCells = Math.clamp(budgetBytes / TRACKED_CELL_BYTES, LEAST_FILE_CELLS, Integer.MAX_VALUE);
         this.own = own;
     }
 

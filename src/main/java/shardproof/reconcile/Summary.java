@@ -135,8 +135,7 @@ public final class Summary {
         fileDigests = Math.clamp(
                 bytes / FILE_BYTES_PER_DIGEST, digestRoomBytes > 0 ? MANY_CELLS : FEW_CELLS, Integer.MAX_VALUE);
         failedFileDigests = mayFail ? Integer.MAX_VALUE : Math.max(fileDigests, MANY_CELLS);
-        digests.beginFile(
-                Math.max(failedFileDigests, spare != null && spare.hasRoom() ? spare.mostFileCells : 0));
+        digests.beginFile(Math.max(failedFileDigests, spare != null && spare.hasRoom() ? spare.mostFileCells : 0));
         fileShards.clear();
         fileMisplaced.clear();
     }

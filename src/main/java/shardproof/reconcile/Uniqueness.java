@@ -1,10 +1,8 @@
 package shardproof.reconcile;
 
-import shardproof.workstore.ReadAhead;
-import shardproof.workstore.Draft;
-import com.google.common.collect.Multimaps;
-import com.google.common.collect.ListMultimap;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -16,6 +14,8 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import shardproof.workstore.Block;
+import shardproof.workstore.Draft;
+import shardproof.workstore.ReadAhead;
 import shardproof.workstore.Ref;
 import shardproof.workstore.Scratch;
 
@@ -101,20 +101,38 @@ public final class Uniqueness {
      * Copies one slice of many runs into {@code into}, so that the checks of its {@code parts} need few requests. In the place of a
      * file's number, the copy has its run's, counted from {@code firstRun}.
      */
-    public static List<Ref> regroup(Scratch scratch, List<Ref> runs, int firstRun, Slice slice, int parts, long budgetBytes, Draft into) throws IOException {
+    public static List<Ref> regroup(
+            Scratch scratch, List<Ref> runs, int firstRun, Slice slice, int parts, long budgetBytes, Draft into)
+            throws IOException {
         // A check holds its part of a run in memory, so few parts need smaller runs.
         SourceIndex copy = new SourceIndex(scratch, Math.min(budgetBytes, budgetBytes * parts / 16));
         copy.gatherIn(into);
         int[] number = {firstRun};
-        readSlice(scratch, runs, slice, 0, budgetBytes, (_, blocks) -> copy.copy(blocks, firstGroup(slice), lastGroup(slice), number[0]++));
+        readSlice(
+                scratch,
+                runs,
+                slice,
+                0,
+                budgetBytes,
+                (_, blocks) -> copy.copy(blocks, firstGroup(slice), lastGroup(slice), number[0]++));
         return copy.finish();
     }
 
     /** A run that does not span all slices is taken to have {@code likelyBytes} of this one. */
- private static void readSlice(Scratch scratch, List<Ref> runs, Slice slice, long likelyBytes, long budgetBytes, ReadAhead.Sink<Ref, List<Block>> sink) throws IOException {
+    private static void readSlice(
+            Scratch scratch,
+            List<Ref> runs,
+            Slice slice,
+            long likelyBytes,
+            long budgetBytes,
+            ReadAhead.Sink<Ref, List<Block>> sink)
+            throws IOException {
         new ReadAhead(scratch.readAhead().requests(), budgetBytes / 2)
-                .forEach(runs, run -> run.indexBytes() + Math.max(likelyBytes, slice.share(run.bytes())),
-                        run -> SourceIndex.read(scratch.open(run), firstGroup(slice), lastGroup(slice)), sink);
+                .forEach(
+                        runs,
+                        run -> run.indexBytes() + Math.max(likelyBytes, slice.share(run.bytes())),
+                        run -> SourceIndex.read(scratch.open(run), firstGroup(slice), lastGroup(slice)),
+                        sink);
     }
 
     /**
@@ -124,7 +142,14 @@ public final class Uniqueness {
      * @param regrouped whether {@link #regroup} has made the runs
      */
     public static Finding gatherAndCheck(
-            Scratch scratch, List<Ref> runs, long shardRows, Slice slice, int cap, long budgetBytes, Scratch own, boolean regrouped)
+            Scratch scratch,
+            List<Ref> runs,
+            long shardRows,
+            Slice slice,
+            int cap,
+            long budgetBytes,
+            Scratch own,
+            boolean regrouped)
             throws IOException {
         SourceIndex copy = new SourceIndex(own, budgetBytes / 2);
         long[] waiting = new long[KeyIndex.MOST_SEGMENT_ROWS];
@@ -147,10 +172,16 @@ public final class Uniqueness {
             }
             size[0] += count;
         };
-        readSlice(scratch, runs, slice, regrouped ? slice.share(shardRows) * Long.BYTES / runs.size() : 0, budgetBytes, (_, blocks) -> {
-            SourceIndex.forEach(blocks, firstGroup(slice), lastGroup(slice), sink);
-            runsRead[0]++;
-        });
+        readSlice(
+                scratch,
+                runs,
+                slice,
+                regrouped ? slice.share(shardRows) * Long.BYTES / runs.size() : 0,
+                budgetBytes,
+                (_, blocks) -> {
+                    SourceIndex.forEach(blocks, firstGroup(slice), lastGroup(slice), sink);
+                    runsRead[0]++;
+                });
         flush.run();
         List<Ref> copies = copy.finish();
         Uniqueness searched = new Uniqueness(mostNamed(shardRows, cap), Byte.SIZE)
@@ -166,7 +197,8 @@ public final class Uniqueness {
     /** Finds the runs that hold the repeats, in a copy that has each run's number in the place of a file's. */
     private List<Integer> trace(Scratch own, List<Ref> copies) throws IOException {
         SortedSet<Integer> runs = new TreeSet<>();
-        ListMultimap<Integer, Long> byGroup = Multimaps.index(firstRepeats, repeat -> (int) (repeat >>> (Long.SIZE - Byte.SIZE)));
+        ListMultimap<Integer, Long> byGroup =
+                Multimaps.index(firstRepeats, repeat -> (int) (repeat >>> (Long.SIZE - Byte.SIZE)));
         for (int group : byGroup.keySet()) {
             long[] sought = Longs.toArray(byGroup.get(group));
             for (Ref copy : copies) {

@@ -14,7 +14,9 @@ import shardproof.workstore.Ref;
 public sealed interface CompareTask<R extends Result> extends Task<R> {
     /** Looks for repeated fingerprints in a slice of a shard's source. The {@code packs} have indexes of its runs. */
     @JsonTypeName("check-unique")
-    record CheckUnique(int shard, long shardRows, List<Ref> runs, Slice slice, int cap, List<Ref> packs, boolean regrouped) implements CompareTask<CompareResult.Checked>, Kept<CompareResult.Checked> {
+    record CheckUnique(
+            int shard, long shardRows, List<Ref> runs, Slice slice, int cap, List<Ref> packs, boolean regrouped)
+            implements CompareTask<CompareResult.Checked>, Kept<CompareResult.Checked> {
         public CheckUnique(int shard, long shardRows, List<Ref> runs, Slice slice, int cap) {
             this(shard, shardRows, runs, slice, cap, List.of(), false);
         }
@@ -23,7 +25,8 @@ public sealed interface CompareTask<R extends Result> extends Task<R> {
     /** Copies a slice of some of a source's runs into fewer runs, for so many {@code parts} to check.
      * The first has the number {@code firstRun} in its shard. */
     @JsonTypeName("regroup")
-    record Regroup(List<Ref> runs, int firstRun, Slice slice, int parts, List<Ref> packs) implements CompareTask<CompareResult.Regrouped> {}
+    record Regroup(List<Ref> runs, int firstRun, Slice slice, int parts, List<Ref> packs)
+            implements CompareTask<CompareResult.Regrouped> {}
 
     /** Copies objects that many tasks need, or only their indexes, into one. */
     @JsonTypeName("pack")

@@ -2,8 +2,6 @@ package shardproof.worker;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -71,7 +69,8 @@ final class ChunkScan {
             throws IOException {
         List<Split> splits = FileLists.splits(stores.scratch(), task.files());
         for (int attempt = 1; ; attempt++) {
-            try (SpillDirectory own = context.newOwnDisk(); Draft runs = context.newDraft(stores.scratch())) {
+            try (SpillDirectory own = context.newOwnDisk();
+                    Draft runs = context.newDraft(stores.scratch())) {
                 return new ChunkScan(context, stores, task, own, runs).run(reader, splits);
             } catch (FileScans.BadRead bad) {
                 if (attempt == ATTEMPTS) {
@@ -130,15 +129,7 @@ final class ChunkScan {
             List<ScannedFile> all, @Nullable Refusal otherContent, @Nullable TenantDigests tenants) throws IOException {
         List<FileEntry> entries = all.stream().map(ScannedFile::entry).toList();
         if (archive && context.job.live()) {
-            ListMultimap<Integer, FileEntry> byShard =
-                    MultimapBuilder.treeKeys().arrayListValues().build();
-            all.forEach(file -> file.record().shards().forEach(shard -> byShard.put(shard, file.entry())));
-            for (int shard : byShard.keySet()) {
-                summary.addFiles(
-                        shard,
-                        byShard.get(shard),
-                        context.listingDigest.ofContents(byShard.get(shard), context.job.ignoresUnmapped()));
-            }
+            ShardFiles.of(all, context).forEach(own -> summary.addFiles(own.shard(), own.entries(), own.digest()));
         }
         List<LeftOutRows> leftOut =
                 all.stream().map(file -> file.record().leftOut()).toList();

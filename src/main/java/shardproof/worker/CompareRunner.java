@@ -20,7 +20,7 @@ final class CompareRunner {
             case CompareTask.NameKeys task -> new LaterRows(context, stores, reader).name(task);
             case CompareTask.CheckUnique task -> reconciliations.checkUnique(task);
             case CompareTask.Regroup task -> reconciliations.regroup(task);
- case CompareTask.Merge task -> reconciliations.merge(task);
+            case CompareTask.Merge task -> reconciliations.merge(task);
             case CompareTask.Compare task -> reconciliations.compare(task);
             case CompareTask.Decode task -> reconciliations.decode(task);
             case CompareTask.Pack task ->

@@ -53,15 +53,16 @@ record Reconciliations(TaskContext context, Scratch scratch, EvidenceStore evide
             return new CompareResult.Checked(Uniqueness.check(scratch, runs, rows, task.slice(), task.cap(), budget));
         }
         try (SpillDirectory own = context.newOwnDisk()) {
-            return new CompareResult.Checked(
-                    Uniqueness.gatherAndCheck(scratch, runs, rows, task.slice(), task.cap(), budget, own.scratch, task.regrouped()));
+            return new CompareResult.Checked(Uniqueness.gatherAndCheck(
+                    scratch, runs, rows, task.slice(), task.cap(), budget, own.scratch, task.regrouped()));
         }
     }
 
     CompareResult.Regrouped regroup(CompareTask.Regroup task) throws IOException {
         scratch.unpack(task.packs(), Set.copyOf(task.runs()), context.budgetBytes / 8);
         try (Draft draft = context.newDraft(scratch)) {
-            return new CompareResult.Regrouped(Uniqueness.regroup(scratch, task.runs(), task.firstRun(), task.slice(), task.parts(), context.budgetBytes, draft));
+            return new CompareResult.Regrouped(Uniqueness.regroup(
+                    scratch, task.runs(), task.firstRun(), task.slice(), task.parts(), context.budgetBytes, draft));
         }
     }
 
@@ -72,8 +73,13 @@ record Reconciliations(TaskContext context, Scratch scratch, EvidenceStore evide
     /** A source's one shard lies at the start of each summary, so that one request fetches it with the index. */
     private CompareResult.Merged mergeSource(List<Ref> summaries, int shard) throws IOException {
         Summary sum = context.newSummary();
-        scratch.readAhead().within(context.budgetBytes / 2).forEach(summaries, ref -> Math.min(ref.bytes(), Summary.LIKELY_HEAD_BYTES),
-                ref -> scratch.open(ref, Summary.LIKELY_HEAD_BYTES).read(shard, shard), (_, blocks) -> blocks.forEach(sum::add));
+        scratch.readAhead()
+                .within(context.budgetBytes / 2)
+                .forEach(
+                        summaries,
+                        ref -> Math.min(ref.bytes(), Summary.LIKELY_HEAD_BYTES),
+                        ref -> scratch.open(ref, Summary.LIKELY_HEAD_BYTES).read(shard, shard),
+                        (_, blocks) -> blocks.forEach(sum::add));
         List<Block> blocks = new ArrayList<>();
         sum.write(Long.MAX_VALUE, blocks::add);
         return new CompareResult.Merged(scratch.put(blocks), sum.rows());
@@ -162,7 +168,14 @@ record Reconciliations(TaskContext context, Scratch scratch, EvidenceStore evide
             Join join = runJoin(
                     task,
                     own.scratch,
-                    Join.gather(scratch, inputs, task.shard(), task.shardBytes(), task.slice(), context.budgetBytes, own.scratch));
+                    Join.gather(
+                            scratch,
+                            inputs,
+                            task.shard(),
+                            task.shardBytes(),
+                            task.slice(),
+                            context.budgetBytes,
+                            own.scratch));
             return result(
                     task,
                     join,

@@ -1,6 +1,5 @@
 package shardproof.worker;
 
-import shardproof.reconcile.Summary;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
@@ -22,6 +21,7 @@ import shardproof.reconcile.FileRecord;
 import shardproof.reconcile.KeyIndex;
 import shardproof.reconcile.Side;
 import shardproof.reconcile.SourceIndex;
+import shardproof.reconcile.Summary;
 import shardproof.reconcile.Wanted;
 import shardproof.store.StoredFile;
 import shardproof.store.Stores;
@@ -140,10 +140,17 @@ record Target(
         return targets;
     }
 
-    private static void search(Scratch scratch, Ref run, Wanted wanted, long budgetBytes, Consumer<KeyIndex.Place> found) throws IOException {
+    private static void search(
+            Scratch scratch, Ref run, Wanted wanted, long budgetBytes, Consumer<KeyIndex.Place> found)
+            throws IOException {
         boolean archive = wanted.side() == Side.ARCHIVE;
         if (wanted.needsWholeIndex()) {
-            scratch.forEach(run, budgetBytes, archive ? block -> ArchiveIndex.find(block, wanted, found) : block -> SourceIndex.find(block, wanted, found));
+            scratch.forEach(
+                    run,
+                    budgetBytes,
+                    archive
+                            ? block -> ArchiveIndex.find(block, wanted, found)
+                            : block -> SourceIndex.find(block, wanted, found));
         } else if (archive) {
             ArchiveIndex.find(scratch.open(run), wanted, found);
         } else {

@@ -1,22 +1,22 @@
 package shardproof.workstore;
 
-import shardproof.common.Sha256;
-import java.util.Comparator;
-import java.security.MessageDigest;
-import com.google.common.hash.HashCode;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.hash.HashCode;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Sha256;
 
 /** A scratch object that is made block by block. One that outgrows its share of the heap moves to a temporary file. */
 public final class Draft implements AutoCloseable {
@@ -82,9 +82,11 @@ public final class Draft implements AutoCloseable {
     }
 
     private Ref storeSorted(FileChannel blocks) throws IOException {
-        List<Moved> sorted = moved.stream().sorted(Comparator.comparingInt(Moved::id)).toList();
+        List<Moved> sorted =
+                moved.stream().sorted(Comparator.comparingInt(Moved::id)).toList();
         var index = new Scratch.IndexWriter(sorted.size());
-        sorted.forEach(block -> index.add(block.id(), block.bytes(), block.sha256().asBytes()));
+        sorted.forEach(
+                block -> index.add(block.id(), block.bytes(), block.sha256().asBytes()));
         if (sorted.equals(moved) && index.capacity() <= indexRoom) {
             return put(index, blocks, indexRoom - index.capacity());
         }
@@ -102,7 +104,8 @@ public final class Draft implements AutoCloseable {
     private Ref put(Scratch.IndexWriter index, FileChannel object, int start) throws IOException {
         write(object.position(start), index.content());
         try (Arena arena = Arena.ofShared()) {
-            return scratch.put(index, object.map(FileChannel.MapMode.READ_ONLY, start, index.capacity() + bytes, arena));
+            return scratch.put(
+                    index, object.map(FileChannel.MapMode.READ_ONLY, start, index.capacity() + bytes, arena));
         }
     }
 
@@ -113,7 +116,8 @@ public final class Draft implements AutoCloseable {
         MessageDigest digest = Sha256.digest();
         for (Block block : held) {
             digest.update(block.content().duplicate());
-            moved.add(new Moved(block.id(), file.position(), block.content().remaining(), HashCode.fromBytes(digest.digest())));
+            moved.add(new Moved(
+                    block.id(), file.position(), block.content().remaining(), HashCode.fromBytes(digest.digest())));
             write(file, block.content());
         }
         held.clear();

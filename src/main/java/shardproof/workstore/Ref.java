@@ -7,7 +7,10 @@ import com.fasterxml.jackson.annotation.JsonInclude;
  *
  * @param bytes of the whole object, so that a reader can fetch blocks together with the index; 0 if that is not known
  */
-public record Ref(String sha256, int indexBytes, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long bytes) {
+public record Ref(
+        String sha256,
+        int indexBytes,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long bytes) {
     public Ref(String sha256, int indexBytes) {
         this(sha256, indexBytes, 0);
     }

@@ -1,8 +1,5 @@
 package shardproof.workstore;
 
-import shardproof.store.Stores;
-import java.util.function.Consumer;
-import java.util.Iterator;
 import com.google.common.base.Preconditions;
 import com.google.common.collect.Lists;
 import java.io.EOFException;
@@ -13,19 +10,21 @@ import java.nio.file.NoSuchFileException;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import shardproof.common.Json;
 import shardproof.common.Sha256;
 import shardproof.store.PathRange;
 import shardproof.store.Store;
+import shardproof.store.Stores;
 
 /**
  * A job's immutable objects that can be recomputed. An object is an index (the format's version, then each block's id,
@@ -44,6 +43,7 @@ public final class Scratch {
 
     /** See {@link #named}. */
     private final String namePrefix;
+
     private final LongConsumer onRead;
     private final LongAdder writtenBytes;
 
@@ -59,8 +59,14 @@ public final class Scratch {
         this(store, writer, folder(workFolder, jobId), "", onRead, new LongAdder());
     }
 
-    private Scratch(Store store, ObjectWriter writer, String folder, String namePrefix, LongConsumer onRead, LongAdder writtenBytes) {
- this.namePrefix = namePrefix;
+    private Scratch(
+            Store store,
+            ObjectWriter writer,
+            String folder,
+            String namePrefix,
+            LongConsumer onRead,
+            LongAdder writtenBytes) {
+        this.namePrefix = namePrefix;
         this.writtenBytes = writtenBytes;
         this.writer = writer;
         this.onRead = onRead;
@@ -167,9 +173,7 @@ public final class Scratch {
                         refs,
                         Ref::indexBytes,
                         whole ? this::load : this::open,
-                        (Ref _, Index index) -> blocks.add(new Block(
-                                blocks.size() - 1,
-                                ByteBuffer.wrap(index.start))));
+                        (Ref _, Index index) -> blocks.add(new Block(blocks.size() - 1, ByteBuffer.wrap(index.start))));
         return put(blocks);
     }
 
@@ -243,7 +247,10 @@ public final class Scratch {
 
     /** The versions that recorded no size kept all objects in one folder. */
     private byte[] fetch(Ref ref, ReadAhead.Fetch<String, byte[]> request) throws IOException {
-        Iterator<String> folders = (ref.bytes() == 0 && namePrefix.isEmpty() ? List.of(folderOf(ref), folder) : List.of(folderOf(ref))).iterator();
+        Iterator<String> folders = (ref.bytes() == 0 && namePrefix.isEmpty()
+                        ? List.of(folderOf(ref), folder)
+                        : List.of(folderOf(ref)))
+                .iterator();
         while (true) {
             try {
                 byte[] bytes = WorkObjects.read(store, folders.next(), ref.sha256(), request);
@@ -313,7 +320,7 @@ public final class Scratch {
             }
             this.start = start;
             this.ref = ref;
-            
+
             ids = new int[entries.length / ENTRY_BYTES];
             offsets = new long[ids.length + 1];
             offsets[0] = entries.length;

@@ -1,21 +1,21 @@
 package shardproof.load;
 
-import java.util.stream.Stream;
-import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.Objects;
-import java.util.NavigableSet;
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Maps;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import shardproof.common.Json;
 import shardproof.common.Sha256;
 import shardproof.job.FileRole;
@@ -64,7 +64,12 @@ import shardproof.workstore.Ref;
  * @param merged the summaries that merges have given
  * @param unkept the objects that the next sweep deletes
  */
-record Answers(Estate estate, Set<Integer> damaged, Map<String, List<Page>> pagesByNode, Set<Ref> merged, NavigableSet<String> unkept) {
+record Answers(
+        Estate estate,
+        Set<Integer> damaged,
+        Map<String, List<Page>> pagesByNode,
+        Set<Ref> merged,
+        NavigableSet<String> unkept) {
     static final int DAMAGED_KEYS = 1000;
 
     /** Of each task, in a worker with 8 GB and 24 tasks. */
@@ -103,13 +108,19 @@ record Answers(Estate estate, Set<Integer> damaged, Map<String, List<Page>> page
 
     /** About how many runs a shard's source leaves, which is one for each scan. */
     static long runs(Estate estate) {
-        return estate.bytesPerSide() / estate.shards() * 11 / 10 / ListingTask.ListFiles.chunkBytesOf(estate.bytesPerSide()) + 1;
+        return estate.bytesPerSide()
+                        / estate.shards()
+                        * 11
+                        / 10
+                        / ListingTask.ListFiles.chunkBytesOf(estate.bytesPerSide())
+                + 1;
     }
 
     Result of(Task<?> task) {
         Result result = answer(task);
         Stream<Ref> written = switch (result) {
-            case ListingResult.Listed listed -> listed.chunks().stream().flatMap(each -> Stream.ofNullable(each.list()));
+            case ListingResult.Listed listed ->
+                listed.chunks().stream().flatMap(each -> Stream.ofNullable(each.list()));
             case CompareResult.Regrouped copies -> copies.runs().stream();
             case CompareResult.Collected pack -> Stream.of(pack.leads());
             default -> Stream.empty();
@@ -127,13 +138,17 @@ record Answers(Estate estate, Set<Integer> damaged, Map<String, List<Page>> page
             case CompareTask.CheckUnique task -> checked(task);
             case CompareTask.Pack task ->
                 new CompareResult.Collected(ref(task, 0, 1 + task.objects().size()));
-            case CompareTask.Regroup task -> new CompareResult.Regrouped(runs(task, bytes(task.runs(), task.slice()), FILL_BYTES * Math.min(task.parts(), 16) / 16));
+            case CompareTask.Regroup task ->
+                new CompareResult.Regrouped(
+                        runs(task, bytes(task.runs(), task.slice()), FILL_BYTES * Math.min(task.parts(), 16) / 16));
             case CompareTask.CountCollisions task -> new CompareResult.Counted(rows(task.repeated()));
             case CompareTask.Merge task -> {
                 Ref sum = ref(task, rows(task.summaries()), estate.shards());
                 merged.add(sum);
                 yield new CompareResult.Merged(
-                        sum, task.fromShard() == 0 ? rows(task.summaries()) : 0, filesByShard(task));
+                        sum,
+                        task.fromShard() == 0 ? rows(task.summaries()) : 0,
+                        filesByShard(task.summaries(), task.fromShard(), task.toShard()));
             }
             case CompareTask.Compare task -> compared(task);
             case CompareTask.Collect task ->
@@ -145,13 +160,15 @@ record Answers(Estate estate, Set<Integer> damaged, Map<String, List<Page>> page
                 throw new UnsupportedOperationException("the load's archive is no table");
             case CompareTask.Extract task -> extracted(task);
             case CompareTask.Join task -> joined(task);
+            case ManifestTask.SumFiles task -> fileSums(task.scans());
             case ManifestTask.WritePages task -> paged(task.shard());
             case ManifestTask.Seal task -> {
                 String name = Sha256.hex(task.node().bytes());
                 pagesByNode.put(name, task.node().pages());
                 yield new ManifestResult.Sealed(name);
             }
-            case ScratchTask.Sweep task -> new Result.Named(List.copyOf(unkept.subSet(task.prefix(), task.prefix() + "~")));
+            case ScratchTask.Sweep task ->
+                new Result.Named(List.copyOf(unkept.subSet(task.prefix(), task.prefix() + "~")));
             case ScratchTask.Delete task -> {
                 task.names().forEach(unkept::remove);
                 yield new Result.Done();
@@ -196,21 +213,31 @@ record Answers(Estate estate, Set<Integer> damaged, Map<String, List<Page>> page
     /** Collisions are spread evenly, and each lies between two runs. */
     private CompareResult.Checked checked(CompareTask.CheckUnique task) {
         long repeats = share(collisions(), task.slice());
-        List<Integer> runs = new SplittableRandom(Objects.hash(task.shard(), task.slice())).ints(2 * repeats, 0, task.regrouped() ? (int) runs(estate) / 2 : task.runs().size())
+        List<Integer> runs = new SplittableRandom(Objects.hash(task.shard(), task.slice()))
+                .ints(
+                        2 * repeats,
+                        0,
+                        task.regrouped() ? (int) runs(estate) / 2 : task.runs().size())
                 .boxed()
                 .toList();
-        return new CompareResult.Checked(
-                new Uniqueness.Finding(share(task.shardRows(), task.slice()), repeats, repeats == 0 ? null : ref(List.of(task.shard(), task.slice()), repeats, 1), runs));
+        return new CompareResult.Checked(new Uniqueness.Finding(
+                share(task.shardRows(), task.slice()),
+                repeats,
+                repeats == 0 ? null : ref(List.of(task.shard(), task.slice()), repeats, 1),
+                runs));
     }
 
     private ScanResult.Scanned scanned(Chunk chunk) {
         String id = chunk.span().id();
         long rows = rows(chunk);
         boolean source = chunk.owner() != FileRole.ARCHIVE;
-        List<Ref> runs = source ? runs(id, (long) ((double) rows * SOURCE_INDEX_ROW_BYTES), FILL_BYTES) : runs(id, (long) ((double) rows * ARCHIVE_INDEX_ROW_BYTES), FILL_BYTES / 2);
+        List<Ref> runs = source
+                ? runs(id, (long) ((double) rows * SOURCE_INDEX_ROW_BYTES), FILL_BYTES)
+                : runs(id, (long) ((double) rows * ARCHIVE_INDEX_ROW_BYTES), FILL_BYTES / 2);
         int files = chunk.span().files();
         Ref digests = ref(id, rows, source ? 2 : 2 + estate.shards());
-        return new ScanResult.Scanned(chunk, digest(chunk.span()), files, rows, Json.sha256("page", id), digests, runs);
+        return new ScanResult.Scanned(
+                chunk, digest(chunk.span()), files, rows, name(List.of("page", id), numberIn(id)), digests, runs);
     }
 
     private static List<Ref> runs(Object identity, long bytes, long fillBytes) {
@@ -319,12 +346,10 @@ record Answers(Estate estate, Set<Integer> damaged, Map<String, List<Page>> page
     }
 
     /** Each group has files of every shard, and their digests add up alike however the groups are cut. */
-    private Map<Integer, Digest> filesByShard(CompareTask.Merge task) {
-        long files = rows(task.summaries()) / estate.side(Estate.ARCHIVE_ROOT).fileRows();
+    private Map<Integer, Digest> filesByShard(List<Ref> summaries, int fromShard, int toShard) {
+        long files = rows(summaries) / estate.side(Estate.ARCHIVE_ROOT).fileRows();
         return estate.live()
-                ? Maps.toMap(
-                        ContiguousSet.closedOpen(task.fromShard(), task.toShard()),
-                        shard -> digest(files * (shard + 1)))
+                ? Maps.toMap(ContiguousSet.closedOpen(fromShard, toShard), shard -> digest(files * (shard + 1)))
                 : Map.of();
     }
 
@@ -336,5 +361,14 @@ record Answers(Estate estate, Set<Integer> damaged, Map<String, List<Page>> page
                         name, new Span(name, LIVE_PAGE_FILES, archive.path(0), archive.path(archive.files() - 1))))
                 .toList();
         return new ManifestResult.Paged(pages, digest(archive.files() * (shard + 1L)));
+    }
+
+    private ManifestResult.FileSums fileSums(List<Task.Stored> scans) {
+        List<Ref> summaries = scans.stream().map(Task.Stored::summary).toList();
+        long rewrites = scans.stream().mapToLong(scan -> numberIn(scan.page())).sum();
+        return new ManifestResult.FileSums(
+                digest(rows(summaries) / estate.side(Estate.ARCHIVE_ROOT).fileRows())
+                        .plus(new Digest(0, rewrites, 0)),
+                filesByShard(summaries, 0, estate.shards()));
     }
 }

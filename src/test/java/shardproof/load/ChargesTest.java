@@ -1,37 +1,35 @@
 package shardproof.load;
 
-import shardproof.workstore.Scratch;
-import shardproof.workstore.Ref;
-import shardproof.task.CompareTask;
-import shardproof.reconcile.SourceIndex;
-import shardproof.reconcile.Slice;
-import shardproof.reconcile.RandomRows;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.SplittableRandom;
-import java.util.Collections;
-import java.util.ArrayList;
-import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ServerSocketFactory;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.manifest.Node;
+import shardproof.reconcile.RandomRows;
+import shardproof.reconcile.Slice;
+import shardproof.reconcile.SourceIndex;
 import shardproof.store.PathRange;
 import shardproof.store.Store;
 import shardproof.store.Stores;
 import shardproof.store.server.Bucket;
 import shardproof.store.server.LoopbackS3;
 import shardproof.store.server.ServedObject;
+import shardproof.task.CompareTask;
 import shardproof.task.CustodyTask;
 import shardproof.task.ListingResult;
 import shardproof.task.ListingTask;
@@ -42,6 +40,8 @@ import shardproof.task.Result;
 import shardproof.task.Task;
 import shardproof.worker.TaskContext;
 import shardproof.workstore.EvidenceStore;
+import shardproof.workstore.Ref;
+import shardproof.workstore.Scratch;
 
 /** Holds what the load charges a task to the requests that the real task makes. */
 class ChargesTest {

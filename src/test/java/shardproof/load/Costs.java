@@ -1,14 +1,13 @@
 package shardproof.load;
 
-import shardproof.task.CompareResult;
-import shardproof.workstore.Ref;
-import shardproof.reconcile.Summary;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import shardproof.manifest.Page;
 import shardproof.reconcile.Digest;
 import shardproof.reconcile.Side;
+import shardproof.reconcile.Summary;
+import shardproof.task.CompareResult;
 import shardproof.task.CompareTask;
 import shardproof.task.CustodyTask;
 import shardproof.task.DatabaseTask;
@@ -21,6 +20,7 @@ import shardproof.task.Result;
 import shardproof.task.ScanTask;
 import shardproof.task.ScratchTask;
 import shardproof.task.Task;
+import shardproof.workstore.Ref;
 
 /**
  * What a task would take on a real worker beside S3. The CPU figures round up what {@link StepTimes} measures. The
@@ -60,10 +60,13 @@ record Costs(Answers answers, double compression) {
     /** The same in an archive's scan, which has a 150th of its rows from each shard. */
     private static final int ARCHIVE_SHARD_SUMMARY_BYTES = 200_000;
 
+    /** A scan's page, and its files' records with the most digests that those keep. */
+    private static final int SCAN_RECORDS_BYTES = 5_000_000;
+
     /** A chunk of the archive has fewer workspaces than this. */
     private static final int MOST_SHARDS_PER_SCAN = 150;
 
-    private static final int SHARDS_PER_MERGE_PASS = (int) (Answers.BUDGET_BYTES / 2 >> 20);
+    private static final int SHARDS_PER_MERGE_PASS = (int) ((Answers.BUDGET_BYTES / 2) >> 20);
     private static final int PACK_BYTES = 64 * Answers.RUN_INDEX_BYTES;
     private static final int PACKS_AT_ONCE = 4;
     private static final double SEARCHED_ROW_CORE_SECONDS = 3e-9;
@@ -109,6 +112,8 @@ record Costs(Answers answers, double compression) {
                 onPages(task.pages(), task.now().size());
             case ListingTask.Split _ ->
                 onObjects(2L + ((ListingResult.Parts) result).chunks().size(), 0);
+            case ManifestTask.SumFiles task ->
+                onScratch(3L * task.scans().size(), (long) task.scans().size() * SCAN_RECORDS_BYTES);
             case ManifestTask.WritePages task ->
                 onScratch(
                         2L * task.summaries().size() + result.objects().count(),
@@ -133,7 +138,8 @@ record Costs(Answers answers, double compression) {
                 long runs = task.runs().size();
                 long requests =
                         runs + (task.packs().isEmpty() ? runs : task.packs().size());
-                long bytes = Answers.bytes(task.runs(), task.slice()) + task.runs().stream().mapToLong(Ref::indexBytes).sum();
+                long bytes = Answers.bytes(task.runs(), task.slice())
+                        + task.runs().stream().mapToLong(Ref::indexBytes).sum();
                 double coreSeconds = (double) rows * CHECKED_ROW_CORE_SECONDS
                         + (double) requests * REQUEST_CORE_SECONDS
                         + (double) bytes * DOWNLOAD_CORE_SECONDS_PER_BYTE;
@@ -148,10 +154,13 @@ record Costs(Answers answers, double compression) {
                                 : Answers.SOURCE_INDEX_ROW_BYTES);
                 // With a thousand keys a shard all of a run is read, unless few shards of the archive are searched.
                 boolean whole = task.side() == Side.SOURCE || answers.damaged().size() > 4;
-                long requests = 3 + 2L * task.scans().size()
+                long requests = 3
+                        + 2L * task.scans().size()
                         + task.scans().stream()
                                 .flatMap(scan -> scan.index().stream())
-                                .mapToLong(run -> whole ? Math.ceilDiv(run.bytes(), Answers.BUDGET_BYTES / 2) : 1 + answers.damaged().size())
+                                .mapToLong(run -> whole
+                                        ? Math.ceilDiv(run.bytes(), Answers.BUDGET_BYTES / 2)
+                                        : 1 + answers.damaged().size())
                                 .sum();
                 double rowsAgain = answers.filesReadAgain(task)
                         * (double) new Estate.Side(estate, task.side() == Side.ARCHIVE).fileRows();
@@ -169,12 +178,22 @@ record Costs(Answers answers, double compression) {
                 long groups = ((CompareResult.Counted) result).collisions();
                 groups = Math.min(groups, Math.ceilDiv(groups * Answers.RUN_BLOCKS, answers.collisions()));
                 long groupBytes = task.scans().getFirst().index().getFirst().bytes() / Answers.RUN_BLOCKS;
-                yield onScratch(2 + runs * (3 + groups), runs * groups * groupBytes).over(compression);
+                yield onScratch(2 + runs * (3 + groups), runs * groups * groupBytes)
+                        .over(compression);
             }
             case CompareTask.Regroup task ->
-                onScratch(1L + task.runs().size() + ((CompareResult.Regrouped) result).runs().size(), 2 * Answers.bytes(task.runs(), task.slice())).over(compression);
-            case CompareTask.Merge task when task.ofSource() ->
-                onScratch(1L + task.summaries().size(), (long) task.summaries().size() * Summary.LIKELY_HEAD_BYTES).over(compression);
+                onScratch(
+                                1L
+                                        + task.runs().size()
+                                        + ((CompareResult.Regrouped) result)
+                                                .runs()
+                                                .size(),
+                                2 * Answers.bytes(task.runs(), task.slice()))
+                        .over(compression);
+            case CompareTask.Merge task
+            when task.ofSource() ->
+                onScratch(1L + task.summaries().size(), (long) task.summaries().size() * Summary.LIKELY_HEAD_BYTES)
+                        .over(compression);
             case CompareTask.Merge task -> {
                 long scans = task.summaries().size();
                 int shards = task.toShard() - task.fromShard();

@@ -102,14 +102,15 @@ final class StepTimes {
                         "", Estate.ARCHIVE_ROOT, PathRange.ALL, List.of(), List.of(FileRole.ARCHIVE), 1L << 50));
 
         List<Ref> group = new ArrayList<>();
-        Ref scan = summary(scratch,ESTATE.shards(), ESTATE.rows() / ARCHIVE_SCANS);
+        Ref scan = summary(scratch, ESTATE.shards(), ESTATE.rows() / ARCHIVE_SCANS);
         group.addAll(Collections.nCopies(ARCHIVE_SCANS / GROUPS, scan));
         var merged = (CompareResult.Merged) time("Merge", new CompareTask.Merge(group, 0, ESTATE.shards()));
         time(
                 "Compare",
                 new CompareTask.Compare(
                         0,
-                        Collections.nCopies(SOURCE_SCANS, summary(scratch,1, ESTATE.rows() / ESTATE.shards() / SOURCE_SCANS)),
+                        Collections.nCopies(
+                                SOURCE_SCANS, summary(scratch, 1, ESTATE.rows() / ESTATE.shards() / SOURCE_SCANS)),
                         Collections.nCopies(GROUPS, merged.summary()),
                         0,
                         List.of(),

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import shardproof.common.KnownBug;
 import shardproof.reconcile.Rows.One;
 import shardproof.workstore.Block;
 import shardproof.workstore.MemoryStore;
@@ -62,7 +61,6 @@ class SpareDigestsTest {
     }
 
     @Test
-    
     void soIsAFileThatFillsMoreThan32Shards() throws IOException {
         Summary summary = newSummary();
         List<FileRecord> records = scan(summary, List.of(rows(SHARDS * BUCKETS), rows(9)));

@@ -1,15 +1,12 @@
 package shardproof.reconcile;
 
-import com.google.common.collect.Iterables;
-import shardproof.workstore.Draft;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -19,9 +16,12 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.reconcile.Rows.One;
+import shardproof.workstore.Draft;
 import shardproof.workstore.MemoryStore;
 import shardproof.workstore.Ref;
 import shardproof.workstore.Scratch;
@@ -182,17 +182,21 @@ class UniquenessTest {
                 runs.add(Iterables.getOnlyElement(index.finish()));
             }
             for (Slice wide : Slice.ALL.split(2, 1)) {
-                List<Ref> copies = new ArrayList<>(Uniqueness.regroup(scratch, runs.subList(0, 4), 0, wide, 4, budget, draft));
+                List<Ref> copies =
+                        new ArrayList<>(Uniqueness.regroup(scratch, runs.subList(0, 4), 0, wide, 4, budget, draft));
                 copies.addAll(Uniqueness.regroup(scratch, runs.subList(4, 10), 4, wide, 4, budget, draft));
                 for (Slice slice : wide.split(8, 1)) {
-                    found.add(Uniqueness.gatherAndCheck(scratch, copies, 45_100, slice, CAP, 100_000, new Scratch(store, "/own/", "job"), true));
+                    found.add(Uniqueness.gatherAndCheck(
+                            scratch, copies, 45_100, slice, CAP, 100_000, new Scratch(store, "/own/", "job"), true));
                 }
             }
         }
 
         assertThat(found.stream().mapToLong(Uniqueness.Finding::rows).sum()).isEqualTo(45_100);
         assertThat(found).map(Uniqueness.Finding::repeats).containsExactly(2L, 0L, 0L, 0L, 0L, 0L, 0L, 1L);
-        assertThat(List.of(found.getFirst(), found.getLast())).map(Uniqueness.Finding::runs).containsOnly(List.copyOf(holding));
+        assertThat(List.of(found.getFirst(), found.getLast()))
+                .map(Uniqueness.Finding::runs)
+                .containsOnly(List.copyOf(holding));
     }
 
     @Test

@@ -1,7 +1,5 @@
 package shardproof.workstore;
 
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
@@ -11,12 +9,14 @@ import static org.assertj.core.api.Assertions.entry;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.store.Store;
@@ -87,7 +87,11 @@ class WorkStoreTest {
     @Test
     void aSweepTakesOnlyItsJobsDeadObjectsWithThePrefix() throws IOException {
         List<String> kept = List.of(
-                "/store/evidence/a1", "/store/scratch/job/a/a1", "/store/scratch/job/a1", "/store/scratch/job/b2", "/store/scratch/job2/a2");
+                "/store/evidence/a1",
+                "/store/scratch/job/a/a1",
+                "/store/scratch/job/a1",
+                "/store/scratch/job/b2",
+                "/store/scratch/job2/a2");
         Lists.asList("/store/scratch/job/a2", kept.toArray(String[]::new))
                 .forEach(path -> store.objects.put(path, new byte[1]));
 
@@ -101,7 +105,9 @@ class WorkStoreTest {
     @Test
     void anObjectOfAnEarlierVersionIsFoundInTheJobsOwnFolder() throws IOException {
         Ref ref = scratch.putWhole(new byte[] {7});
-        store.objects.put("/store/scratch/job/" + ref.sha256(), store.objects.remove(store.objects.keySet().iterator().next()));
+        store.objects.put(
+                "/store/scratch/job/" + ref.sha256(),
+                store.objects.remove(store.objects.keySet().iterator().next()));
 
         assertThat(scratch.readWhole(new Ref(ref.sha256(), ref.indexBytes()))).containsExactly(7);
         assertThat(scratch.readWhole(ref.sha256())).containsExactly(7);

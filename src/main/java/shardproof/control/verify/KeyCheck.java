@@ -1,16 +1,15 @@
 package shardproof.control.verify;
 
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import com.google.common.base.Suppliers;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import shardproof.common.Json;
 import shardproof.control.session.Session;
@@ -48,19 +47,25 @@ record KeyCheck(Session session, TaskFailures failures, int shard, ScanStage.Sca
         List<Ref> runs = scans.index();
         int cap = session.job.offenderCap();
         String runsId = Json.sha256(shard, rows, runs, cap);
-        List<Slice> slices = Uniqueness.slices(rows, Math.clamp(Math.ceilDiv(rows, CHECKS), LEAST_CHECK_ROWS, MOST_CHECK_ROWS));
+        List<Slice> slices =
+                Uniqueness.slices(rows, Math.clamp(Math.ceilDiv(rows, CHECKS), LEAST_CHECK_ROWS, MOST_CHECK_ROWS));
         boolean regrouped = slices.size() > MOST_DIRECT_CHECKS;
         Supplier<CompletableFuture<Input>> whole = Suppliers.memoize(() -> packed(runs, slices.size()));
         List<CompletableFuture<CompareResult.Checked>> checks = new ArrayList<>();
         for (List<Slice> neighbours : Lists.partition(slices, slices.size() / (regrouped ? CHECKS : 1))) {
-            Supplier<CompletableFuture<Input>> input = regrouped ? Suppliers.memoize(() -> whole.get().thenCompose(all -> regroup(all, neighbours))) : whole;
+            Supplier<CompletableFuture<Input>> input = regrouped
+                    ? Suppliers.memoize(() -> whole.get().thenCompose(all -> regroup(all, neighbours)))
+                    : whole;
             neighbours.forEach(slice -> checks.add(session.run(
                     shard,
                     CompareTask.CheckUnique.class,
                     List.of(runsId, slice),
-                    () -> input.get().thenApply(own -> new CompareTask.CheckUnique(shard, rows, own.runs(), slice, cap, own.packs(), regrouped)))));
+                    () -> input.get()
+                            .thenApply(own -> new CompareTask.CheckUnique(
+                                    shard, rows, own.runs(), slice, cap, own.packs(), regrouped)))));
         }
-        return failures.all(checks).thenCompose(all -> withoutCollisions(Lists.transform(all, CompareResult.Checked::finding)));
+        return failures.all(checks)
+                .thenCompose(all -> withoutCollisions(Lists.transform(all, CompareResult.Checked::finding)));
     }
 
     private CompletableFuture<Input> packed(List<Ref> runs, int readers) {
@@ -69,13 +74,19 @@ record KeyCheck(Session session, TaskFailures failures, int shard, ScanStage.Sca
 
     /** Each task takes the runs of one pack. A row that is lost on the way is missed in the count of fingerprints. */
     private CompletableFuture<Input> regroup(Input all, List<Slice> neighbours) {
-        var slice = new Slice(neighbours.getFirst().first(), neighbours.getLast().last());
+        var slice =
+                new Slice(neighbours.getFirst().first(), neighbours.getLast().last());
         List<List<Ref>> batches = Lists.partition(all.runs(), Packs.OBJECTS);
         return failures.all(IntStream.range(0, batches.size())
                         .mapToObj(batch -> session.run(new CompareTask.Regroup(
-                                batches.get(batch), batch * Packs.OBJECTS, slice, neighbours.size(), all.packs().stream().skip(batch).limit(1).toList())))
+                                batches.get(batch),
+                                batch * Packs.OBJECTS,
+                                slice,
+                                neighbours.size(),
+                                all.packs().stream().skip(batch).limit(1).toList())))
                         .toList())
-                .thenCompose(copies -> packed(copies.stream().flatMap(copy -> copy.runs().stream()).toList(), neighbours.size()));
+                .thenCompose(copies -> packed(
+                        copies.stream().flatMap(copy -> copy.runs().stream()).toList(), neighbours.size()));
     }
 
     /**
@@ -92,13 +103,22 @@ record KeyCheck(Session session, TaskFailures failures, int shard, ScanStage.Sca
         if (!Collisions.couldExplain(found.count(), found.fingerprints())) {
             return completedFuture(found);
         }
-        return failures.all(slices.stream().filter(slice -> slice.repeats() > 0).map(this::hasOnlyCollisions).toList())
-                .thenApply(settled -> settled.contains(false) ? found : new Repeats(found.fingerprints(), 0, List.of()));
+        return failures.all(slices.stream()
+                        .filter(slice -> slice.repeats() > 0)
+                        .map(this::hasOnlyCollisions)
+                        .toList())
+                .thenApply(
+                        settled -> settled.contains(false) ? found : new Repeats(found.fingerprints(), 0, List.of()));
     }
 
     private CompletableFuture<Boolean> hasOnlyCollisions(Uniqueness.Finding slice) {
-        var task = new CompareTask.CountCollisions(shard, withRepeats(slice).stored(), Stream.ofNullable(slice.repeated()).toList());
-        return session.scans.watchSecondRead(shard, session.run(shard, task, task)).thenApply(counted -> counted.collisions() == slice.repeats());
+        var task = new CompareTask.CountCollisions(
+                shard,
+                withRepeats(slice).stored(),
+                Stream.ofNullable(slice.repeated()).toList());
+        return session.scans
+                .watchSecondRead(shard, session.run(shard, task, task))
+                .thenApply(counted -> counted.collisions() == slice.repeats());
     }
 
     /** The scans that may hold a repeated fingerprint. One that is wrongly left out can only lower the count of collisions. */
