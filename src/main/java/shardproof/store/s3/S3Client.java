@@ -259,7 +259,7 @@ final class S3Client implements AutoCloseable {
                 answer, timeout, answer.plus(policy.attemptLimit()).minus(policy.stall()));
         URI url = location.url;
         String path = url.getRawPath() + request.encodedKey();
-        Map<String, String> headers = request.sign(url, path, SignatureV4.of(keys, location.region, Instant.now()));
+        Map<String, String> headers = request.sign(url, path, location.region, keys);
         String target = path + request.encodedQuery();
         Addresses.Address address = addresses.acquire(url.getHost());
         boolean failed = false;

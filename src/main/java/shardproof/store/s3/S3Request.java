@@ -5,10 +5,13 @@ import java.lang.foreign.MemorySegment;
 import java.net.URI;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
+import software.amazon.awssdk.http.SdkHttpMethod;
+import software.amazon.awssdk.http.SdkHttpRequest;
+import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
 
 /**
  * One request, not yet signed or encoded.
@@ -22,7 +25,7 @@ record S3Request(
         Map<String, String> query,
         Map<String, String> headers,
         @Nullable MemorySegment body) {
-
+    private static final AwsV4HttpSigner SIGNER = AwsV4HttpSigner.create();
     private static final PercentEscaper PATH = new PercentEscaper("-._~/", false);
     private static final PercentEscaper VALUE = new PercentEscaper("-._~", false);
 
@@ -48,13 +51,25 @@ record S3Request(
     }
 
     /** All headers to send. An upload is covered by its checksum, and not by the signature. */
-    Map<String, String> sign(URI origin, String encodedPath, SignatureV4 signature) {
-        NavigableMap<String, String> signed = new TreeMap<>(headers);
-        int port = origin.getPort();
-        boolean usualPort = port < 0 || port == (origin.getScheme().equals("https") ? 443 : 80);
-        signed.put("host", usualPort ? origin.getHost() : origin.getHost() + ":" + port);
-        signature.sign(
-                method, encodedPath, query.isEmpty() ? "" : encodedQuery().substring(1), signed);
+    Map<String, String> sign(URI origin, String encodedPath, String region, AwsCredentials keys) {
+        SdkHttpRequest.Builder unsigned = SdkHttpRequest.builder()
+                .protocol(origin.getScheme())
+                .host(origin.getHost())
+                .port(origin.getPort())
+                .method(SdkHttpMethod.valueOf(method))
+                .encodedPath(encodedPath);
+        query.forEach(unsigned::putRawQueryParameter);
+        headers.forEach(unsigned::putHeader);
+        Map<String, String> signed = new HashMap<>();
+        SIGNER.sign(request -> request.identity(keys)
+                        .request(unsigned.build())
+                        .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
+                        .putProperty(AwsV4HttpSigner.REGION_NAME, region)
+                        .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
+                        .putProperty(AwsV4HttpSigner.NORMALIZE_PATH, false)
+                        .putProperty(AwsV4HttpSigner.PAYLOAD_SIGNING_ENABLED, false))
+                .request()
+                .forEachHeader((name, values) -> signed.put(name, values.getFirst()));
         signed.put("user-agent", "shardproof");
         if (body != null) {
             signed.put("content-length", Long.toString(body.byteSize()));
