@@ -13,21 +13,17 @@ class FileChecksumsTest {
     private final Random random = new Random(1);
 
     @Test
-    void aFilesChecksumsDoNotDependOnTheFilesThatItTookTurnsWith() {
-        MemorySegment file = anyFile();
-        FileChecksums sums = new FileChecksums(file.byteSize());
+    void aFileInTwoPartsHasTheChecksumsOfTheWhole() {
         for (int round = 0; round < 1000; round++) {
-            MemorySegment next = anyFile();
-            FileChecksums nextSums = new FileChecksums(next.byteSize());
+            MemorySegment file = anyFile();
+            long cut = random.nextLong(file.byteSize() / BLOCK_BYTES + 1) * BLOCK_BYTES;
+            FileChecksums sums = new FileChecksums(file.byteSize());
 
-            FileChecksums.addInTurns(sums, file, nextSums, next);
-            assertThat(sums.isComplete() || nextSums.isComplete()).isTrue();
-            sums.addRest(file);
+            sums.add(file.asSlice(0, cut));
+            sums.add(file.asSlice(cut));
 
             assertThat(sums.sha256()).isEqualTo(Sha256.hex(file));
             assertThat(sums.blocks()).isEqualTo(BlockChecksums.of(file));
-            file = next;
-            sums = nextSums;
         }
     }
 
