@@ -27,6 +27,7 @@ import shardproof.store.PathRange;
 import shardproof.store.Store;
 import shardproof.store.StoreAccessException;
 import shardproof.store.StoredFile;
+import shardproof.workstore.ReadAhead;
 
 /**
  * Holds one range of a listing to the rules that reach beyond a single file: no side may be a table of Iceberg, Delta or
@@ -180,15 +181,7 @@ public final class ListingCheck {
     public ListingFindings finish(String topFolder, boolean lookAbove) throws IOException {
         boolean archive = topFolder.startsWith(layout.archiveRoot());
         if (lookAbove) {
-            Surroundings around = new Surroundings(store, layout.job().profiles(), topFolder);
-            around.tableFiles().forEach(this::noteTable);
-            if (!archive) {
-                for (StoredFile report : around.rdsReports()) {
-                    read(report, around.store());
-                }
-                unfinished.addAll(around.unfinishedParents(
-                        !layout.sourceFolders().holding(topFolder).isEmpty()));
-            }
+            lookAbove(topFolder, archive);
         }
         tables.values().forEach(path -> refuseTable(path, archive));
         findEmptyTemporaryFolders(topFolder);
@@ -201,6 +194,29 @@ public final class ListingCheck {
             read(report, store);
         }
         return found.findings(folder -> last.startsWith(folder) || (first != null && first.startsWith(folder)));
+    }
+
+    /** A run waits for these questions twice with its cores idle, so a remote store is asked all of them at once. */
+    private void lookAbove(String topFolder, boolean archive) throws IOException {
+        Surroundings around = new Surroundings(store, layout.job().profiles(), topFolder);
+        if (archive) {
+            around.tableFiles().forEach(this::noteTable);
+            return;
+        }
+        boolean ofOneShard = !layout.sourceFolders().holding(topFolder).isEmpty();
+        List<String> tableFiles = new ArrayList<>();
+        List<StoredFile> reportsAbove = new ArrayList<>();
+        List<String> parents = new ArrayList<>();
+        List<ReadAhead.Fetch<Surroundings, Boolean>> questions = List.of(
+                above -> tableFiles.addAll(above.tableFiles()),
+                above -> reportsAbove.addAll(above.rdsReports()),
+                above -> parents.addAll(above.unfinishedParents(ofOneShard)));
+        ReadAhead.forPath(topFolder).forEach(questions, _ -> 0, question -> question.apply(around), (_, _) -> {});
+        tableFiles.forEach(this::noteTable);
+        for (StoredFile report : reportsAbove) {
+            read(report, around.store());
+        }
+        unfinished.addAll(parents);
     }
 
     private void refuseTable(String path, boolean archive) {

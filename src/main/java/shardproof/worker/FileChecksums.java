@@ -29,16 +29,12 @@ final class FileChecksums {
         blocks = ByteBuffer.allocate(Math.toIntExact(Math.ceilDiv(fileBytes, BLOCK_BYTES) * Integer.BYTES));
     }
 
-    
-
     /** Takes the next whole blocks, of which only the file's last may be short. */
     void add(MemorySegment bytes) {
         for (long at = 0; at < bytes.byteSize(); at += BLOCK_BYTES) {
             addBlock(bytes.asSlice(at, Math.min(BLOCK_BYTES, bytes.byteSize() - at)));
         }
     }
-
-    
 
     boolean isComplete() {
         return addedBytes == fileBytes;
@@ -56,7 +52,7 @@ final class FileChecksums {
     }
 
     private void addBlock(MemorySegment block) {
-for (long at = 0; at < block.byteSize(); at += PIECE_BYTES) {
+        for (long at = 0; at < block.byteSize(); at += PIECE_BYTES) {
             int length = (int) Math.min(PIECE_BYTES, block.byteSize() - at);
             MemorySegment.copy(block, JAVA_BYTE, at, piece, 0, length);
             digest.update(piece, 0, length);
@@ -64,6 +60,4 @@ for (long at = 0; at < block.byteSize(); at += PIECE_BYTES) {
         blocks.put(BlockChecksums.checksums(block));
         addedBytes += block.byteSize();
     }
-
-    
 }

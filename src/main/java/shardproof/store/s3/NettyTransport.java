@@ -36,15 +36,18 @@ final class NettyTransport implements HttpTransport {
 
     private static final int LARGEST_HEAD_BYTES = 64 << 10;
 
-    /** Shared by the whole process. Each thread takes in about 1 GB a second, and fewer threads wake up less often. */
-    private static final EventLoopGroup LOOPS = new MultiThreadIoEventLoopGroup(
-            Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4),
-            new DefaultThreadFactory("s3", true),
-            NioIoHandler.newFactory());
+    /** Made for the first connection, since most commands only work out where a store lies. */
+    private static final class EventLoops {
+        /** Shared by the whole process. Each thread takes in about 1 GB a second, and fewer threads wake up less often. */
+        static final EventLoopGroup ALL = new MultiThreadIoEventLoopGroup(
+                Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4),
+                new DefaultThreadFactory("s3", true),
+                NioIoHandler.newFactory());
 
-    static {
-        // Its stack traces would take a twentieth of the transport's time.
-        ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+        static {
+            // Its stack traces would take a twentieth of the transport's time.
+            ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+        }
     }
 
     private final Duration connectLimit;
@@ -107,7 +110,7 @@ final class NettyTransport implements HttpTransport {
     private ChannelFuture connect(Route route) throws IOException {
         SslContext tls = route.secure ? TlsTrust.context() : null;
         ChannelFuture opened = new Bootstrap()
-                .group(LOOPS)
+                .group(EventLoops.ALL)
                 .channel(NioSocketChannel.class)
                 .option(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
                 .option(ChannelOption.RECVBUF_ALLOCATOR, new FixedRecvByteBufAllocator(READ_BYTES))
