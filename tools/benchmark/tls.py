@@ -10,6 +10,7 @@ import argparse
 import itertools
 import json
 import re
+import shutil
 import subprocess
 import tempfile
 from collections import defaultdict
@@ -45,6 +46,7 @@ class Bench:
         counts = "".join(f"{shard},{rows}\n" for shard, rows in enumerate(self.data.expected["sourceRows"]))
         (self.scratch / "counts.csv").write_text("shard,rows\n" + counts)
         text = text.replace("source: {", "source: {rows: counts.csv, ")
+        shutil.copy(self.data.folder / "shards.csv", self.scratch)
         job = self.scratch / "job.yaml"
         job.write_text(text.replace('path: "', f'path: "{root}/'))
         cost = run(["taskset", "-c", cores, launcher, "verify", job, "--json", *flags], self.variables, exits=(0, 1))
