@@ -78,7 +78,7 @@ def measure(options: argparse.Namespace) -> int:
 
 
 def measure_costs(options: argparse.Namespace) -> int:
-    os.environ.setdefault("SHARDPROOF_JAVA_OPTS", "-Xmx2g -XX:ActiveProcessorCount=2")
+    os.environ.setdefault("SHARDPROOF_JAVA_OPTS", "-Xmx3g -XX:ActiveProcessorCount=2")
     launcher, recorder = prepare(options)
     costs.measure(options.kind, launcher, options.dir, recorder, options.repeats)
     return 0

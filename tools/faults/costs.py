@@ -8,7 +8,7 @@ import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from pathlib import Path
 
 from api import Api, NoAnswer
@@ -102,6 +102,7 @@ class Bench:
 
         self._cluster.recover()
         self._await_workers(WORKERS)
+        self._finish(self._start())
         sound = times()
         with _crawling(worker):
             slow = times()
@@ -141,6 +142,38 @@ class Bench:
             wait_for("a cause", names_a_cause)
             self._bucket.hangs = False
             return f"status names a cause after {time.monotonic() - began:.1f} s"
+
+    def forget_connections(self) -> str:
+        cluster, outages = self._cluster, []
+        follower = self._follower()
+        for _ in range(4):
+            with self._busy():
+                began = time.monotonic()
+                cluster.network.forgotten[follower.name] += 1
+                wait_for("the follower to drop out", lambda: not cluster.serves(follower))
+                wait_for("the follower to come back", lambda: cluster.serves(follower))
+                outages.append(f"{time.monotonic() - began:.0f}")
+        return f"out for {', '.join(outages)} s"
+
+    def slow_link(self) -> str:
+        cluster = self._cluster
+        for name in itertools.islice(self._names, 20):
+            sources = [self._small["sources"][0] | {"snapshot": os.urandom(125).hex()} for _ in range(3200)]
+            self._call("verify", {"job": self._small | {"name": name, "sources": sources}, "shards": []})
+            self._call("cancel", {"name": name})
+        follower, before = self._follower(), cluster.network.slowed_bytes
+        follower.wipe()
+        cluster.network.bytes_a_second[follower.name] = 11_000_000 // 8
+        with self._busy():
+            began = time.monotonic()
+            cluster.recover()
+            held = sum(file.stat().st_size for file in follower.disk.rglob("*") if file.is_file())
+            sent = cluster.network.slowed_bytes - before
+            return f"{sent >> 20} MiB sent for {held >> 20} on its disk, in {time.monotonic() - began:.0f} s"
+
+    def _follower(self) -> Node:
+        leader = self._cluster.recover()
+        return next(node for node in self._cluster.controls if node is not leader)
 
     @contextmanager
     def _busy(self) -> Iterator[str]:
@@ -185,8 +218,11 @@ class Bench:
         replies: list[Json] = []
 
         def answered() -> bool:
-            with suppress(NoAnswer):
+            try:
                 replies.append(self._api.call(path, body, PATIENCE_S))
+            except NoAnswer as failure:
+                if failure.status not in (0, 421, 503):
+                    raise
             return bool(replies)
 
         wait_for(f"an answer to {path}", answered, 0)
@@ -200,6 +236,8 @@ KINDS: dict[str, Callable[[Bench], str]] = {
     "slow-worker": Bench.slow_worker,
     "many-jobs": Bench.many_jobs,
     "throttled-store": Bench.throttled_store,
+    "slow-link": Bench.slow_link,
+    "forgotten-connections": Bench.forget_connections,
     "hung-store": Bench.hung_store,
 }
 

@@ -5,6 +5,7 @@ import os
 import socket
 import struct
 import threading
+from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import cache, partial
@@ -25,6 +26,10 @@ class Network:
         self.cuts: set[tuple[str, str]] = set()
         # Raising this ends each connection whose bytes are held, so that they never arrive.
         self.resets = 0
+        # Raising a node's number silences the connections that it has now, as a firewall that forgets them does.
+        self.forgotten: Counter[str] = Counter()
+        self.bytes_a_second: dict[str, int] = {}
+        self.slowed_bytes = 0
         self._host = host
         self._pids = pids
         self._owners: dict[str, str] = {}
@@ -47,26 +52,38 @@ class Network:
         with suppress(OSError):
             node_reader, node_writer = await asyncio.open_connection(self._host, to_port)
             await asyncio.gather(
-                self._pump(reader, node_writer, lambda: (caller(), node)),
-                self._pump(node_reader, writer, lambda: (node, caller())),
+                self._pump(reader, node_writer, lambda: (caller(), node), node, inbound=True),
+                self._pump(node_reader, writer, lambda: (node, caller()), node, inbound=False),
             )
         writer.close()
         self._connections.discard(asyncio.current_task())
 
     async def _pump(
-        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, link: Callable[[], tuple[str, str]]
+        self,
+        reader: asyncio.StreamReader,
+        writer: asyncio.StreamWriter,
+        link: Callable[[], tuple[str, str]],
+        node: str,
+        inbound: bool,
     ) -> None:
+        forgotten = self.forgotten[node]
         with suppress(OSError):
             while True:
                 data = await reader.read(1 << 16)
                 resets = self.resets
                 while self.cuts and link() in self.cuts:
                     await asyncio.sleep(0.05)
+                if data and forgotten != self.forgotten[node]:
+                    continue
+                if inbound and node in self.bytes_a_second:
+                    self.slowed_bytes += len(data)
+                    await asyncio.sleep(len(data) / self.bytes_a_second[node])
                 if not data or resets != self.resets:
                     break
                 writer.write(data)
                 await writer.drain()
-        writer.close()
+        if forgotten == self.forgotten[node]:
+            writer.close()
 
     def _owner(self, source: Address, target: Address) -> str:
         """This holds up every link while it runs, so one search of the nodes' sockets serves many connections."""

@@ -59,8 +59,7 @@ final class Throttling {
                 || waitedNanos > policy.longestOutage().toNanos()) {
             throw new ThrottledException(bucket + ": the store is throttling requests: " + cause);
         }
-        // A few successes raise the bound again, and the refusals that follow must count too.
-        stretch = fewest || stretch > 1 ? Math.min(MOST_STRETCH, stretch * GROWTH) : stretch;
+        stretch = fewest ? Math.min(MOST_STRETCH, stretch * GROWTH) : stretch;
         return Duration.ofNanos((long) (policy.firstPause().toNanos() * stretch));
     }
 
