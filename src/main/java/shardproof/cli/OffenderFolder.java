@@ -83,7 +83,7 @@ final class OffenderFolder implements Closeable {
         if (objects.isEmpty()) {
             var format =
                     new KeyFile(job.keyColumns(), Collections.nCopies(job.key().size(), ValueShape.PLAIN));
-            Files.write(draft(0), format.encode(_ -> {}), StandardOpenOption.CREATE_NEW);
+            Files.write(draft(0), format.finish(), StandardOpenOption.CREATE_NEW);
         }
         Parallel.map(IntStream.range(0, objects.size()).boxed().toList(), DOWNLOADS, file -> {
             try (FileChannel out =

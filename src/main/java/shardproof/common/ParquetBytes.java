@@ -25,10 +25,9 @@ public record ParquetBytes(byte[] content, long rows) {
             BytesInputCompressor compressor,
             BiConsumer<ColumnWriter[], Runnable> content)
             throws IOException {
-        MemoryFile output = new MemoryFile();
+        
         long[] count = {0};
-        try (ParquetFileWriter file =
-                        new ParquetFileWriter(output, type, ParquetFileWriter.Mode.CREATE, 0, 0, null, properties);
+        try (
                 ColumnChunkPageWriteStore pages = new ColumnChunkPageWriteStore(
                         compressor, type, properties.getAllocator(), properties.getColumnIndexTruncateLength(), true);
                 ColumnWriteStore store = properties.newColumnWriteStore(type, pages, pages)) {
@@ -38,16 +37,32 @@ public record ParquetBytes(byte[] content, long rows) {
                 store.endRecord();
                 count[0]++;
             });
-            file.start();
-            if (count[0] > 0) {
-                file.startBlock(count[0]);
+            byte[] bytes = write(type, properties, count[0], file -> {
                 store.flush();
                 pages.flushToFileWriter(file);
+            });
+            return new ParquetBytes(bytes, count[0]);
+        }
+    }
+
+    /** Writes the columns of a row group. */
+    public interface RowGroupWriter {
+        void writeTo(ParquetFileWriter file) throws IOException;
+    }
+
+    /** The same for a caller that makes its own pages. It is not asked for any if there are no rows. */
+    public static byte[] write(MessageType type, ParquetProperties properties, long rows, RowGroupWriter columns) throws IOException {
+        MemoryFile output = new MemoryFile();
+        try (var file = new ParquetFileWriter(output, type, ParquetFileWriter.Mode.CREATE, 0, 0, null, properties)) {
+            file.start();
+            if (rows > 0) {
+                file.startBlock(rows);
+                columns.writeTo(file);
                 file.endBlock();
             }
             file.end(Map.of());
         }
-        return new ParquetBytes(output.bytes.toByteArray(), count[0]);
+        return output.bytes.toByteArray();
     }
 
     private static final class MemoryFile implements OutputFile {

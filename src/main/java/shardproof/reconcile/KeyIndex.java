@@ -1,5 +1,6 @@
 package shardproof.reconcile;
 
+import java.util.Collections;
 import static shardproof.scan.RowBatch.BUCKETS;
 
 import java.io.IOException;
@@ -33,6 +34,9 @@ public abstract sealed class KeyIndex permits SourceIndex, ArchiveIndex {
 
     /** A check of keys holds an eighth of a run at a time, so a run may have as many times the memory of its writer. */
     private static final int MOST_FILLS = 8;
+
+    /** More runs than this are rewritten when a file goes, so that repeated repairs leave little behind. */
+    private static final int MOST_STALE_RUNS = 4;
 
     /** For a reader of whole runs that has no budget to spare. */
     static final int PIECE_BYTES = 8 << 20;
@@ -92,17 +96,20 @@ public abstract sealed class KeyIndex permits SourceIndex, ArchiveIndex {
         pending.size += size;
     }
 
-    /** Takes over an earlier scan's runs, without the files whose serial numbers are {@code removed}. */
-    public final void inherit(List<Ref> earlier, Set<Integer> removed) throws IOException {
+    /** Takes over an earlier scan's runs, for the files with the {@code kept} serial numbers. The {@code removed} ones had rows too. */
+    public final void inherit(List<Ref> earlier, Set<Integer> kept, Set<Integer> removed) throws IOException {
+        // A filter may go on naming files that are gone, if no new file gets their numbers.
+        boolean mayStay = removed.isEmpty()
+                || (this instanceof ArchiveIndex && earlier.size() <= MOST_STALE_RUNS && Collections.max(removed) < Collections.max(kept));
         for (Ref ref : earlier) {
             Scratch.Index run = scratch.open(ref);
-            if (removed.isEmpty() && run.bytes(MIXED, Integer.MAX_VALUE) >= SMALL_RUN_BYTES) {
+            if (mayStay && run.bytes(MIXED, Integer.MAX_VALUE) >= SMALL_RUN_BYTES) {
                 runs.add(ref);
                 continue;
             }
             run.forEach(MIXED, Integer.MAX_VALUE, PIECE_BYTES, block -> {
                 for (Segment segment = new Segment(block.content()); segment.next(); ) {
-                    if (!removed.contains(segment.serial)) {
+                    if (kept.contains(segment.serial)) {
                         begin(segment.group, segment.place(), segment.payload.remaining())
                                 .put(segment.payload);
                     }

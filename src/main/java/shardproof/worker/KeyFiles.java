@@ -1,5 +1,6 @@
 package shardproof.worker;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -38,16 +39,17 @@ final class KeyFiles implements FullJoin.Sink {
     /** The leader holds one such block for each request of the client that fetches a file. */
     private static final int BLOCK_BYTES = 1 << 20;
 
-    private static final int MOST_FILE_BYTES = 32 << 20;
+    private static final int ADDED_BYTES = 16;
+ private static final int MOST_FILE_BYTES = 32 << 20;
     private static final int MOST_VALUE_CHARACTERS = 16 << 10;
     private static final Offender.Kind[] KINDS = Offender.Kind.values();
-    private static final String[] LABELS =
-            Arrays.stream(KINDS).map(Offender.Kind::label).toArray(String[]::new);
+    private static final byte[][] LABELS =
+            Arrays.stream(KINDS).map(kind -> kind.label().getBytes(UTF_8)).toArray(byte[][]::new);
 
     private final Job job;
     private final List<Column> key;
     private final Scratch scratch;
-    private final OffenderTask.Labels labels;
+    
     private final KeepRule rule;
     private final long fileBytes;
     private final List<Ref> files = new ArrayList<>();
@@ -58,37 +60,36 @@ final class KeyFiles implements FullJoin.Sink {
     /** By shard and kind. */
     private final long[] totals;
 
-    /** The next file's keys. */
-    private final Encoder keys = new Encoder();
+    private final KeyFile format;
 
-    /** For each of those, its offset, and its place in {@link #totals}, which is inverted if it is to be kept. */
-    private int[] entries = new int[64];
+    /** The key that is being added. */
+    private final Encoder current = new Encoder();
 
-    private int size;
+    /** About the size of the next file, before compression. */
+    private long heldBytes;
+
     private long valueCharacters;
     private long keptKeys;
 
+ /** Whether the task's shapes have covered every key so far. */
+ private boolean fits = true;
+
     KeyFiles(TaskContext context, Scratch scratch, OffenderTask.Labels labels) {
         this.scratch = scratch;
-        this.labels = labels;
+        
         job = context.job;
         key = job.keyColumns();
-        rule = new KeepRule(labels.keptKinds(), labels.misplacedValues());
-        fileBytes = Math.min(MOST_FILE_BYTES, context.budgetBytes / 16);
+        format = new KeyFile(key, labels.shapes());
+ rule = new KeepRule(labels.keptKinds(), labels.misplacedValues());
+        fileBytes = Math.min(MOST_FILE_BYTES, context.budgetBytes / 8);
         shapes = labels.shapes().toArray(ValueShape[]::new);
         totals = new long[job.shardCount() * KINDS.length];
     }
 
     @Override
     public void accept(int shard, Offender.Kind kind, FullJoin.Reliance reliance, byte[] packed) throws IOException {
-        if (keys.size() >= fileBytes) {
-            flush();
-        }
-        if (size == entries.length) {
-            entries = Arrays.copyOf(entries, 2 * size);
-        }
-        entries[size] = keys.size();
-        PackedKey.unpack(key, packed, 0, keys);
+        current.clear();
+        PackedKey.unpack(key, packed, 0, current);
         widenShapes();
         if (reliance == FullJoin.Reliance.ARCHIVED && valueCharacters < MOST_VALUE_CHARACTERS) {
             String value = shardValue();
@@ -98,8 +99,13 @@ final class KeyFiles implements FullJoin.Sink {
         boolean keep = rule.keeps(shard, kind, reliance, shardValue);
         totals[place]++;
         keptKeys += keep ? 1 : 0;
-        entries[size + 1] = keep ? ~place : place;
-        size += 2;
+        if (fits) {
+            format.add(current.array(), shard, LABELS[kind.ordinal()], keep);
+            heldBytes += current.size() + ADDED_BYTES;
+        }
+        if (heldBytes >= fileBytes) {
+            flush();
+        }
     }
 
     OffenderResult.Keys finish(Map<Integer, Digest> joinedRows) throws IOException {
@@ -116,24 +122,26 @@ final class KeyFiles implements FullJoin.Sink {
     }
 
     private void widenShapes() {
-        byte[] bytes = keys.array();
-        for (int column = 0, at = entries[size]; column < shapes.length; at += Encoding.length(bytes, at), column++) {
+        byte[] bytes = current.array();
+        for (int column = 0, at = 0; column < shapes.length; at += Encoding.length(bytes, at), column++) {
             ValueShape shape = ValueShape.of(key.get(column).type(), bytes, at);
             if (!shape.equals(shapes[column])) {
-                shapes[column] = shapes[column].plus(shape);
+                ValueShape both = shapes[column].plus(shape);
+fits &= both.equals(shapes[column]);
+shapes[column] = both;
             }
         }
     }
 
-    /** Of the key that is being added. */
+    
     private String shardValue() {
-        return requireNonNull(Values.keyText(key, Arrays.copyOfRange(keys.array(), entries[size], keys.size()))
+        return requireNonNull(Values.keyText(key, current.toByteArray())
                 .get(job.shardColumn()));
     }
 
     private void flush() throws IOException {
-        if (size > 0 && labels.shapes().equals(List.of(shapes))) {
-            byte[] file = new KeyFile(key, labels.shapes()).encode(this::write);
+        if (heldBytes > 0) {
+            byte[] file = format.finish();
             List<Block> blocks = new ArrayList<>();
             for (int at = 0; at < file.length; at += BLOCK_BYTES) {
                 blocks.add(
@@ -141,15 +149,6 @@ final class KeyFiles implements FullJoin.Sink {
             }
             files.add(scratch.put(blocks));
         }
-        keys.clear();
-        size = 0;
-    }
-
-    private void write(KeyFile.RowSink rows) {
-        for (int at = 0; at < size; at += 2) {
-            boolean keep = entries[at + 1] < 0;
-            int place = keep ? ~entries[at + 1] : entries[at + 1];
-            rows.add(keys.array(), entries[at], place / KINDS.length, LABELS[place % KINDS.length], keep);
-        }
+        heldBytes = 0;
     }
 }

@@ -87,10 +87,23 @@ class KeyIndexTest {
         }
         KeyIndex next = index(archive, AMPLE);
 
-        next.inherit(write(archive, 5000), Set.of(1, 3));
+        next.inherit(write(archive, 5000), Set.of(0, 2, 4), Set.of(1, 3));
 
         List<One> fromEach = rowGroups.values().stream().map(List::getFirst).toList();
         assertThat(find(archive, next.finish(), fromEach)).map(Place::serial).containsExactlyInAnyOrder(0, 2, 4);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 0, true", "true, 1, false", "false, 0, false"})
+    void onlyAnArchivesLargeRunOutlastsAFileWhoseNumberIsNotUsedAgain(boolean archive, int gone, boolean stays) throws IOException {
+        addRowGroup(new Place(0, 0), 250_000, 1);
+        addRowGroup(new Place(1, 0), 250_000, 1);
+        List<Ref> earlier = write(archive, AMPLE);
+        KeyIndex next = index(archive, AMPLE);
+
+        next.inherit(earlier, Set.of(1 - gone), Set.of(gone));
+
+        assertThat(next.finish().equals(earlier)).isEqualTo(stays);
     }
 
     private void addRowGroup(Place place, int rows, int shards) {

@@ -1,5 +1,6 @@
 package shardproof.format.keys;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.BINARY;
 import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.BOOLEAN;
 import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.DOUBLE;
@@ -31,7 +32,7 @@ record KeyField(Types.PrimitiveBuilder<PrimitiveType> type, Put put) {
 
     /** Writes the canonical value that starts at {@code offset}. */
     interface Put {
-        void write(ColumnWriter out, byte[] key, int offset);
+        void write(PlainPage out, byte[] key, int offset);
     }
 
     static KeyField of(ColumnType type, ValueShape shape) {
@@ -42,10 +43,10 @@ record KeyField(Types.PrimitiveBuilder<PrimitiveType> type, Put put) {
         long unitNanos = unit == TimeUnit.NANOS ? 1 : 1000;
         return switch (type) {
             case BOOL ->
-                new KeyField(required(BOOLEAN), (out, key, at) -> out.write(key[at + HEADER_BYTES] != 0, 0, 0));
+                new KeyField(required(BOOLEAN), (out, key, at) -> out.add(key[at + HEADER_BYTES] != 0));
             case INT ->
                 shape.digits() == 0
-                        ? new KeyField(required(INT64), (out, key, at) -> out.write(head(key, at), 0, 0))
+                        ? new KeyField(required(INT64), (out, key, at) -> out.add(head(key, at)))
                         : decimal(
                                 0,
                                 (key, at) -> new BigDecimal(
@@ -53,23 +54,23 @@ record KeyField(Types.PrimitiveBuilder<PrimitiveType> type, Put put) {
             case DECIMAL -> decimal(shape.scale(), Values::decimalAt);
             case FLOAT ->
                 new KeyField(
-                        required(DOUBLE), (out, key, at) -> out.write(Double.longBitsToDouble(head(key, at)), 0, 0));
+                        required(DOUBLE), (out, key, at) -> out.add(head(key, at)));
             case STRING, JSON -> bytes(required(BINARY).as(LogicalTypeAnnotation.stringType()));
             case BYTES -> bytes(required(BINARY));
             case UUID ->
-                bytes(required(FIXED_LEN_BYTE_ARRAY).length(Encoding.UUID_BYTES).as(LogicalTypeAnnotation.uuidType()));
+                new KeyField(required(FIXED_LEN_BYTE_ARRAY).length(Encoding.UUID_BYTES).as(LogicalTypeAnnotation.uuidType()), (out, key, at) -> out.addFixed(key, at + HEADER_BYTES, Encoding.UUID_BYTES));
             case DATE ->
                 new KeyField(
                         required(INT32).as(LogicalTypeAnnotation.dateType()),
-                        (out, key, at) -> out.write((int) head(key, at), 0, 0));
+                        (out, key, at) -> out.add((int) head(key, at)));
             case TIME ->
                 new KeyField(
                         required(INT64).as(LogicalTypeAnnotation.timeType(false, unit)),
-                        (out, key, at) -> out.write(head(key, at) / unitNanos, 0, 0));
+                        (out, key, at) -> out.add(head(key, at) / unitNanos));
             case TIMESTAMP ->
                 new KeyField(required(INT64).as(LogicalTypeAnnotation.timestampType(true, unit)), (out, key, at) -> {
                     long nanos = Encoding.intAt(key, at + HEADER_BYTES + Long.BYTES);
-                    out.write(head(key, at) * (1_000_000_000 / unitNanos) + nanos / unitNanos, 0, 0);
+                    out.add(head(key, at) * (1_000_000_000 / unitNanos) + nanos / unitNanos);
                 });
             case JSONB, INTERVAL, LIST, MAP, STRUCT -> text(type);
         };
@@ -82,14 +83,14 @@ record KeyField(Types.PrimitiveBuilder<PrimitiveType> type, Put put) {
     private static KeyField bytes(Types.PrimitiveBuilder<PrimitiveType> type) {
         return new KeyField(
                 type,
-                (out, key, at) -> out.write(
-                        Binary.fromConstantByteArray(key, at + HEADER_BYTES, Encoding.payloadLength(key, at)), 0, 0));
+                (out, key, at) -> out.addSized(key, at + HEADER_BYTES, Encoding.payloadLength(key, at)));
     }
 
     private static KeyField text(ColumnType type) {
         return new KeyField(required(BINARY).as(LogicalTypeAnnotation.stringType()), (out, key, at) -> {
             byte[] value = Arrays.copyOfRange(key, at, at + Encoding.length(key, at));
-            out.write(Binary.fromString(Values.text(type, value)), 0, 0);
+            byte[] text = Values.text(type, value).getBytes(UTF_8);
+ out.addSized(text, 0, text.length);
         });
     }
 
@@ -104,7 +105,7 @@ record KeyField(Types.PrimitiveBuilder<PrimitiveType> type, Put put) {
                     ByteBuffer words = ByteBuffer.allocate(DECIMAL_BYTES)
                             .putLong(unscaled.shiftRight(Long.SIZE).longValue())
                             .putLong(unscaled.longValue());
-                    out.write(Binary.fromConstantByteArray(words.array()), 0, 0);
+                    out.addFixed(words.array(), 0, DECIMAL_BYTES);
                 });
     }
 }

@@ -1,5 +1,11 @@
 package shardproof.format.keys;
 
+import org.apache.parquet.column.statistics.Statistics;
+import org.apache.parquet.column.ColumnDescriptor;
+import java.util.stream.Stream;
+import java.nio.ByteBuffer;
+import static org.apache.parquet.column.Encoding.RLE;
+import static org.apache.parquet.column.Encoding.PLAIN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.BINARY;
 import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.BOOLEAN;
@@ -30,20 +36,19 @@ import shardproof.row.Encoding;
 public final class KeyFile {
     public static final List<String> ADDED_COLUMNS = List.of("_shard", "_kind", "_keep");
 
+    /** It leaves out the entropy coding, which random keys would not repay. */
+    private static final int LEVEL = -1;
+
     private final List<KeyField.Put> puts = new ArrayList<>();
     private final MessageType schema;
-    private final ParquetProperties properties;
-
-    /** Takes a file's rows. */
-    public interface RowSink {
-        /** The key's canonical encoding starts at {@code offset}, and must not change until the file is finished. */
-        void add(byte[] key, int offset, int shard, String kind, boolean keep);
-    }
+    private final PlainPage[] pages;
+    private byte[] compressed = {};
+    private int rows;
 
     /** Takes, for each column of the key, the shape of all the list's values. */
     public KeyFile(List<Column> key, List<ValueShape> shapes) {
         List<Type> fields = new ArrayList<>();
-        var builder = ParquetProperties.builder().withSizeStatisticsEnabled(false);
+        
         for (int index = 0; index < key.size(); index++) {
             KeyField field = KeyField.of(key.get(index).type(), shapes.get(index));
             puts.add(field.put());
@@ -53,50 +58,39 @@ public final class KeyFile {
         fields.add(required(BINARY).as(LogicalTypeAnnotation.stringType()).named(ADDED_COLUMNS.get(1)));
         fields.add(required(BOOLEAN).named(ADDED_COLUMNS.get(2)));
         schema = new MessageType("offenders", fields);
-        // Keys are distinct and in no order, so neither a dictionary nor their bounds would help.
-        properties = builder.withDictionaryEncoding(false)
-                .withStatisticsEnabled(false)
-                .build();
+        pages = Stream.generate(PlainPage::new).limit(fields.size()).toArray(PlainPage[]::new);
     }
 
-    public byte[] encode(Consumer<RowSink> rows) throws IOException {
-        Map<String, Binary> kinds = new HashMap<>();
-        return ParquetBytes.encode(
-                        schema,
-                        properties,
-                        new FastZstd(),
-                        (columns, endRow) -> rows.accept((key, offset, shard, kind, keep) -> {
-                            int column = 0;
-                            for (int at = offset; column < puts.size(); at += Encoding.length(key, at), column++) {
-                                puts.get(column).write(columns[column], key, at);
-                            }
-                            columns[column].write(shard, 0, 0);
-                            columns[column + 1].write(
-                                    kinds.computeIfAbsent(
-                                            kind, text -> Binary.fromConstantByteArray(text.getBytes(UTF_8))),
-                                    0,
-                                    0);
-                            columns[column + 2].write(keep, 0, 0);
-                            endRow.run();
-                        }))
-                .content();
+    /** Adds a row to the next file. The key is in its canonical encoding, and {@code kind} is in UTF-8. */
+    public void add(byte[] key, int shard, byte[] kind, boolean keep) {
+        int column = 0;
+        for (int at = 0; column < puts.size(); at += Encoding.length(key, at), column++) {
+            puts.get(column).write(pages[column], key, at);
+        }
+        pages[column].add(shard);
+        pages[column + 1].addSized(kind, 0, kind.length);
+        pages[column + 2].add(keep);
+        rows++;
     }
 
-    /** Parquet's own codecs need Hadoop's runtime. */
-    private static final class FastZstd implements BytesInputCompressor {
-        @Override
-        public BytesInput compress(BytesInput page) throws IOException {
-            var plain = new ByteArrayOutputStream(Math.toIntExact(page.size()));
-            page.writeAllTo(plain);
-            return BytesInput.from(Zstd.compress(plain.toByteArray(), 1));
-        }
+    /** Gives the file, and begins another. Its keys are distinct and in no order, so neither a dictionary nor bounds would help. */
+    public byte[] finish() throws IOException {
+        int count = rows;
+        rows = 0;
+        return ParquetBytes.write(schema, ParquetProperties.builder().build(), count, file -> {
+            for (int index = 0; index < pages.length; index++) {
+                ColumnDescriptor column = schema.getColumns().get(index);
+                ByteBuffer plain = pages[index].take();
+                file.startColumn(column, count, CompressionCodecName.ZSTD);
+                file.writeDataPage(count, plain.limit(), compress(plain), Statistics.noopStats(column.getPrimitiveType()), count, RLE, RLE, PLAIN);
+                file.endColumn();
+            }
+        });
+    }
 
-        @Override
-        public CompressionCodecName getCodecName() {
-            return CompressionCodecName.ZSTD;
-        }
-
-        @Override
-        public void release() {}
+    private BytesInput compress(ByteBuffer plain) {
+        int most = Math.toIntExact(Zstd.compressBound(plain.limit()));
+        compressed = compressed.length < most ? new byte[most] : compressed;
+        return BytesInput.from(compressed, 0, (int) Zstd.compressByteArray(compressed, 0, most, plain.array(), 0, plain.limit(), LEVEL));
     }
 }
