@@ -14,7 +14,7 @@ report's own `KeyTable` gives each key its kind, `Judge` refuses the list unless
 | Which rows are joined? | All of each bucket that differs | Larger difference tables. They and their keys grow with the damage, and every task would hold them. The price is that 100,000 scattered keys have their whole shard joined. |
 | Who writes the folder? | The client, which fetches blocks of 1 MiB through the leader | The workers, which need not share a disk with the client, and should write nowhere that a caller names. |
 | Where does a misplaced source row go? | To the join of the shard that its rule gives | Naming each such key to the archive's readers, as the drill-down does. That list has a cap. |
-| When is Parquet written? | In a task after all joins | In the join. The advice needs the totals, and one schema needs the widest value of all keys. |
+| When is Parquet written? | In the join, as if no key were to be kept and all had plain types. A join is repeated if that proves wrong, as for decimal keys. | In a task after all joins, which we built first. It wrote and read every key once more. |
 | What keeps a list's scratch? | A lease in the leader's memory | Kept results, which would put the list into the ledger. The price is that a new leader starts the list again. |
 
 Each task names its objects by one index, so the leader holds a few hashes for each task, and nothing for a key.
@@ -34,5 +34,31 @@ Each figure is one run on eight cores of a shared machine, on generated sets in 
 | 100 million, narrow | 14 s, 55 CPU s | 190 s, 858 CPU s | 82 s, 535 CPU s |
 | 10 million, wide | 12 s, 35 CPU s | 33 s, 120 CPU s | 36 s, 196 CPU s |
 
-**Both goals are missed on narrow rows, and the one for CPU on wide rows too.** The list takes 15.5 and 3.5 times a clean run's CPU, where the goal is 2. Nothing has been profiled.
-Our guesses are the filtered second read, `batch.key()`, and cache misses in `KeyTable`.
+That first version took 15.5 and 3.5 times a clean run's CPU, where the goal is 2. We guessed at the filtered second read, `batch.key()`, and cache misses in `KeyTable`.
+Only the last of those mattered.
+
+## What a profile showed
+
+| Change | Keys | CPU seconds before | After |
+|---|---|---|---|
+| The launcher had counted `offenders` among the short commands, which run without the optimising compiler. | 20 million | 209 | 66 |
+| Records of 38 bytes in place of 79, joins in steps that fit the cache, and Parquet written in the join, timed together | 20 million | 66 | 56 to 59 |
+| PLAIN pages made directly, and compressed without entropy coding, for files that are a sixteenth larger | 100 million | 169 | 145 |
+
+Each figure is one run. The machine's load rose from 66 to 100 between the two of the second row, which hides part of that gain: the samples in `KeyTable.find` fell from 437 to 89, and
+those in writing files from 384 to 57. In the third row the clean run beside it also fell, from 68 to 62 s.
+
+| 100 million narrow keys, on eight cores | Seconds | CPU seconds |
+|---|---|---|
+| Clean `verify` | 10 | 62 |
+| `offenders --all` | 26 | 145 |
+| DuckDB 1.5, with 14 GB | 134 | 873 |
+
+**The list is five times as fast as DuckDB, but takes 2.3 times a clean run's CPU, so that goal is still missed.** Neither of our runs had a start-up cache, which would favour the shorter one. Wide rows were not timed again.
+
+The profile is now flat. A third is the second read itself, and a fifth is writing, hashing, reading and deleting scratch. Two ideas were not built. Reading without the row filter where all buckets differ might save 4%.
+Joining sorted sides without scratch would save more, but only for sorted exports.
+
+A record holds 64 bits of its row's keyed hash, so a list misses an altered key once in 2^64. No VERIFIED rests on a list.
+
+With a work store in S3, a worker with a heap of 400 MB ran out of memory, because each join fetched 48 MB ahead whatever its budget. That is now held to the budget.

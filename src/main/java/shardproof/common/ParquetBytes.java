@@ -25,10 +25,9 @@ public record ParquetBytes(byte[] content, long rows) {
             BytesInputCompressor compressor,
             BiConsumer<ColumnWriter[], Runnable> content)
             throws IOException {
-        
+
         long[] count = {0};
-        try (
-                ColumnChunkPageWriteStore pages = new ColumnChunkPageWriteStore(
+        try (ColumnChunkPageWriteStore pages = new ColumnChunkPageWriteStore(
                         compressor, type, properties.getAllocator(), properties.getColumnIndexTruncateLength(), true);
                 ColumnWriteStore store = properties.newColumnWriteStore(type, pages, pages)) {
             ColumnWriter[] columns =
@@ -51,7 +50,8 @@ public record ParquetBytes(byte[] content, long rows) {
     }
 
     /** The same for a caller that makes its own pages. It is not asked for any if there are no rows. */
-    public static byte[] write(MessageType type, ParquetProperties properties, long rows, RowGroupWriter columns) throws IOException {
+    public static byte[] write(MessageType type, ParquetProperties properties, long rows, RowGroupWriter columns)
+            throws IOException {
         MemoryFile output = new MemoryFile();
         try (var file = new ParquetFileWriter(output, type, ParquetFileWriter.Mode.CREATE, 0, 0, null, properties)) {
             file.start();

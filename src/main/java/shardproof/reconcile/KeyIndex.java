@@ -1,6 +1,5 @@
 package shardproof.reconcile;
 
-import java.util.Collections;
 import static shardproof.scan.RowBatch.BUCKETS;
 
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -100,7 +100,9 @@ public abstract sealed class KeyIndex permits SourceIndex, ArchiveIndex {
     public final void inherit(List<Ref> earlier, Set<Integer> kept, Set<Integer> removed) throws IOException {
         // A filter may go on naming files that are gone, if no new file gets their numbers.
         boolean mayStay = removed.isEmpty()
-                || (this instanceof ArchiveIndex && earlier.size() <= MOST_STALE_RUNS && Collections.max(removed) < Collections.max(kept));
+                || (this instanceof ArchiveIndex
+                        && earlier.size() <= MOST_STALE_RUNS
+                        && Collections.max(removed) < Collections.max(kept));
         for (Ref ref : earlier) {
             Scratch.Index run = scratch.open(ref);
             if (mayStay && run.bytes(MIXED, Integer.MAX_VALUE) >= SMALL_RUN_BYTES) {

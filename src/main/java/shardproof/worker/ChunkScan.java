@@ -110,7 +110,8 @@ final class ChunkScan {
         }
         summary.inherit(stored, records, removed);
         index.inherit(
-                base.index(), records.stream().map(FileRecord::serial).collect(Collectors.toSet()),
+                base.index(),
+                records.stream().map(FileRecord::serial).collect(Collectors.toSet()),
                 removed.stream()
                         .filter(file -> !file.shards().isEmpty())
                         .map(FileRecord::serial)

@@ -40,7 +40,7 @@ final class KeyFiles implements FullJoin.Sink {
     private static final int BLOCK_BYTES = 1 << 20;
 
     private static final int ADDED_BYTES = 16;
- private static final int MOST_FILE_BYTES = 32 << 20;
+    private static final int MOST_FILE_BYTES = 32 << 20;
     private static final int MOST_VALUE_CHARACTERS = 16 << 10;
     private static final Offender.Kind[] KINDS = Offender.Kind.values();
     private static final byte[][] LABELS =
@@ -49,7 +49,7 @@ final class KeyFiles implements FullJoin.Sink {
     private final Job job;
     private final List<Column> key;
     private final Scratch scratch;
-    
+
     private final KeepRule rule;
     private final long fileBytes;
     private final List<Ref> files = new ArrayList<>();
@@ -71,16 +71,16 @@ final class KeyFiles implements FullJoin.Sink {
     private long valueCharacters;
     private long keptKeys;
 
- /** Whether the task's shapes have covered every key so far. */
- private boolean fits = true;
+    /** Whether the task's shapes have covered every key so far. */
+    private boolean fits = true;
 
     KeyFiles(TaskContext context, Scratch scratch, OffenderTask.Labels labels) {
         this.scratch = scratch;
-        
+
         job = context.job;
         key = job.keyColumns();
         format = new KeyFile(key, labels.shapes());
- rule = new KeepRule(labels.keptKinds(), labels.misplacedValues());
+        rule = new KeepRule(labels.keptKinds(), labels.misplacedValues());
         fileBytes = Math.min(MOST_FILE_BYTES, context.budgetBytes / 8);
         shapes = labels.shapes().toArray(ValueShape[]::new);
         totals = new long[job.shardCount() * KINDS.length];
@@ -127,16 +127,14 @@ final class KeyFiles implements FullJoin.Sink {
             ValueShape shape = ValueShape.of(key.get(column).type(), bytes, at);
             if (!shape.equals(shapes[column])) {
                 ValueShape both = shapes[column].plus(shape);
-fits &= both.equals(shapes[column]);
-shapes[column] = both;
+                fits &= both.equals(shapes[column]);
+                shapes[column] = both;
             }
         }
     }
 
-    
     private String shardValue() {
-        return requireNonNull(Values.keyText(key, current.toByteArray())
-                .get(job.shardColumn()));
+        return requireNonNull(Values.keyText(key, current.toByteArray()).get(job.shardColumn()));
     }
 
     private void flush() throws IOException {

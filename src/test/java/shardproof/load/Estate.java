@@ -151,7 +151,8 @@ record Estate(
             }
             int shard = owner(file);
             return estate.own(SOURCE_ROOT) + "shard-" + padded(shard, estate.shards > 1000 ? 5 : 3)
-                    + "/ledger/public.revisions/1/part-" + padded(file - firstOf(shard), 6) + "-"
+                    + "/ledger/public.revisions/1/part-"
+                    + padded(file - firstOf(shard), files() / estate.shards < 1_000_000 ? 6 : 9) + "-"
                     + new UUID(mix(shard), mix(~shard)) + "-c000.gz.parquet";
         }
 

@@ -95,7 +95,8 @@ class KeyIndexTest {
 
     @ParameterizedTest
     @CsvSource({"true, 0, true", "true, 1, false", "false, 0, false"})
-    void onlyAnArchivesLargeRunOutlastsAFileWhoseNumberIsNotUsedAgain(boolean archive, int gone, boolean stays) throws IOException {
+    void onlyAnArchivesLargeRunOutlastsAFileWhoseNumberIsNotUsedAgain(boolean archive, int gone, boolean stays)
+            throws IOException {
         addRowGroup(new Place(0, 0), 250_000, 1);
         addRowGroup(new Place(1, 0), 250_000, 1);
         List<Ref> earlier = write(archive, AMPLE);

@@ -16,8 +16,6 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.UUID;
 import java.util.function.BiFunction;
-import org.apache.parquet.column.ColumnWriter;
-import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.TimeUnit;
 import org.apache.parquet.schema.PrimitiveType;
@@ -42,8 +40,7 @@ record KeyField(Types.PrimitiveBuilder<PrimitiveType> type, Put put) {
         TimeUnit unit = shape.scale() == ValueShape.NANOS_SCALE ? TimeUnit.NANOS : TimeUnit.MICROS;
         long unitNanos = unit == TimeUnit.NANOS ? 1 : 1000;
         return switch (type) {
-            case BOOL ->
-                new KeyField(required(BOOLEAN), (out, key, at) -> out.add(key[at + HEADER_BYTES] != 0));
+            case BOOL -> new KeyField(required(BOOLEAN), (out, key, at) -> out.add(key[at + HEADER_BYTES] != 0));
             case INT ->
                 shape.digits() == 0
                         ? new KeyField(required(INT64), (out, key, at) -> out.add(head(key, at)))
@@ -52,13 +49,15 @@ record KeyField(Types.PrimitiveBuilder<PrimitiveType> type, Put put) {
                                 (key, at) -> new BigDecimal(
                                         new BigInteger(key, at + HEADER_BYTES, Encoding.payloadLength(key, at))));
             case DECIMAL -> decimal(shape.scale(), Values::decimalAt);
-            case FLOAT ->
-                new KeyField(
-                        required(DOUBLE), (out, key, at) -> out.add(head(key, at)));
+            case FLOAT -> new KeyField(required(DOUBLE), (out, key, at) -> out.add(head(key, at)));
             case STRING, JSON -> bytes(required(BINARY).as(LogicalTypeAnnotation.stringType()));
             case BYTES -> bytes(required(BINARY));
             case UUID ->
-                new KeyField(required(FIXED_LEN_BYTE_ARRAY).length(Encoding.UUID_BYTES).as(LogicalTypeAnnotation.uuidType()), (out, key, at) -> out.addFixed(key, at + HEADER_BYTES, Encoding.UUID_BYTES));
+                new KeyField(
+                        required(FIXED_LEN_BYTE_ARRAY)
+                                .length(Encoding.UUID_BYTES)
+                                .as(LogicalTypeAnnotation.uuidType()),
+                        (out, key, at) -> out.addFixed(key, at + HEADER_BYTES, Encoding.UUID_BYTES));
             case DATE ->
                 new KeyField(
                         required(INT32).as(LogicalTypeAnnotation.dateType()),
@@ -82,15 +81,14 @@ record KeyField(Types.PrimitiveBuilder<PrimitiveType> type, Put put) {
 
     private static KeyField bytes(Types.PrimitiveBuilder<PrimitiveType> type) {
         return new KeyField(
-                type,
-                (out, key, at) -> out.addSized(key, at + HEADER_BYTES, Encoding.payloadLength(key, at)));
+                type, (out, key, at) -> out.addSized(key, at + HEADER_BYTES, Encoding.payloadLength(key, at)));
     }
 
     private static KeyField text(ColumnType type) {
         return new KeyField(required(BINARY).as(LogicalTypeAnnotation.stringType()), (out, key, at) -> {
             byte[] value = Arrays.copyOfRange(key, at, at + Encoding.length(key, at));
             byte[] text = Values.text(type, value).getBytes(UTF_8);
- out.addSized(text, 0, text.length);
+            out.addSized(text, 0, text.length);
         });
     }
 

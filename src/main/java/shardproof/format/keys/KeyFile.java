@@ -1,30 +1,23 @@
 package shardproof.format.keys;
 
-import org.apache.parquet.column.statistics.Statistics;
-import org.apache.parquet.column.ColumnDescriptor;
-import java.util.stream.Stream;
-import java.nio.ByteBuffer;
-import static org.apache.parquet.column.Encoding.RLE;
 import static org.apache.parquet.column.Encoding.PLAIN;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.apache.parquet.column.Encoding.RLE;
 import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.BINARY;
 import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.BOOLEAN;
 import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.INT32;
 import static org.apache.parquet.schema.Types.required;
 
 import com.github.luben.zstd.Zstd;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.parquet.bytes.BytesInput;
+import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ParquetProperties;
-import org.apache.parquet.compression.CompressionCodecFactory.BytesInputCompressor;
+import org.apache.parquet.column.statistics.Statistics;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
-import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.Type;
@@ -48,7 +41,7 @@ public final class KeyFile {
     /** Takes, for each column of the key, the shape of all the list's values. */
     public KeyFile(List<Column> key, List<ValueShape> shapes) {
         List<Type> fields = new ArrayList<>();
-        
+
         for (int index = 0; index < key.size(); index++) {
             KeyField field = KeyField.of(key.get(index).type(), shapes.get(index));
             puts.add(field.put());
@@ -82,7 +75,15 @@ public final class KeyFile {
                 ColumnDescriptor column = schema.getColumns().get(index);
                 ByteBuffer plain = pages[index].take();
                 file.startColumn(column, count, CompressionCodecName.ZSTD);
-                file.writeDataPage(count, plain.limit(), compress(plain), Statistics.noopStats(column.getPrimitiveType()), count, RLE, RLE, PLAIN);
+                file.writeDataPage(
+                        count,
+                        plain.limit(),
+                        compress(plain),
+                        Statistics.noopStats(column.getPrimitiveType()),
+                        count,
+                        RLE,
+                        RLE,
+                        PLAIN);
                 file.endColumn();
             }
         });
@@ -91,6 +92,7 @@ public final class KeyFile {
     private BytesInput compress(ByteBuffer plain) {
         int most = Math.toIntExact(Zstd.compressBound(plain.limit()));
         compressed = compressed.length < most ? new byte[most] : compressed;
-        return BytesInput.from(compressed, 0, (int) Zstd.compressByteArray(compressed, 0, most, plain.array(), 0, plain.limit(), LEVEL));
+        return BytesInput.from(compressed, 0, (int)
+                Zstd.compressByteArray(compressed, 0, most, plain.array(), 0, plain.limit(), LEVEL));
     }
 }

@@ -45,7 +45,9 @@ final class PlainPage {
     }
 
     private ByteBuffer grow(int more) {
-        bytes = ByteBuffer.allocate(2 * bytes.position() + more).order(ByteOrder.LITTLE_ENDIAN).put(bytes.flip());
+        bytes = ByteBuffer.allocate(2 * bytes.position() + more)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .put(bytes.flip());
         return bytes;
     }
 }
