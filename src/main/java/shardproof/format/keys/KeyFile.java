@@ -93,6 +93,6 @@ public final class KeyFile {
         int most = Math.toIntExact(Zstd.compressBound(plain.limit()));
         compressed = compressed.length < most ? new byte[most] : compressed;
         return BytesInput.from(compressed, 0, (int)
-                Zstd.compressByteArray(compressed, 0, most, plain.array(), 0, plain.limit(), LEVEL));
+                Zstd.compressByteArray(compressed, 0, most, plain.array(), plain.arrayOffset(), plain.limit(), LEVEL));
     }
 }
