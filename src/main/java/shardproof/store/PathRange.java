@@ -19,7 +19,8 @@ public record PathRange(@Nullable String after, @Nullable String upTo) {
     /** The order of a walk through sorted folders. */
     public static final Comparator<String> FOLDER_ORDER = (first, second) -> compare(first, second, -1);
 
-    private static final Comparator<String> BYTE_ORDER = (first, second) -> compare(first, second, '/');
+    /** The order of S3. */
+public static final Comparator<String> BYTE_ORDER = (first, second) -> compare(first, second, '/');
 
     /** Bytes whose unsigned order is {@link #FOLDER_ORDER}. They sort several times as fast as long paths do. */
     public static byte[] folderOrderKey(String path) {

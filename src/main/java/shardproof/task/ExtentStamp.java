@@ -1,5 +1,6 @@
 package shardproof.task;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Shared;
 
@@ -10,9 +11,10 @@ import shardproof.common.Shared;
  *     had to read them afresh
  * @param audit names the audit command during which all of the files were read, if there is one
  * @param doubts if a file was skipped, the hash of all jobs' doubts when that was allowed
+ * @param noFileRead whether every file was skipped or inherited, so that the scan can contradict no other job anew
  */
 public record ExtentStamp(
-        String reading, @Nullable String audit, @Nullable String doubts) {
+        String reading, @Nullable String audit, @Nullable String doubts, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean noFileRead) {
     /** A leader keeps one of these for each chunk, and nearly all are equal. */
     public ExtentStamp {
         reading = Shared.copyOf(reading);
@@ -20,7 +22,7 @@ public record ExtentStamp(
         doubts = doubts == null ? null : Shared.copyOf(doubts);
     }
 
-    public ExtentStamp withoutSkips() {
-        return new ExtentStamp(reading, audit, null);
+    /** The same for the result of a scan. */
+public ExtentStamp after(boolean anySkipped, boolean anyRead) { return new ExtentStamp(reading, audit, anySkipped ? doubts : null, !anyRead);
     }
 }

@@ -27,6 +27,7 @@ import shardproof.workstore.Scratch;
 final class SkippedFiles {
     private final ScanTask.@Nullable Skipping skipping;
     private final Map<StoredFile, Known> outside = new HashMap<>();
+private boolean anyRead;
 
     private record Known(String sha256, BlockChecksums checksums, Extent extent) {}
 
@@ -57,8 +58,8 @@ final class SkippedFiles {
     @Nullable
     ScannedFile asIfRead(StoredFile file, FileRole.Data role, int serial) {
         Known known = outside.get(file);
-        if (known == null || role.pathFault() != null || role.emptySegment()) {
-            return null;
+        if (known == null || role.pathFault() != null || role.emptySegment()) { anyRead = true;
+return null;
         }
         return new ScannedFile(
                 new FileEntry(
@@ -72,10 +73,7 @@ final class SkippedFiles {
 
     @Nullable
     ExtentStamp stamp() {
-        if (skipping == null) {
-            return null;
-        }
-        return outside.isEmpty() ? skipping.stamp().withoutSkips() : skipping.stamp();
+        return skipping == null ? null : skipping.stamp().after(!outside.isEmpty(), anyRead);
     }
 
     private void keepIfOutside(ScannedFile file, RangeBounds range) {

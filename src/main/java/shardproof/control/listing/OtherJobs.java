@@ -1,5 +1,9 @@
 package shardproof.control.listing;
 
+import shardproof.manifest.PageIndex;
+import shardproof.store.Stores;
+import com.google.common.collect.Lists;
+import java.util.Comparator;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -31,7 +35,14 @@ public final class OtherJobs {
     /** A task holds two words for each of so many files. */
     private static final int FILES_PER_TASK = 500_000;
 
-    private OtherJobs() {}
+    /**
+ * Another job whose archive may have one of this job's files.
+ *
+ * @param byPathAlone whether that can only be an archive file under the same path. An object in S3 has no second name in its bucket.
+ */
+private record Sharer(JobState job, boolean byPathAlone) {}
+
+private OtherJobs() {}
 
     /** Completes once each job that the latest reads contradict is in doubt. Reads that cannot be compared are tried again. */
     public static CompletableFuture<Void> crossCheck(Session session) {
@@ -52,19 +63,21 @@ public final class OtherJobs {
     }
 
     /** The jobs whose archives may overlap one of this job's folders, under any name. */
-    private static List<JobState> sharingFiles(Session session, List<JobState> others) {
+    private static List<Sharer> sharingFiles(Session session, List<JobState> others) {
         Store store = session.environment.store();
         try {
             List<FolderIdentity> own = new ArrayList<>();
-            for (String root : new Layout(session.job).roots()) {
+            var layout = new Layout(session.job);
+for (String root : layout.roots()) {
                 own.add(store.withProfiles(session.job.profiles()).identify(root));
             }
-            List<JobState> sharing = new ArrayList<>();
+            List<Sharer> sharing = new ArrayList<>();
             for (JobState other : others) {
-                FolderIdentity archive = store.withProfiles(other.job().profiles())
-                        .identify(Locations.topFolder(other.job().archivePath()));
+                String top = Locations.topFolder(other.job().archivePath());
+FolderIdentity archive = store.withProfiles(other.job().profiles()).identify(top);
                 if (own.stream().anyMatch(archive::overlaps)) {
-                    sharing.add(other);
+                    List<FolderIdentity> sources = own.subList(0, layout.sourceRoots().size());
+sharing.add(new Sharer(other, Stores.isRemote(top) && top.equals(layout.archiveRoot()) && sources.stream().noneMatch(archive::overlaps)));
                 }
             }
             return sharing;
@@ -74,7 +87,9 @@ public final class OtherJobs {
     }
 
     /** Completes with whether all could be compared. */
-    private static CompletableFuture<Boolean> crossCheck(Session session, List<Task.Files> reads, JobState other) {
+    private static CompletableFuture<Boolean> crossCheck(Session session, List<Task.Files> all, Sharer sharer) {
+JobState other = sharer.job();
+List<Task.Files> reads = all.stream().filter(files -> !sharer.byPathAlone() || files.chunk().owner() == FileRole.ARCHIVE).sorted(Comparator.comparing(files -> files.chunk().span().first())).toList();
         Set<Page> pages = new LinkedHashSet<>();
         session.ledger.results(other.job().name()).values().forEach(kept -> {
             if (kept.owner() == FileRole.ARCHIVE && kept.result() instanceof ScanResult.ScanOutcome outcome) {
@@ -94,10 +109,10 @@ public final class OtherJobs {
         if (differing.isEmpty() && nodes.isEmpty()) {
             return CompletableFuture.completedFuture(true);
         }
-        return Futures.each(
-                        batches(reads),
+        var byPath = new PageIndex(sharer.byPathAlone() ? differing : List.of());
+return Futures.each( batches(reads),
                         batch -> TaskFailures.succeeds(session.run(new ManifestTask.CrossCheck(
-                                        batch, other.context().id(), differing, nodes))
+                                        batch, other.context().id(), sharer.byPathAlone() ? byPath.overlapping(Lists.transform(batch, files -> files.chunk().span())) : differing, nodes))
                                 .thenCompose(found -> Findings.reportContradiction(session, other, found))))
                 .thenApply(compared -> !compared.contains(false));
     }

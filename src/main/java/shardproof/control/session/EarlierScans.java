@@ -131,7 +131,7 @@ final class EarlierScans {
 
     private Index newIndex(List<Place> archiveAt, @Nullable String audit) {
         String reading = SkipRule.readingOf(own.job(), archiveAt);
-        var stamp = new ExtentStamp(since(own, reading), audit, doubts());
+        var stamp = new ExtentStamp(since(own, reading), audit, doubts(), false);
         return new Index(
                 stamp,
                 ledger.states().stream()
