@@ -82,7 +82,7 @@ final class Drivers implements ArchiveTurns {
             }
         }
         byJob.forEach((job, driver) -> {
-            JobStatus.Progress measured = driver.tick();
+            JobStatus.Progress measured = driver.tick(byJob.values());
             if (measured != null) {
                 progress.put(job, measured);
             }

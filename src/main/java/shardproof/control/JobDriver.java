@@ -1,5 +1,7 @@
 package shardproof.control;
 
+import com.google.common.collect.Lists;
+import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.CancellationException;
@@ -17,10 +19,12 @@ import shardproof.control.listing.ChangeDetector;
 import shardproof.control.listing.Findings;
 import shardproof.control.listing.Housekeeping;
 import shardproof.control.listing.ListingSnapshot;
+import shardproof.control.listing.SharedListing;
 import shardproof.control.listing.WorkingSets;
 import shardproof.control.places.PlaceCheck;
 import shardproof.control.release.Forgetting;
 import shardproof.control.release.ReleaseCheck;
+import shardproof.control.session.Environment;
 import shardproof.control.session.Futures;
 import shardproof.control.session.JobLog;
 import shardproof.control.session.Session;
@@ -39,6 +43,9 @@ import shardproof.task.Result;
 @SuppressWarnings("FutureReturnValueIgnored") // Nobody waits here: outcomes go to the ledger.
 final class JobDriver {
     private static final String TIMER = "timer";
+
+    /** A job lists for itself if the one whose listing it was to share takes this much longer than the timer's period. */
+    private static final int SHARING_PATIENCE_TICKS = 900 * Environment.TICKS_PER_SECOND;
 
     final Session session;
     final Findings findings;
@@ -105,13 +112,13 @@ final class JobDriver {
     }
 
     /** Returns the progress of the run under way, if there is one. */
-    JobStatus.@Nullable Progress tick() {
+    JobStatus.@Nullable Progress tick(Collection<JobDriver> all) {
         session.tick();
         ticksSinceListing = detector.isListingAll() ? 0 : ticksSinceListing + 1;
         if (ticksSinceListing == session.environment.relistTicks() && ticksSinceListing > 0) {
             ticksSinceListing = 0;
-            if (!session.state().standing().isEmpty()) {
-                relist();
+            if (hasVerdicts()) {
+                relistWith(all.stream().filter(this::canServe).toList());
             }
         }
         return verification == null
@@ -125,16 +132,50 @@ final class JobDriver {
                                 session.scheduler.stall());
     }
 
-    /** Each listing of a live archive reads its new files, and so outdates results that no run may come to tidy. */
-    private void relist() {
-        if (!session.job.live() || verification != null || tidying) {
-            listForTimer();
+    private boolean hasVerdicts() {
+        JobState state = session.ledger.find(session.job.name());
+        return state != null && !state.standing().isEmpty();
+    }
+
+    /** A job whose own sources cannot be listed would fail the others each time. */
+    private boolean canServe(JobDriver other) {
+        return !equals(other)
+                && other.ticksSinceListing >= 0
+                && detector.isIdle()
+                && other.detector.isIdle()
+                && SharedListing.serves(session, other.session)
+                && other.hasVerdicts()
+                && session.state().unlisted() == null;
+    }
+
+    /** The others follow once this job has read a live archive's new files, so that they can skip them. */
+    private void relistWith(List<JobDriver> others) {
+        if (others.isEmpty()) {
+            relist(null);
             return;
         }
+        var shared = new SharedListing(session, Lists.transform(others, other -> other.detector));
+        others.forEach(other -> other.ticksSinceListing = -SHARING_PATIENCE_TICKS);
+        relist(shared)
+                .handle((_, _) -> others)
+                .thenCompose(readers -> Futures.each(
+                        readers,
+                        reader -> Futures.done()
+                                .thenCompose(now -> reader.relist(shared))
+                                .handle((_, _) -> true)))
+                .thenCompose(done -> shared.close());
+    }
+
+    /** Each listing of a live archive reads its new files, and so outdates results that no run may come to tidy. */
+    private CompletableFuture<?> relist(@Nullable SharedListing shared) {
+        ticksSinceListing = 0;
+        if (!session.job.live() || verification != null || tidying) {
+            return listForTimer(shared);
+        }
         tidying = true;
-        room.during(() -> {
+        return room.during(() -> {
                     Housekeeping housekeeping = new Housekeeping(session);
-                    return listForTimer()
+                    return listForTimer(shared)
                             .thenCompose(listing -> housekeeping.plan(listing, List.of()))
                             .thenCompose(planned -> detector.betweenListings(housekeeping::clear));
                 })
@@ -145,8 +186,8 @@ final class JobDriver {
     }
 
     /** Nobody waits for this listing, so its failure goes into the status: the verdicts there may be out of date. */
-    private CompletableFuture<ListingSnapshot> listForTimer() {
-        CompletableFuture<ListingSnapshot> listing = detector.listAndRecord(List.of(), ChangeDetector.Scope.ALL, TIMER);
+    private CompletableFuture<ListingSnapshot> listForTimer(@Nullable SharedListing shared) {
+        CompletableFuture<ListingSnapshot> listing = detector.listForTimer(shared, TIMER);
         return listing.exceptionallyCompose(failure -> TaskFailedException.of(failure) instanceof Result.Refused refused
                 ? session.commit(new ListingCommand.Unlisted(
                                 session.job.name(),

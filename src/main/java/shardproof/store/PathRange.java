@@ -20,7 +20,7 @@ public record PathRange(@Nullable String after, @Nullable String upTo) {
     public static final Comparator<String> FOLDER_ORDER = (first, second) -> compare(first, second, -1);
 
     /** The order of S3. */
-public static final Comparator<String> BYTE_ORDER = (first, second) -> compare(first, second, '/');
+    public static final Comparator<String> BYTE_ORDER = (first, second) -> compare(first, second, '/');
 
     /** Bytes whose unsigned order is {@link #FOLDER_ORDER}. They sort several times as fast as long paths do. */
     public static byte[] folderOrderKey(String path) {
@@ -50,6 +50,12 @@ public static final Comparator<String> BYTE_ORDER = (first, second) -> compare(f
     /** Whether the range holds {@code path} on a store that lists folder by folder. */
     public boolean holdsInFolderOrder(String path) {
         return holds(path, FOLDER_ORDER);
+    }
+
+    /** The same for any path from {@code first} to {@code last}. */
+    public boolean overlapsInFolderOrder(String first, String last) {
+        return new PathRange(after, null).holdsInFolderOrder(last)
+                && new PathRange(null, upTo).holdsInFolderOrder(first);
     }
 
     /**

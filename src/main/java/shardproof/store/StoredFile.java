@@ -12,7 +12,9 @@ public record StoredFile(String path, long size, String version, boolean regular
 
     /** This file as one of a table's logical files, whose version also covers what the table says of it. */
     public StoredFile logical(String detailsSha256) {
-        return new StoredFile(path, size, version + BEFORE_DETAILS + detailsSha256, regular);
+        return detailsSha256.isEmpty()
+                ? this
+                : new StoredFile(path, size, version + BEFORE_DETAILS + detailsSha256, regular);
     }
 
     /** The file as its store knows it. */

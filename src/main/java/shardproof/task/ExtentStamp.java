@@ -14,7 +14,10 @@ import shardproof.common.Shared;
  * @param noFileRead whether every file was skipped or inherited, so that the scan can contradict no other job anew
  */
 public record ExtentStamp(
-        String reading, @Nullable String audit, @Nullable String doubts, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean noFileRead) {
+        String reading,
+        @Nullable String audit,
+        @Nullable String doubts,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean noFileRead) {
     /** A leader keeps one of these for each chunk, and nearly all are equal. */
     public ExtentStamp {
         reading = Shared.copyOf(reading);
@@ -23,6 +26,7 @@ public record ExtentStamp(
     }
 
     /** The same for the result of a scan. */
-public ExtentStamp after(boolean anySkipped, boolean anyRead) { return new ExtentStamp(reading, audit, anySkipped ? doubts : null, !anyRead);
+    public ExtentStamp after(boolean anySkipped, boolean anyRead) {
+        return new ExtentStamp(reading, audit, anySkipped ? doubts : null, !anyRead);
     }
 }

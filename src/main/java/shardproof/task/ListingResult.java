@@ -27,6 +27,7 @@ public sealed interface ListingResult extends Result {
      * @param strays the first few files that belong to no shard
      * @param rest ranges that tile what is left
      * @param dataFiles by shard, how many of the source's files should hold rows
+     * @param shared all of the files, if they were written down for other jobs
      */
     @JsonTypeName("listed")
     record Listed(
@@ -36,12 +37,24 @@ public sealed interface ListingResult extends Result {
             long strayCount,
             List<PathRange> rest,
             Map<Integer, Integer> dataFiles,
-            ListingFindings findings)
+            ListingFindings findings,
+            List<SortedRun> shared)
             implements ListingResult {
+        public Listed(
+                List<Task.Files> chunks,
+                Map<Integer, Digest> digests,
+                List<String> strays,
+                long strayCount,
+                List<PathRange> rest,
+                Map<Integer, Integer> dataFiles,
+                ListingFindings findings) {
+            this(chunks, digests, strays, strayCount, rest, dataFiles, findings, List.of());
+        }
+
         /** The same as the start of a longer range, which goes on with {@code later}. */
         public Listed followedBy(List<PathRange> later) {
             List<PathRange> left = Stream.concat(rest.stream(), later.stream()).toList();
-            return new Listed(chunks, digests, strays, strayCount, left, dataFiles, findings);
+            return new Listed(chunks, digests, strays, strayCount, left, dataFiles, findings, shared);
         }
     }
 
@@ -67,8 +80,7 @@ public sealed interface ListingResult extends Result {
     /** Some files that a table's {@code state} names, in scratch, from the path {@code first} to {@code last} in the order of folders. */
     record SortedRun(String state, Ref ref, int files, long bytes, String first, String last) {
         public boolean overlaps(PathRange range) {
-            return new PathRange(range.after(), null).holdsInFolderOrder(last)
-                    && new PathRange(null, range.upTo()).holdsInFolderOrder(first);
+            return range.overlapsInFolderOrder(first, last);
         }
     }
 

@@ -18,6 +18,7 @@ public sealed interface ListingTask<R extends Result> extends Task<R> {
      * @param keep the owners for whose unscanned chunks a list of files is stored
      * @param bytesSeen a lower bound on the job's size, by which new chunks are sized
      * @param runs for a table, those that may hold paths of the range. They take the place of the store's listing.
+     * @param shared where the job that it names writes down the files, and where any other finds the {@code runs}
      */
     @JsonTypeName("list-files")
     record ListFiles(
@@ -27,21 +28,26 @@ public sealed interface ListingTask<R extends Result> extends Task<R> {
             List<Known> known,
             List<Integer> keep,
             long bytesSeen,
-            @Nullable List<ListingResult.SortedRun> runs)
+            @Nullable List<ListingResult.SortedRun> runs,
+            @Nullable SharedRuns shared)
             implements ListingTask<ListingResult.Listed> {
         /** Chunks are small enough for every core to have many, and large enough for their results to stay few. */
         private static final int CHUNKS_PER_JOB = 256;
 
         private static final long LEAST_CHUNK_BYTES = 16 << 20;
-        private static final long MOST_CHUNK_BYTES = 4L << 30;
+        private static final long MOST_CHUNK_BYTES = 6L << 30;
 
         public ListFiles(
                 String pass, String folder, PathRange range, List<Known> known, List<Integer> keep, long bytesSeen) {
-            this(pass, folder, range, known, keep, bytesSeen, null);
+            this(pass, folder, range, known, keep, bytesSeen, null, null);
         }
 
         public ListFiles over(PathRange other) {
-            return new ListFiles(pass, folder, other, known, keep, bytesSeen, runs);
+            return new ListFiles(pass, folder, other, known, keep, bytesSeen, runs, shared);
+        }
+
+        public ListFiles sharing(SharedRuns where) {
+            return new ListFiles(pass, folder, range, known, keep, bytesSeen, runs, where);
         }
 
         /** The size of new chunks, once this task has itself listed {@code listedBytes}. */
@@ -55,6 +61,9 @@ public sealed interface ListingTask<R extends Result> extends Task<R> {
     }
 
     record Known(Span span, boolean scanned) {}
+
+    /** The objects with this prefix in the scratch of the job with this id. */
+    record SharedRuns(String jobId, String prefix) {}
 
     /** Finds the present state of an archive that is a table. */
     @JsonTypeName("resolve-table")

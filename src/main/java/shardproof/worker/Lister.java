@@ -1,6 +1,7 @@
 package shardproof.worker;
 
 import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -43,6 +44,7 @@ final class Lister {
     /** Or sooner, if their paths are so long that several tasks at once would fill a small heap. */
     private static final int MAX_NEW_PATH_CHARS = 2 << 20;
 
+    private static final int MAX_SHARED_RUN_FILES = 10_000;
     private static final int REST_PARTS = 16;
     private static final int MAX_STRAYS = 100;
 
@@ -61,9 +63,13 @@ final class Lister {
     private final Set<Integer> keep;
     private final ListingCheck check;
 
-    /** Null unless the folder is a table. */
+    /** Null unless the folder is a table, or another job has listed it. */
     private final @Nullable MergedRuns table;
 
+    /** Null unless other jobs will share this listing. */
+    private final @Nullable Scratch sharedScratch;
+
+    private final List<StoredFile> shared = new ArrayList<>();
     private final List<String> seen = new ArrayList<>();
     private final List<StoredFile> files = new ArrayList<>();
     private final List<Integer> owners = new ArrayList<>();
@@ -90,7 +96,17 @@ final class Lister {
         check = new ListingCheck(context.layout, context.store);
         boolean isTable =
                 context.job.archiveSettings().table() != null && task.folder().equals(context.layout.archiveRoot());
-        table = isTable ? new TablePlanner(context, scratch).merge(task) : null;
+        ListingTask.SharedRuns where = task.shared();
+        if (where == null || where.jobId().equals(context.jobId())) {
+            table = isTable ? new TablePlanner(context, scratch).merge(task) : null;
+            sharedScratch = where == null ? null : scratch.named(where.prefix());
+        } else {
+            table = new MergedRuns(
+                    context.scratchOf(where.jobId()).named(where.prefix()),
+                    Objects.requireNonNull(task.runs()),
+                    listed -> Lists.transform(listed, StoredFile::physical));
+            sharedScratch = null;
+        }
     }
 
     ListingResult.Listed run() throws IOException {
@@ -108,7 +124,18 @@ final class Lister {
                 strays.size(),
                 stopped ? rest() : List.of(),
                 dataFiles,
-                findings);
+                findings,
+                writeShared());
+    }
+
+    private List<ListingResult.SortedRun> writeShared() throws IOException {
+        List<ListingResult.SortedRun> runs = new ArrayList<>();
+        for (List<StoredFile> part : Lists.partition(shared, MAX_SHARED_RUN_FILES)) {
+            List<SplitRun.Line> lines = new ArrayList<>();
+            splitsOf(part).forEach(split -> lines.add(SplitRun.Line.of(split, lines)));
+            runs.add(SplitRun.write(Objects.requireNonNull(sharedScratch), task.pass(), lines));
+        }
+        return runs;
     }
 
     /** What cannot be listed is a refusal, unless the fault is the worker's own or the store is down. */
@@ -167,6 +194,9 @@ final class Lister {
             dataFiles.merge(owner, 1, Integer::sum);
         }
         seen.add(file.path());
+        if (sharedScratch != null) {
+            shared.add(file);
+        }
         context.counters.listed(1);
         if (owner != FileRole.NO_SHARD) {
             for (ListingTask.Known known : knownByFirst.get(file.path())) {
@@ -283,13 +313,13 @@ final class Lister {
     private Task.Files store(Cut cut) throws IOException {
         Chunk chunk = new Chunk(owners.get(cut.from()), cut.span(), bytes(filesOf(cut)));
         boolean wanted = !cut.scanned() && keep.contains(chunk.owner());
-        return new Task.Files(chunk, null, wanted ? FileLists.put(scratch, splitsOf(cut)) : null);
+        return new Task.Files(chunk, null, wanted ? FileLists.put(scratch, splitsOf(filesOf(cut))) : null);
     }
 
-    private List<Split> splitsOf(Cut cut) throws IOException {
+    private List<Split> splitsOf(List<StoredFile> visited) throws IOException {
         return table != null
-                ? table.splitsOf(filesOf(cut))
-                : filesOf(cut).stream().map(Split::of).toList();
+                ? table.splitsOf(visited)
+                : visited.stream().map(Split::of).toList();
     }
 
     /** Splits what is left of the range, but never inside a known chunk. */

@@ -27,7 +27,7 @@ import shardproof.workstore.Scratch;
 final class SkippedFiles {
     private final ScanTask.@Nullable Skipping skipping;
     private final Map<StoredFile, Known> outside = new HashMap<>();
-private boolean anyRead;
+    private boolean anyRead;
 
     private record Known(String sha256, BlockChecksums checksums, Extent extent) {}
 
@@ -58,8 +58,9 @@ private boolean anyRead;
     @Nullable
     ScannedFile asIfRead(StoredFile file, FileRole.Data role, int serial) {
         Known known = outside.get(file);
-        if (known == null || role.pathFault() != null || role.emptySegment()) { anyRead = true;
-return null;
+        if (known == null || role.pathFault() != null || role.emptySegment()) {
+            anyRead = true;
+            return null;
         }
         return new ScannedFile(
                 new FileEntry(

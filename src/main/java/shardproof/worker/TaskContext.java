@@ -194,6 +194,10 @@ public final class TaskContext {
                 new EvidenceStore(workStore, writeProbe, context.workFolder()));
     }
 
+    String jobId() {
+        return context.context().id();
+    }
+
     Scratch scratchOf(String otherJobId) {
         return new Scratch(workStore, context.workFolder(), otherJobId);
     }

@@ -121,8 +121,9 @@ class SkippedFilesTest extends OnErasures {
         archiveReads();
 
         assertThat(verdicts(verify(2))).containsOnly(VERIFIED);
-        assertThat(verdicts(verify(1))).containsOnly(VERIFIED); assertThat(archiveReads()).containsExactly("archive/workspace=1/compacted");
-assertThat(site.counter("crossCheckTasks")).as("that of its first run").isOne();
+        assertThat(verdicts(verify(1))).containsOnly(VERIFIED);
+        assertThat(archiveReads()).containsExactly("archive/workspace=1/compacted");
+        assertThat(site.counter("crossCheckTasks")).as("that of its first run").isOne();
     }
 
     @Test

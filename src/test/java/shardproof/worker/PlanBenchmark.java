@@ -50,7 +50,7 @@ public final class PlanBenchmark {
             long files = 0;
             for (PathRange range = PathRange.ALL; range != null; ) {
                 var task = new ListingTask.ListFiles(
-                        pass, context.layout.archiveRoot(), range, List.of(), List.of(), 0, runs);
+                        pass, context.layout.archiveRoot(), range, List.of(), List.of(), 0, runs, null);
                 ListingResult.Listed listed = new Lister(context, scratch, task).run();
                 files += listed.chunks().stream()
                         .mapToInt(chunk -> chunk.chunk().span().files())

@@ -57,6 +57,7 @@ public final class ChangeDetector {
     private Scope wanted = new Scope(false, false);
     private CompletableFuture<ListingSnapshot> next = new CompletableFuture<>();
     private @Nullable ListingPass pass;
+    private long listings;
 
     /** The last listing or exclusive step to have been started or queued. It never fails. */
     private CompletableFuture<?> busy = Futures.done();
@@ -120,12 +121,32 @@ public final class ChangeDetector {
 
     /** Completes once the ledger has recorded a fresh listing, in which the chunks of {@code owners} can be scanned. */
     public CompletableFuture<ListingSnapshot> listAndRecord(Collection<Integer> owners, Scope scope, String caller) {
+        return listAndRecord(owners, scope, caller, null);
+    }
+
+    /** The same for all sources and the timer, which shares the listing of the archive unless another is under way. */
+    public CompletableFuture<ListingSnapshot> listForTimer(@Nullable SharedListing shared, String caller) {
+        return listAndRecord(List.of(), Scope.ALL, caller, shared);
+    }
+
+    public boolean isIdle() {
+        return busy.isDone();
+    }
+
+    /** How many have ended. */
+    long listings() {
+        return listings;
+    }
+
+    private CompletableFuture<ListingSnapshot> listAndRecord(
+            Collection<Integer> owners, Scope scope, String caller, @Nullable SharedListing shared) {
+        boolean alone = callers.isEmpty();
         CompletableFuture<ListingSnapshot> listing = next;
         keep.addAll(owners);
         callers.add(caller);
         wanted = wanted.and(scope);
         if (busy.isDone()) {
-            start();
+            start(alone ? shared : null);
         }
         return listing;
     }
@@ -148,7 +169,7 @@ public final class ChangeDetector {
         busy = step.handle((value, failure) -> null);
         var _ = busy.thenRun(() -> {
             if (busy.isDone() && !callers.isEmpty()) {
-                start();
+                start(null);
             }
         });
     }
@@ -164,7 +185,7 @@ public final class ChangeDetector {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The outcome goes to those who wait.
-    private void start() {
+    private void start(@Nullable SharedListing shared) {
         JobState state = session.state();
         for (int shard = 0; shard < session.job.shardCount(); shard++) {
             if (state.shard(shard).standing() != null || state.shard(shard).release() != null) {
@@ -184,7 +205,11 @@ public final class ChangeDetector {
         callers.clear();
         CompletableFuture<Void> ended = new CompletableFuture<>();
         occupy(ended);
-        room.during(() -> list(owners, scope, by, 1)).whenComplete((listing, failure) -> {
+        room.during(() -> list(owners, scope, by, 1, shared)).whenComplete((listing, failure) -> {
+            listings++;
+            if (failure == null && shared != null && shared.isWrittenBy(session)) {
+                shared.endWriting(listing);
+            }
             var _ = failure == null ? served.complete(listing) : served.completeExceptionally(failure);
             pass = null;
             ended.complete(null);
@@ -192,18 +217,35 @@ public final class ChangeDetector {
     }
 
     /** Lists and records. It starts again if a work object is lost, or a live archive's file vanishes unread. */
-    private CompletableFuture<ListingSnapshot> list(List<Integer> owners, Scope scope, String by, int attempt) {
+    private CompletableFuture<ListingSnapshot> list(
+            List<Integer> owners, Scope scope, String by, int attempt, @Nullable SharedListing offered) {
+        // Files that another job has written down may have vanished since, or be lost.
+        TablePlan written = offered == null || attempt > 1 ? null : offered.filesFor(this);
+        SharedListing shared = offered != null && (written != null || offered.isWrittenBy(session)) ? offered : null;
+        if (shared != null && written == null) {
+            shared.beginWriting();
+        }
         RangeDealer.Deal deal = dealer.new Deal();
         ListingPass started = new ListingPass(
-                session, task -> deal.apply(task).thenCompose(found -> pin(task, found)), owners, scope, ranges, room);
+                session,
+                task -> (shared == null
+                                ? deal.apply(task)
+                                : deal.apply(shared.mark(task)).thenApply(shared::add))
+                        .thenCompose(found -> pin(task, found)),
+                owners,
+                scope,
+                ranges,
+                room);
         pass = started;
         CompletableFuture<Void> listed = session.places
                 .admitWorkers(scope.sources())
                 .thenCompose(admitted ->
                         scope.sources() ? surveys.list(owners).thenAccept(started::include) : Futures.done())
-                .thenCompose(admitted -> session.job.archiveSettings().table() == null
-                        ? started.run()
-                        : started.runOnTable(dealer::plan))
+                .thenCompose(admitted -> written != null
+                        ? started.runOn(written)
+                        : session.job.archiveSettings().table() == null
+                                ? started.run()
+                                : started.runOnTable(dealer::plan))
                 .whenComplete((_, _) -> room.endListing())
                 .thenRun(deal::remember);
         return listed.thenCompose(done -> record(started, scope, by)).exceptionallyCompose(failure -> {
@@ -217,10 +259,10 @@ public final class ChangeDetector {
             }
             if (attempt < MAX_LISTINGS && trouble instanceof Result.Lost lost) {
                 return session.forgetObjects(Set.copyOf(lost.names()))
-                        .thenCompose(forgotten -> list(owners, scope, by, attempt + 1));
+                        .thenCompose(forgotten -> list(owners, scope, by, attempt + 1, offered));
             }
             if (attempt < MAX_LISTINGS && LiveArchive.fileVanished(trouble)) {
-                return list(owners, scope, by, attempt + 1);
+                return list(owners, scope, by, attempt + 1, offered);
             }
             return CompletableFuture.failedFuture(
                     trouble instanceof Result.Lost

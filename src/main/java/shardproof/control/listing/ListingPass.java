@@ -108,11 +108,16 @@ public final class ListingPass {
 
     /** The same for an archive that is a table, whose files come from its metadata. */
     CompletableFuture<Void> runOnTable(TablePlan.Dealer workers) {
-        return TablePlan.make(session, id, workers).thenCompose(plan -> {
-            table = plan;
-            return run().thenRun(() -> plan.requireListed(
-                    digests.getOrDefault(FileRole.ARCHIVE, Digest.EMPTY).count()));
-        });
+        return TablePlan.make(session, id, workers)
+                .thenCompose(plan -> runOn(plan)
+                        .thenRun(() -> plan.requireListed(digests.getOrDefault(FileRole.ARCHIVE, Digest.EMPTY)
+                                .count())));
+    }
+
+    /** The same for an archive whose files have been written down. */
+    CompletableFuture<Void> runOn(TablePlan plan) {
+        table = plan;
+        return run();
     }
 
     /** See {@link TablePlan#snapshot}. */
@@ -221,7 +226,14 @@ public final class ListingPass {
                 .toList();
         busyRanges++;
         return lister.apply(new ListingTask.ListFiles(
-                        id, folder, paths, known, keep, Math.max(bytes, knownBytes), runsOf(folder, part.range())))
+                        id,
+                        folder,
+                        paths,
+                        known,
+                        keep,
+                        Math.max(bytes, knownBytes),
+                        runsOf(folder, part.range()),
+                        null))
                 .thenCompose(listed -> {
                     busyRanges--;
                     add(listed);

@@ -1,11 +1,9 @@
 package shardproof.control.listing;
 
-import shardproof.manifest.PageIndex;
-import shardproof.store.Stores;
 import com.google.common.collect.Lists;
-import java.util.Comparator;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -20,9 +18,11 @@ import shardproof.job.Layout;
 import shardproof.job.Locations;
 import shardproof.ledger.JobState;
 import shardproof.manifest.Page;
+import shardproof.manifest.PagesByPath;
 import shardproof.rules.Decision;
 import shardproof.store.FolderIdentity;
 import shardproof.store.Store;
+import shardproof.store.Stores;
 import shardproof.task.ManifestTask;
 import shardproof.task.ScanResult;
 import shardproof.task.Task;
@@ -36,13 +36,13 @@ public final class OtherJobs {
     private static final int FILES_PER_TASK = 500_000;
 
     /**
- * Another job whose archive may have one of this job's files.
- *
- * @param byPathAlone whether that can only be an archive file under the same path. An object in S3 has no second name in its bucket.
- */
-private record Sharer(JobState job, boolean byPathAlone) {}
+     * Another job whose archive may have one of this job's files.
+     *
+     * @param byPathAlone whether that can only be an archive file under the same path. An object in S3 has no second name in its bucket.
+     */
+    private record Sharer(JobState job, boolean byPathAlone) {}
 
-private OtherJobs() {}
+    private OtherJobs() {}
 
     /** Completes once each job that the latest reads contradict is in doubt. Reads that cannot be compared are tried again. */
     public static CompletableFuture<Void> crossCheck(Session session) {
@@ -68,28 +68,37 @@ private OtherJobs() {}
         try {
             List<FolderIdentity> own = new ArrayList<>();
             var layout = new Layout(session.job);
-for (String root : layout.roots()) {
+            for (String root : layout.roots()) {
                 own.add(store.withProfiles(session.job.profiles()).identify(root));
             }
             List<Sharer> sharing = new ArrayList<>();
             for (JobState other : others) {
                 String top = Locations.topFolder(other.job().archivePath());
-FolderIdentity archive = store.withProfiles(other.job().profiles()).identify(top);
+                FolderIdentity archive =
+                        store.withProfiles(other.job().profiles()).identify(top);
                 if (own.stream().anyMatch(archive::overlaps)) {
-                    List<FolderIdentity> sources = own.subList(0, layout.sourceRoots().size());
-sharing.add(new Sharer(other, Stores.isRemote(top) && top.equals(layout.archiveRoot()) && sources.stream().noneMatch(archive::overlaps)));
+                    List<FolderIdentity> sources =
+                            own.subList(0, layout.sourceRoots().size());
+                    sharing.add(new Sharer(
+                            other,
+                            Stores.isRemote(top)
+                                    && top.equals(layout.archiveRoot())
+                                    && sources.stream().noneMatch(archive::overlaps)));
                 }
             }
             return sharing;
         } catch (IOException e) {
-            return others;
+            return others.stream().map(other -> new Sharer(other, false)).toList();
         }
     }
 
     /** Completes with whether all could be compared. */
     private static CompletableFuture<Boolean> crossCheck(Session session, List<Task.Files> all, Sharer sharer) {
-JobState other = sharer.job();
-List<Task.Files> reads = all.stream().filter(files -> !sharer.byPathAlone() || files.chunk().owner() == FileRole.ARCHIVE).sorted(Comparator.comparing(files -> files.chunk().span().first())).toList();
+        JobState other = sharer.job();
+        List<Task.Files> reads = all.stream()
+                .filter(files -> !sharer.byPathAlone() || files.chunk().owner() == FileRole.ARCHIVE)
+                .sorted(Comparator.comparing(files -> files.chunk().span().first()))
+                .toList();
         Set<Page> pages = new LinkedHashSet<>();
         session.ledger.results(other.job().name()).values().forEach(kept -> {
             if (kept.owner() == FileRole.ARCHIVE && kept.result() instanceof ScanResult.ScanOutcome outcome) {
@@ -109,10 +118,18 @@ List<Task.Files> reads = all.stream().filter(files -> !sharer.byPathAlone() || f
         if (differing.isEmpty() && nodes.isEmpty()) {
             return CompletableFuture.completedFuture(true);
         }
-        var byPath = new PageIndex(sharer.byPathAlone() ? differing : List.of());
-return Futures.each( batches(reads),
+        var byPath = new PagesByPath(sharer.byPathAlone() ? differing : List.of());
+        return Futures.each(
+                        batches(reads),
                         batch -> TaskFailures.succeeds(session.run(new ManifestTask.CrossCheck(
-                                        batch, other.context().id(), sharer.byPathAlone() ? byPath.overlapping(Lists.transform(batch, files -> files.chunk().span())) : differing, nodes))
+                                        batch,
+                                        other.context().id(),
+                                        sharer.byPathAlone()
+                                                ? byPath.overlapping(Lists.transform(
+                                                        batch,
+                                                        files -> files.chunk().span()))
+                                                : differing,
+                                        nodes))
                                 .thenCompose(found -> Findings.reportContradiction(session, other, found))))
                 .thenApply(compared -> !compared.contains(false));
     }

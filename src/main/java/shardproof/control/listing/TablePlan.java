@@ -24,7 +24,7 @@ import shardproof.task.Task;
  *
  * @param snapshot the snapshot's id or the version; null for a table that has none yet
  */
-record TablePlan(@Nullable String snapshot, List<ListingResult.SortedRun> runs) {
+record TablePlan(@Nullable String snapshot, RunIndex runs) {
     /** Runs a task, if it can on another worker than the last that had this step. */
     interface Dealer {
         <R extends Result> CompletableFuture<R> run(String step, Task<R> task);
@@ -38,9 +38,9 @@ record TablePlan(@Nullable String snapshot, List<ListingResult.SortedRun> runs) 
                                 part -> kept.plan(pass, table, part, workers))
                         .thenApply(parts -> new TablePlan(
                                         table.name(),
-                                        parts.stream()
+                                        new RunIndex(parts.stream()
                                                 .flatMap(part -> part.runs().stream())
-                                                .toList())
+                                                .toList()))
                                 .heldTo(table.totals())))
                 .thenCompose(plan -> kept.keep().thenApply(done -> plan));
     }
@@ -51,7 +51,7 @@ record TablePlan(@Nullable String snapshot, List<ListingResult.SortedRun> runs) 
     }
 
     List<ListingResult.SortedRun> runsOf(PathRange range) {
-        return runs.stream().filter(run -> run.overlaps(range)).toList();
+        return runs.overlapping(range);
     }
 
     /** Only a defect could lose a file between the parts and the ranges. */
@@ -62,7 +62,9 @@ record TablePlan(@Nullable String snapshot, List<ListingResult.SortedRun> runs) 
     }
 
     private long files() {
-        return runs.stream().mapToLong(ListingResult.SortedRun::files).sum();
+        return runsOf(PathRange.ALL).stream()
+                .mapToLong(ListingResult.SortedRun::files)
+                .sum();
     }
 
     private TablePlan heldTo(Snapshot.@Nullable Totals totals) {
@@ -70,7 +72,9 @@ record TablePlan(@Nullable String snapshot, List<ListingResult.SortedRun> runs) 
             if (totals != null) {
                 totals.require(
                         files(),
-                        runs.stream().mapToLong(ListingResult.SortedRun::bytes).sum());
+                        runsOf(PathRange.ALL).stream()
+                                .mapToLong(ListingResult.SortedRun::bytes)
+                                .sum());
             }
             return this;
         } catch (InputException e) {

@@ -266,10 +266,12 @@ public final class ScanCache {
         ScanResult.Scanned scan = outcome.scan();
         // A chunk that was read again may have gone back to bytes that another job has not seen.
         checkedPages.remove(scan.page());
-if (scan.extents() != null && scan.extents().noFileRead() && (base == null || checkedPages.contains(base.scan().page()))) {
-checkedPages.add(scan.page());
-}
-noteRead(scan);
+        if (scan.extents() != null
+                && scan.extents().noFileRead()
+                && (base == null || checkedPages.contains(base.scan().page()))) {
+            checkedPages.add(scan.page());
+        }
+        noteRead(scan);
         int owner = scan.chunk().owner();
         String id = outcome instanceof ScanResult.Partial ? partialId(scan) : keptId(scan);
         if (outcome instanceof ScanResult.Partial partial) {

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.store.PathRange;
 
-class PageIndexTest {
+class PagesByPathTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void itFindsEachPageThatSharesAPathAndNoneThatCannot(boolean byFolders) {
@@ -25,12 +25,15 @@ class PageIndexTest {
                 .map(first -> paths.subList(first, first + 1 + random.nextInt(8)))
                 .limit(200)
                 .toList();
-        var index = new PageIndex(Lists.transform(runs, PageIndexTest::page));
+        var index = new PagesByPath(Lists.transform(runs, PagesByPathTest::page));
 
         for (List<String> run : runs) {
             Span span = page(run).span();
             assertThat(index.overlapping(List.of(span)))
-                    .containsAll(runs.stream().filter(other -> !Collections.disjoint(run, other)).map(PageIndexTest::page).toList())
+                    .containsAll(runs.stream()
+                            .filter(other -> !Collections.disjoint(run, other))
+                            .map(PagesByPathTest::page)
+                            .toList())
                     .allMatch(found -> found.span().mayOverlap(span));
         }
     }

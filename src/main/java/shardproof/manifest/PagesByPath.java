@@ -12,11 +12,11 @@ import java.util.stream.Stream;
 import shardproof.store.PathRange;
 
 /** Finds, among many pages, those that may share a path with a span. */
-public final class PageIndex {
+public final class PagesByPath {
     /** Each has pages that do not overlap in its order, by their last paths. One listing's pages fill one for each order. */
     private final List<NavigableMap<String, Page>> layers = new ArrayList<>();
 
-    public PageIndex(List<Page> pages) {
+    public PagesByPath(List<Page> pages) {
         Stream.of(PathRange.BYTE_ORDER, PathRange.FOLDER_ORDER).forEach(order -> layers.addAll(layers(pages, order)));
     }
 
@@ -26,7 +26,9 @@ public final class PageIndex {
         for (NavigableMap<String, Page> layer : layers) {
             for (Span span : spans) {
                 for (Page page : layer.tailMap(span.first(), true).values()) {
-                    if (Objects.requireNonNull(layer.comparator()).compare(page.span().first(), span.last()) > 0) {
+                    if (Objects.requireNonNull(layer.comparator())
+                                    .compare(page.span().first(), span.last())
+                            > 0) {
                         break;
                     }
                     found.add(page);
@@ -38,9 +40,12 @@ public final class PageIndex {
 
     private static List<NavigableMap<String, Page>> layers(List<Page> pages, Comparator<String> order) {
         List<NavigableMap<String, Page>> layers = new ArrayList<>();
-        for (Page page : pages.stream().sorted(Comparator.comparing(each -> each.span().first(), order)).toList()) {
+        for (Page page : pages.stream()
+                .sorted(Comparator.comparing(each -> each.span().first(), order))
+                .toList()) {
             int free = 0;
-            while (free < layers.size() && order.compare(layers.get(free).lastKey(), page.span().first()) >= 0) {
+            while (free < layers.size()
+                    && order.compare(layers.get(free).lastKey(), page.span().first()) >= 0) {
                 free++;
             }
             // A page that runs backwards in this order was listed in the other.
