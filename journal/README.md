@@ -111,6 +111,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Splitting ranges without knowing the keys](splitting-ranges.md)
 - [Listing 7 million directories](listing-7-million.md)
 - [S3 requests without the SDK's client](s3-client.md)
+- [A warm worker over TLS: what was left above the floor](transport-floor.md)
 - [The S3 transport again: Netty and BoringSSL in place of the CRT](netty-transport.md)
 - [The S3 transport: the AWS CRT against the JDK's TLS](s3-transport.md) is **replaced** by [netty-transport.md](netty-transport.md).
 - [Whose fault is a failed request?](s3-failures.md)
@@ -188,6 +189,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Every promise, and what checks it](promises.md)
 - [One seed for the ledger, the coordinator and the tasks](simulation.md)
 - [An oracle that compares values, in SQL](oracle.md)
+- [The reproductions of old bugs, replayed on the new rules](replaying-old-bugs.md)
 - [A random operator hunts for lost rows](random-operator.md)
 - [Fault runs: a checker that knows the rows, and faults that bite](fault-runs.md)
 - [Do the tests notice a missing defence?](mutation-testing.md)

@@ -1,0 +1,65 @@
+# A warm worker over TLS: what was left above the floor
+
+**Problem.** The main job had not become faster since 0.6.0. Its goals are 1.25 times that speed with a store's checksums, 1.3 times without, and 92% busy cores.
+
+## Method
+
+The job is `wide` at 0.3 of its size: 14.4 million rows, 5.8 GB and 16,311 files, at 30 ms a request. A *race* runs several workers at once on the same 8 cores of a Zen 5 VM, whose load
+was 60 to 200. Equal workers differ by 4% in one race, so small changes are judged by the CPU time of their own threads, or by their share of a profile beside the codecs'. Every answer was checked.
+
+| Percent of a warm worker's profile | Before | After | What sets it |
+|---|---|---|---|
+| Inflate and zstd | 42 | 41 to 43 | The files. No other build of either library was faster. |
+| SHA-256 and block CRCs | 11.6 | 9.4 to 10.2 | The processor's SHA instructions |
+| Event loops | 12.3 | 12.7 | The kernel 4.5, the TLS library 3.0, the copy into the file's buffer and the CRC 2.1 |
+| Virtual threads | 3.7 | 2.5 | Wake-ups, and signing 0.7 |
+| Decoding, checks and the row hash | 13 | 13 | See [decoding-speed.md](decoding-speed.md). |
+| Digests, tables, indexes, scratch and comparing | 8 | 8 | No method has over 1.3. |
+| Compilers, the collector, and calls to the leader | 7 | 5 to 7 | They follow the number of tasks, not of rows. |
+
+## Kept
+
+| Change | Gain by itself |
+|---|---|
+| A worker optimises at the JVM's own thresholds | Third jobs: 39.6 to 36.7 CPU seconds. Fourth jobs: 40.7 to 38.9. The first job costs 3% more. |
+| Its virtual threads get a quarter of the cores as carriers | Their threads took 2.8 s of 46, and now take 1.6. One carrier gave 1.2 to 1.5, but any slow step would then stop every request. |
+| A file is hashed in pieces of 1 KB, and each block's CRC is taken afterwards | 0.27 to 0.24 of the codecs' time, or 1.4% of a job. A loop of its own showed no gain, so this is uncertain. |
+| A body goes from the TLS buffer straight into the file's | Not measured. It saves a copy of about 0.6% for each download without a CRC. |
+| Two event loops for 8 cores, where there were three | None that we could measure |
+| The questions above a source overlap, and a client makes no event loops | By count, about four round trips in each listing. In a log of loaded classes, 55 ms of a client's start. |
+
+The launcher's high thresholds suit a process that lives for seconds. But Netty's code runs once a request, so it needed 60,000 requests to leave its profiling form, in which all threads write the same counters.
+
+With few carriers, no fetch may compute for long. So the copy of a large file, and an MD5 or SHA of over 256 KB, move to a thread of their own (`Parallel.offCarrier`). On `pages`, with a CRC and with MD5, a
+warm worker then took 11.4 and 13.3 s, where it had taken 10.5 and 14.2.
+
+## Not kept
+
+| Attempt | Result |
+|---|---|
+| Event loops that poll every 2 or 4 ms, as in interrupt coalescing (`34d49821`) | They took 6.7 and 6.2 s, against 6.2. Their time follows the bytes, not the wake-ups. |
+| Event loops on virtual threads, to share the carriers (`34d49821`) | The whole transport took 8.0 s, against 7.1. |
+| Blocking sockets without Netty (`8bc9a38`), now on two carriers | 6.3 s against 7.1, which is 2% of a job. It still has no deadlines. |
+| A signer of our own (`10026d8f`, removed by `ad5e2565`) | Signing is 0.7 to 1.1% of a job, which does not pay for a second implementation. |
+| 8 tasks at once in place of 24, to spare the caches | The tasks' threads took 35.2 s, against 35.0. |
+| Chunks of at least 64 MB | 0.99 over seven races, and 19% more resident memory |
+| Huge pages for `malloc` | 0.97 over seven races, from 0.90 to 1.03. It added only 80 MB of huge pages, so we take that for noise. |
+| G1 regions of 16 MB | 1.06, 0.98 and 1.05 |
+| The parallel collector, with one carrier | 0.95 against a worker that logged its tasks, and 1.07 |
+| Thresholds at a third of the JVM's | 1.05, 0.95 and 0.97, and the first job cost 5% more |
+| The JVM's own limits on inlining | The first job cost 16% more, and the next 32%. Then 0.98 and 1.05. |
+| BLAKE3 on eight lanes | See [file-hash.md](file-hash.md). |
+
+### Hashing two files in turns
+
+Each of SHA-256's instructions waits for the one before, so a core could run two hashes in nearly the time of one. Java has no such kernel, but two `MessageDigest`s that take 64 bytes in turn
+overlap in the processor. In a loop of its own, that took 0.49 to 0.58 s a GB against 0.62, and 0.71 to 0.75 against 0.79 when the machine was busiest.
+
+`edd9b34a` paired a file with any other that had arrived, which reached only a quarter of the hash's time. `c4dcaa80` held each file back until the next was there, which reached four fifths.
+The hash then took 0.22 to 0.23 of the codecs' time, against 0.24: under 1% of a job, for one more file in memory. `1406d74a` removes both. We suppose that the other thread of each core already fills
+the gaps, so a processor without such threads might gain 2%. Calling the JDK's internal block function directly crashed the JVM.
+
+## Idle cores
+
+Sampled every 0.2 s on an otherwise idle machine, the worker's cores were mostly over 90% busy from the first scan to the last. The rest is about 3 s for a job of any size: 2 s for one client's end, the next one's start
+and the first page of the listing, and 1 s for the drill-down, the second listing and the commit. So only a job of 40 s or more can be 92% busy.
