@@ -27,6 +27,7 @@ import shardproof.rules.custody.Erasure;
 import shardproof.rules.custody.Heir;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.ProofRule;
 import shardproof.rules.custody.Proofs;
 import shardproof.rules.custody.Provable;
 import shardproof.task.JobContext;
@@ -143,15 +144,8 @@ final class JobCustody {
 
     /** A source that passes the gate again after some of its rows were erased owes no more than it did before. */
     private void inheritRemainders(Obligation added) {
-        Decision.Basis basis = added.basis();
-        for (Obligation earlier : owed.open(added.shard())) {
-            Decision.Basis then = earlier.basis();
-            if (earlier.kind() == Obligation.Kind.RELEASE
-                    && basis != null
-                    && then != null
-                    && basis.source().files().equals(then.source().files())
-                    && earlier.hasRowsOf(added)
-                    && owed.find(added.id()) != null
+        for (Obligation earlier : ProofRule.releasesRepeatedBy(added, owed)) {
+            if (owed.find(added.id()) != null
                     && owed.lineage(earlier).stream().anyMatch(each -> each.remainder() != null)) {
                 prove(Proofs.ofHomes(
                         Map.of(added.id(), added.home().withNode(earlier.home().node()))));

@@ -81,12 +81,12 @@ record RandomOperatorErasures(
         if (flaw == 1 || flaw == 2) {
             data.archive(job, List.of(flaw == 1 ? like : data.rowLike(like)));
         }
-        // The selected rows of a whole export may be late or released ones, so nothing says what a withdrawal adds to
-        // it.
-        boolean whole = RandomOperatorFiles.rowsOf(custody.model().archive(job)).stream()
-                .filter(row -> job.inRange(row) && job.shardOf(row) == shard)
-                .allMatch(row -> Content.of(job, row)
-                        .isIn(RandomOperatorFiles.rowsOf(custody.model().source(job, shard))));
+        // Once selected rows have gone, no digest says whether those of a whole export are late or released ones.
+        boolean whole = pick / 2 % 3 < 2
+                && RandomOperatorFiles.rowsOf(custody.model().archive(job)).stream()
+                        .filter(row -> job.inRange(row) && job.shardOf(row) == shard)
+                        .allMatch(row -> Content.of(job, row)
+                                .isIn(RandomOperatorFiles.rowsOf(custody.model().source(job, shard))));
         boolean released = operator.flows().letGo(job, shard, Obligation.Kind.RELEASE, 0) != null;
         if (!released) {
             List<ShardStatus> found = operator.verify(List.of(shard));
@@ -114,14 +114,6 @@ record RandomOperatorErasures(
         boolean redacts = variant % 2 == 0 && job.compares("text");
         Choice second = choice(pick / 4 % 4, workspace, redacts);
         Choice first = choice(pick / 16 % 4, workspace, variant < 2 && job.compares("text"));
-        // WithdrawnErasureTest has the known bug of a first erasure that selects rows which are not owed.
-        boolean sound = RandomOperatorFiles.rowsOf(custody.model().archive(job)).stream()
-                .filter(first.selects().and(job::inRange))
-                .allMatch(row -> {
-                    List<Promise> own = custody.model().open(job.name(), job.shardOf(row));
-                    return own.isEmpty()
-                            || own.stream().anyMatch(promise -> promise.rows().contains(Content.of(job, row)));
-                });
         ActRecord mistake = announce(job, first).act();
         if (mistake == null || announce(job, second).act() == null) {
             return "no erasure";
@@ -133,7 +125,7 @@ record RandomOperatorErasures(
         }
         withdraw(mistake.id());
         List<ShardStatus> audited = operator.audit(job);
-        require(!sound || passes(audited) || misreads != files.misreads(), SOUND, "%s", audited);
+        require(passes(audited) || misreads != files.misreads(), SOUND, "%s", audited);
 
         List<Row> left = RandomOperatorFiles.rowsOf(custody.model().archive(job));
         if (pick % 5 > 1
@@ -186,7 +178,16 @@ record RandomOperatorErasures(
         int shard = job.shardOf(lost);
         Reply.Acted acted = pick / 3 % 4 == 0 ? null : gone(job, tenant.selection(), List.of(), tenant.selects());
         if (acted == null || acted.code() == Code.TALLY_NEEDED) {
-            acted = gone(job, null, List.of(shard), row -> job.shardOf(row) == shard);
+            // A tenant that the map has dropped has no other shard than the one in which it was promised.
+            Set<Long> promised = custody.model().open(job.name(), shard).stream()
+                    .flatMap(promise -> promise.rows().stream())
+                    .map(content -> content.row().workspace())
+                    .collect(Collectors.toSet());
+            acted = gone(
+                    job,
+                    null,
+                    List.of(shard),
+                    row -> job.shardOf(row) == shard || (job.shardOf(row) < 0 && promised.contains(row.workspace())));
             // An obligation from before an edit of the shard rule needs its own shard, and all that may have its
             // tenants.
             if (acted.code() == Code.TALLY_NEEDED

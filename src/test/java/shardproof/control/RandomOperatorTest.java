@@ -124,6 +124,12 @@ class RandomOperatorTest {
             a whole export holds rows that are all to be erased | CHAIN 3 39, TOP_UP_WHILE_ERASING 3 28, OTHER_JOB 5 67, PAUSE 4 118, REPARTITION 2 10
             erased rows come back to two records of the same rows | TOP_UP_WHILE_ERASING 4 61, UNDO_ERASURES 3 105
             an erasure is withdrawn beside a file of later rows | CERTIFY 3 70, LATE_ROW 2 98, UNDO_ERASURES 4 64
+            a shard was released twice before a withdrawn erasure | RANGE 5 83, RELEASE 0 66, EXPORT 0 16, TOP_UP_WHILE_ERASING 3 82
+            or was topped up during an earlier one | TOP_UP 0 88, ERASE 0 8, TOP_UP_WHILE_ERASING 4 6, TOP_UP_WHILE_ERASING 4 16
+            or its base has no record with the open erasures' rows | INSIST 4 39, ERASE 2 27, RELEASE 0 80, UNDO_ERASURES 5 44, TOP_UP_WHILE_ERASING 4 83
+            a top-up's remainder moves beside a late row | TOP_UP 2 60, LATE_ROW 5 52, TEXT_COLUMN 2 41, UNDO_ERASURES 4 37, TEXT_COLUMN 2 10, EXPORT 1 60, TOP_UP 1 82, MOVE_BY_CHAIN 3 103
+            a release is repeated after its certified top-up | TOP_UP 5 8, MIGRATE 1 108, MAP 4 61, RELEASE 5 40, REPARTITION 4 103
+            redacted values come back to a certificate of other terms | CERTIFY 4 38, TEXT_COLUMN 4 108, RELEASE 4 15, UNDO_ERASURES 0 90
             a redaction could hide an altered late row | TOP_UP_WHILE_ERASING 0 4
             or an erasure a second copy of a row | TOP_UP_WHILE_ERASING 1 11
             a source row is misread out of the range | RANGE 0 86, WRONG_BYTES 3 0, FOLLOW_ADVICE 0 10, VERIFY 0 0

@@ -126,6 +126,26 @@ class WithdrawnErasureTest extends OnErasures {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void orBeforeTheyHadGoneAndWithALateOneAmongThem(boolean redacts) throws Exception {
+        releaseAll();
+        ActRecord mistake = erase(redacts ? setting(tenants(3), "body", null) : tenants(3));
+        for (int workspace : List.of(0, 3)) {
+            site.write(Site.source(workspace) + "-again", Row.all(workspace));
+        }
+        writeLate(3, 4);
+        releaseAll();
+        recorded(withdraw(mistake));
+
+        site.delete("archive/workspace=3");
+        site.write(archive(3), Row.range(3, 1, 4));
+
+        passes();
+        site.write(archive(3), Row.range(3, 2, 4));
+        assertThat(damaged()).containsExactly("3 4 3");
+    }
+
+    @ParameterizedTest
     @CsvSource({"false, false", "false, true", "true, false", "true, true"})
     void aLossWasAcceptedMeanwhile(boolean overlapping, boolean wholeShard) throws Exception {
         releaseAll();

@@ -13,6 +13,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.control.release.MapEdits;
 import shardproof.control.session.Futures;
@@ -28,6 +29,7 @@ import shardproof.rules.TopUp;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.OwedRows;
 import shardproof.rules.custody.ProofRule;
 import shardproof.rules.custody.Proofs;
@@ -86,12 +88,31 @@ public final class HeirSearch {
 
     /** {@code others} answers for a release that lies partly outside its shard's comparison. */
     public CompletableFuture<Map<Integer, Found>> search(Map<Integer, EqualSides> shards, ArchiveProofs others) {
-        var prover = new Prover(
-                shards.keySet().stream()
-                        .flatMap(shard -> custody.open(shard).stream())
-                        .map(custody::lineage)
-                        .toList(),
-                sides.session().ledger.openErasures(state));
+        OpenErasures erasures = sides.session().ledger.openErasures(state);
+        List<Obligation> open = shards.keySet().stream()
+                .flatMap(shard -> custody.open(shard).stream())
+                .toList();
+        var prover = new Prover(Lists.transform(open, custody::lineage), erasures);
+        // Only these proofs outlast a withdrawal. A top-up knows its base without a search.
+        var unerased = new Prover(open.stream()
+                .filter(owed -> !erasures.all().isEmpty()
+                        && requireNonNull(shards.get(owed.shard())).topUp() == null)
+                .map(erasures::lineageBefore)
+                .toList());
+        Map<Integer, Found> found = new HashMap<>();
+        return search(prover, shards)
+                .thenCompose(done -> search(unerased, shards))
+                .thenApply(
+                        done -> Multimaps.index(Lists.transform(unerased.proofs(), Prover.Proof::by), Provable::shard))
+                .thenCompose(whole -> Futures.each(
+                        shards.entrySet(),
+                        each -> withOutlyingReleases(
+                                        found(each.getKey(), each.getValue(), prover, whole.get(each.getKey())), others)
+                                .thenAccept(result -> found.put(each.getKey(), result))))
+                .thenApply(done -> found);
+    }
+
+    private CompletableFuture<Void> search(Prover prover, Map<Integer, EqualSides> shards) {
         var known = new ScannedSums(state, readings, Maps.transformValues(shards, EqualSides::comparison));
         var sources = new ScannedFiles(sides, Maps.transformValues(shards, EqualSides::source));
         var archived = ScannedFiles.ofArchive(sides, archive);
@@ -101,7 +122,6 @@ public final class HeirSearch {
                         || known.gives(record)
                         || isKept(record, sidesOf.apply(record))
                         || isBase(record, sidesOf.apply(record).topUp()));
-        Map<Integer, Found> found = new HashMap<>();
         return prover.byUnchangedFiles(
                         sources,
                         record -> SourceProofs.isReadAsThen(job, record)
@@ -127,18 +147,17 @@ public final class HeirSearch {
                             record -> proved.get(record.shard()).stream().anyMatch(record::hasRowsOf));
                     // An open erasure may be withdrawn, so the rows themselves are the better proof.
                     prover.byDigest(HeirSearch::isEmpty);
-                })
-                .thenCompose(read -> Futures.each(
-                        shards.entrySet(),
-                        each -> withOutlyingReleases(found(each.getKey(), each.getValue(), prover), others)
-                                .thenAccept(result -> found.put(each.getKey(), result))))
-                .thenApply(done -> found);
+                });
     }
 
-    private Found found(int shard, EqualSides equal, Prover prover) {
+    /** {@code unerased} has the records that were found without the help of an open erasure. */
+    private Found found(int shard, EqualSides equal, Prover prover, List<Provable> unerased) {
         Home here = state.home(equal.archiveNode());
         Map<String, Home> homes = new HashMap<>();
-        Set<String> held = new TreeSet<>();
+        Set<String> held = Stream.concat(unerased.stream(), storedBases(shard, equal.topUp()))
+                .filter(record -> !repeats(record, equal))
+                .map(Provable::id)
+                .collect(Collectors.toCollection(TreeSet::new));
         Set<String> unproved = new TreeSet<>();
         for (Obligation obligation : custody.open(shard)) {
             Prover.Proof proof = prover.proofOf(obligation.id());
@@ -149,26 +168,31 @@ public final class HeirSearch {
                 continue;
             }
             Provable by = proof.by();
-            boolean repeats = equal.comparison().archive().equals(by.digest())
-                    && by.isReadAs(state.terms(), state.context().hashKey());
+            boolean repeats = repeats(by, equal);
             homes.put(obligation.id(), ProofRule.homeAmong(here, obligation));
             homes.put(by.id(), repeats ? here : ProofRule.homeAmong(here, by));
             if (!repeats) {
                 held.add(by.id());
-            }
-            // A base that fits with the rows of an open erasure still does after a withdrawal.
-            TopUp topUp = equal.topUp();
-            if (topUp != null && topUp.erased() != null) {
-                var stored = new TopUp(topUp.whole().minus(topUp.later()), topUp.later());
-                custody.lineage(obligation).stream()
-                        .filter(record -> isBase(record, stored))
-                        .forEach(record -> held.add(record.id()));
             }
         }
         return new Found(
                 new OwedRows(shard, custody.open(shard), Set.copyOf(homes.keySet()), null, null, ""),
                 held,
                 Proofs.ofHomes(homes).and(Proofs.ofStates(Set.of(), unproved)));
+    }
+
+    private boolean repeats(Provable record, EqualSides equal) {
+        return equal.comparison().archive().equals(record.digest())
+                && record.isReadAs(state.terms(), state.context().hashKey());
+    }
+
+    /** A base that fits with the rows of an open erasure still does after a withdrawal. */
+    private Stream<Provable> storedBases(int shard, @Nullable TopUp topUp) {
+        if (topUp == null || topUp.erased() == null) {
+            return Stream.empty();
+        }
+        var stored = new TopUp(topUp.whole().minus(topUp.later()), topUp.later());
+        return custody.lineage(custody.open(shard)).stream().filter(record -> isBase(record, stored));
     }
 
     /** Only a restore brings a release whose terms the job's do not include. */

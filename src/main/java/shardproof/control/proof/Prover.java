@@ -23,6 +23,7 @@ import shardproof.job.Job;
 import shardproof.manifest.Page;
 import shardproof.reconcile.Digest;
 import shardproof.rules.Placing;
+import shardproof.rules.custody.Heir;
 import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.ProofRule;
 import shardproof.rules.custody.Provable;
@@ -217,15 +218,11 @@ final class Prover {
                 Lists.reverse(lineage).forEach(record -> plan(search, record, readings, null, null, erasings));
             }
             for (Provable record : ProofRule.withFilesToTry(lineage)) {
-                // A remainder that has had no proof of its own lies where its obligation did.
-                ProofTask.EarlierPaths earlier = files.earlierPaths(
-                        files.areArchived()
-                                        && record.remainder() != null
-                                        && record.home().node() == null
-                                ? lineage.getFirst()
-                                : record);
-                if (picks != Picks.ALL_IN_SCOPE && earlier != null) {
-                    plan(search, record, readings, earlier, null, erasings);
+                if (picks != Picks.ALL_IN_SCOPE) {
+                    (files.areArchived() ? whereabouts(record, lineage) : Stream.of(record))
+                            .flatMap(each -> Stream.ofNullable(files.earlierPaths(each)))
+                            .distinct()
+                            .forEach(earlier -> plan(search, record, readings, earlier, null, erasings));
                 }
             }
             if (picks == Picks.BOTH) {
@@ -235,6 +232,18 @@ final class Prover {
             }
         }
         return read(files);
+    }
+
+    /** A remainder that has had no proof of its own lies where its parents or its obligation did. */
+    private static Stream<Provable> whereabouts(Provable record, List<Provable> lineage) {
+        return record instanceof Heir heir
+                        && heir.remainder() != null
+                        && heir.home().node() == null
+                ? Stream.concat(
+                        Stream.of(lineage.getFirst()),
+                        ProofRule.withFilesToTry(lineage).stream()
+                                .filter(each -> heir.of().contains(each.id())))
+                : Stream.of(record);
     }
 
     private void plan(

@@ -34,6 +34,7 @@ import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Heir;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.ProofRule;
 import shardproof.rules.custody.Proofs;
 
 /**
@@ -154,7 +155,9 @@ final class CustodyStep {
                                             fence,
                                             stamp,
                                             waiver(shards, stamp),
-                                            Proofs.ofHomes(moved.join()).and(Proofs.ofHeirs(remainders.join())),
+                                            Proofs.ofHomes(moved.join())
+                                                    .and(Proofs.ofHeirs(sharedHeirs(added)))
+                                                    .and(Proofs.ofHeirs(remainders.join())),
                                             voids,
                                             cautions.join(),
                                             lists.possibleCopies()))
@@ -163,6 +166,15 @@ final class CustodyStep {
                             : completedFuture(false))
                     .thenCompose(settled -> settled ? Futures.done() : attempt(listing, passing));
         });
+    }
+
+    private List<Heir> sharedHeirs(List<Obligation> added) {
+        Custody custody = session.state().custody();
+        return added.stream()
+                .flatMap(owed -> ProofRule.releasesRepeatedBy(owed, custody).stream()
+                        .flatMap(earlier -> custody.heirsOf(earlier).stream())
+                        .map(heir -> heir.alsoOf(Set.of(owed.id()))))
+                .toList();
     }
 
     private CompletableFuture<Map<String, Home>> moves(Collection<Integer> shards) {

@@ -60,7 +60,7 @@ public record ErasedBase(Provable record, Digest compared, Remainder resting, Se
     public Optional<Heir> unerased() {
         return Optional.ofNullable(resting.takenBy(resting.erasures()))
                 .map(compared::plus)
-                .filter(rows -> !forebears.isEmpty() && !rows.equals(record.digest()))
+                .filter(_ -> !forebears.isEmpty())
                 .map(rows -> new Heir(
                         Obligation.idOf(record.rowsId(), rows),
                         record.shard(),

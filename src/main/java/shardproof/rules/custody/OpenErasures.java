@@ -1,5 +1,8 @@
 package shardproof.rules.custody;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.graph.Traverser;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -44,6 +47,13 @@ public record OpenErasures(List<Erasure> all, Custody custody) {
     public boolean precedes(Provable record, String erasure) {
         return !RemainderRule.restsOn(record, erasure)
                 && custody.heirsOf(record).stream().anyMatch(heir -> RemainderRule.restsOn(heir, erasure));
+    }
+
+    /** The part of a record's lineage that rests on none of these erasures. */
+    public List<Provable> lineageBefore(Provable first) {
+        Traverser<Provable> heirs = Traverser.forGraph(each -> Iterables.filter(
+                custody.heirsOf(each), heir -> Remainder.of(heir).erasures().isEmpty()));
+        return ImmutableList.copyOf(heirs.breadthFirst(first));
     }
 
     private boolean restsOn(Provable record, String erasure) {

@@ -47,6 +47,19 @@ public final class ProofRule {
                 .toList();
     }
 
+    /** The open releases of the very files and rows that pass the gate again. Their heirs stand in for the new obligation too. */
+    public static List<Obligation> releasesRepeatedBy(Obligation added, Custody custody) {
+        Decision.Basis basis = added.basis();
+        return custody.open(added.shard()).stream()
+                .filter(earlier -> earlier.kind() == Obligation.Kind.RELEASE && earlier.hasRowsOf(added))
+                .filter(earlier -> basis != null
+                        && earlier.basis() != null
+                        && basis.source()
+                                .files()
+                                .equals(earlier.basis().source().files()))
+                .toList();
+    }
+
     /** The verdicts of a lineage whose keys are worth a look, the likeliest first. */
     public static List<Decision.Basis> withKeysToTry(List<Provable> lineage) {
         List<Provable> keyed = lineage.stream()

@@ -1,10 +1,13 @@
 package shardproof.rules.custody;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.reconcile.Digest;
@@ -33,20 +36,33 @@ public record SurplusRule(Custody custody) {
     /** Whether a remainder lacks some of the record's rows, and would even if all open erasures were withdrawn. */
     public boolean isSuperseded(Provable record) {
         Digest rows = record.digest();
-        Traverser<Provable> twins = Traverser.forGraph(each ->
-                Iterables.filter(custody.heirsOf(each), heir -> heir.digest().equals(rows)));
+        Traverser<Provable> twins =
+                Traverser.forGraph(each -> Iterables.filter(custody.heirsOf(each), heir -> isTwin(heir, each)));
         return rows != null
                 && Streams.stream(twins.breadthFirst(record))
-                        .flatMap(twin -> custody.heirsOf(twin).stream())
-                        .filter(heir -> heir.remainder() != null)
-                        .flatMap(heir -> {
-                            Remainder resting = Remainder.of(heir);
-                            return Stream.ofNullable(resting.takenBy(Sets.difference(
-                                            resting.erasures(),
-                                            Remainder.of(record).erasures())))
-                                    .map(heir.digest()::plus);
-                        })
+                        .flatMap(twin -> leftOf(twin, Remainder.of(record).erasures()))
                         .anyMatch(left -> !left.equals(rows) && left.count() <= rows.count());
+    }
+
+    /** Under other terms the same rows have another digest, but an heir that holds them all and no more has just those. */
+    private static boolean isTwin(Heir heir, Provable record) {
+        Digest rows = requireNonNull(record.digest());
+        return heir.digest().equals(rows)
+                || (heir.remainder() == null
+                        && heir.digest().count() == rows.count()
+                        && !heir.isReadAs(record.terms(), record.hashKey()));
+    }
+
+    /** The other digests that the record's remainders would have if all erasures but those {@code kept} were withdrawn. */
+    private Stream<Digest> leftOf(Provable record, Set<String> kept) {
+        return custody.heirsOf(record).stream()
+                .filter(heir -> heir.remainder() != null)
+                .flatMap(heir -> {
+                    Remainder resting = Remainder.of(heir);
+                    return Stream.ofNullable(resting.takenBy(Sets.difference(resting.erasures(), kept)))
+                            .map(heir.digest()::plus);
+                })
+                .filter(left -> !left.equals(record.digest()));
     }
 
     private boolean isCurrent(Provable record) {
