@@ -216,7 +216,6 @@ record Costs(Answers answers, double compression) {
             case ListingTask.FindAbsent _,
                     ListingTask.ResolveTable _,
                     ListingTask.PlanTable _,
-                    ManifestTask.CrossCheck _,
                     ProofTask _,
                     CustodyTask.Recognize _,
                     ProbeTask.FindTwins _,
@@ -249,6 +248,12 @@ record Costs(Answers answers, double compression) {
                                 .mapToLong(input -> input.small() ? 1 : 3)
                                 .sum(),
                         10 * Answers.share(task.shardBytes(), task.slice()));
+            case ManifestTask.CrossCheck task ->
+                onPages(task.pages(), task.read().size());
+            // It names the file behind a void, from the one page that differs.
+            case ManifestTask.Diff task
+            when task.scope() == ManifestTask.Diff.Scope.FIRST_FEW ->
+                onObjects(3, (long) task.now().size() * NODE_LINE_BYTES);
             case ManifestTask.Seal task -> onObjects(1, 5L * task.node().pages().size() * NODE_LINE_BYTES);
             case ManifestTask.Inspect task -> onPartOf(task.node(), task.part(), task.parts());
             case ManifestTask.InspectObjects task ->

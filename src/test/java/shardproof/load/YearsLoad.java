@@ -58,6 +58,11 @@ final class YearsLoad implements Callable<Integer> {
     @Option(names = "--writes", description = "Files a second that are rewritten anywhere in the live archive.")
     int writes = 10;
 
+    @Option(
+            names = "--only-counts",
+            description = "Let the wave's tasks end at once too, with one write before each step.")
+    boolean onlyCounts;
+
     @Option(names = "--workers", description = "Simulated workers, of 8 slots each.")
     int workers = 32;
 
@@ -133,8 +138,11 @@ final class YearsLoad implements Callable<Integer> {
         var dice = new SplittableRandom(1);
         Runnable write = () -> estate.rewrite(dice.nextInt(estate.archiveFiles()));
         try (ScheduledExecutorService writer = Executors.newSingleThreadScheduledExecutor()) {
-            var _ = writer.scheduleAtFixedRate(write, 0, 1_000_000 / writes, TimeUnit.MICROSECONDS);
-            fleet.skipWaits = false;
+            if (!onlyCounts) {
+                var _ = writer.scheduleAtFixedRate(write, 0, 1_000_000 / writes, TimeUnit.MICROSECONDS);
+            }
+            fleet.skipWaits = onlyCounts;
+            write.run();
             Stopwatch watch = Stopwatch.createStarted();
             long run =
                     api.call(new Request.Verify(job, null, last, false, false)).run();
