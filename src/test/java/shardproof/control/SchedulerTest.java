@@ -275,6 +275,27 @@ class SchedulerTest {
         assertThat(granted(pollWhenFull("worker"))).containsExactly("second");
     }
 
+    @Test
+    void aTaskThatAThrottlingStoreHoldsUpIsCopiedOnlyToAWorkerThatItServes() {
+        var _ = submit("task");
+        var _ = poll("holder");
+        for (int second = 0; second < 4; second++) {
+            var _ = pollWhenThrottled("holder", "task");
+            CompletableFuture<Reply.Assigned> other = pollWhenThrottled("other");
+            tick(TICKS_PER_SECOND);
+            assertThat(granted(other)).isEmpty();
+        }
+
+        CompletableFuture<Reply.Assigned> served = poll("other");
+        tick(1);
+        assertThat(granted(served)).containsExactly("task");
+    }
+
+    private CompletableFuture<Reply.Assigned> pollWhenThrottled(String worker, String... running) {
+        return scheduler.poll(
+                new Request.Poll(worker, worker, "", ++sequence, 4, 4, List.of(running), Map.of(), "SlowDown"));
+    }
+
     private void sweep(String id) {
         var _ = scheduler.submit(new Assignment(id, "job", "revision", new ScratchTask.Sweep("", List.of()), false));
     }

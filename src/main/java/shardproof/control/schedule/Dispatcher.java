@@ -158,7 +158,7 @@ final class Dispatcher {
                         .filter(worker -> !task.holders.contains(worker)
                                 && !task.unserved.containsKey(worker.poll.worker())
                                 && faults.mayRun(worker, task)
-                                && (slow.test(task) || suits(worker, task)))
+                                && (slow.test(task) ? !isHeldUpAlike(worker, task) : suits(worker, task)))
                         .findFirst()
                         .ifPresent(worker -> {
                             task.ticksBeforeCopy = now - task.since;
@@ -227,6 +227,12 @@ final class Dispatcher {
         return worker.lags(ticks.getAsLong())
                 && (task.traits.ofGate() || queue.size() <= worker.fleet * worker.poll.slots())
                 && workers.get().anyMatch(other -> !other.reserved && suits(other, task));
+    }
+
+    /** While a store makes both workers wait, a copy would only take requests from other tasks. */
+    private boolean isHeldUpAlike(KnownWorker worker, OpenTask task) {
+        KnownWorker holder = task.holders.iterator().next();
+        return worker.poll.throttled() != null && holder.poll.throttled() != null && !holder.lags(ticks.getAsLong());
     }
 
     private boolean suits(KnownWorker worker, OpenTask task) {
