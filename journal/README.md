@@ -55,6 +55,8 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Rules that span the files of a listing](rules-that-span-files.md)
 - [Tasks are remembered by the hash of their inputs](tasks-by-hash.md)
 - [A repair costs its own files: inherited scans, not inventories](inherited-scans.md)
+- [A file is not read again for a range that it cannot touch](skipping-files.md)
+- [Unmapped tenants, other months' folders, and `map`](rows-that-no-shard-has.md)
 - [Reports that said what was not so](false-reports.md)
 - [Ledger format 7](ledger-format-7.md)
 - [Ledger format 6](ledger-format-6.md)

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import shardproof.api.JobStatus;
+import shardproof.cli.Result;
 import shardproof.common.BadInputException;
 import shardproof.common.Code;
 
@@ -40,6 +41,7 @@ class IgnoredTenantsTest extends OnSite {
         assertThat(verdicts(site.verifyAs(JOB))).containsOnly(VERIFIED);
         assertThat(site.shardState(1).statement()).contains("\"unmapped\":\"ignore\"");
         assertThat(site.status().unmappedRows()).isEqualTo(3);
+        Result.run("plan", site.path("job.yaml")).expect(0);
         assertThat(site.deletable(1)).hasSize(2);
         assertThat(new Auditor(site).findings()).containsExactly("1 VERIFIED");
     }

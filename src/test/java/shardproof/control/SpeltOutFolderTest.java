@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.cli.Result;
 import shardproof.common.Code;
 import shardproof.job.Selection;
 
@@ -31,6 +32,7 @@ class SpeltOutFolderTest extends OnErasures {
 
     @Test
     void otherMonthsAreNeitherReadNorBound() throws Exception {
+        Result.run("plan", site.path("job.yaml")).expect(0);
         assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
         assertThat(site.archiveFiles(0)).hasSize(Site.WORKSPACES).allMatch(path -> path.contains("month=01"));
         site.write(file(1, "03"), "no Parquet");
