@@ -100,6 +100,7 @@ final class Coordinator implements Service {
                                 caller.name(),
                                 named.name(),
                                 named.request().getClass().getSimpleName()));
+            case Request.ManifestNode request -> manifestNode(request);
             case Request.Read<?> request -> read(() -> views().read(request));
             case Request.Export request -> read(() -> export(request.name()));
             case Request.Context request -> read(() -> context(request.name()));
@@ -122,6 +123,15 @@ final class Coordinator implements Service {
                     return CompletableFuture.completedFuture(new Reply.Done());
                 });
         };
+    }
+
+    /** The caller is told that verify rebuilds a lost node, so no job's next run may pass over it. */
+    private CompletableFuture<?> manifestNode(Request.ManifestNode request) {
+        return read(() -> views().read(request))
+                .exceptionallyCompose(failure -> onLoop(() -> {
+                    drivers.noteLostEvidence();
+                    return CompletableFuture.failedFuture(failure);
+                }));
     }
 
     private CompletableFuture<?> found() {

@@ -56,6 +56,10 @@ final class Drivers implements ArchiveTurns {
         return current(job).betweenRuns(step);
     }
 
+    void noteLostEvidence() {
+        byJob.values().forEach(driver -> driver.session.manifests.noteLoss());
+    }
+
     /** Cancels all that the old driver began. */
     JobDriver replace(String job) {
         JobDriver driver = new JobDriver(sessions.apply(ledger.state(job)), workingSets);

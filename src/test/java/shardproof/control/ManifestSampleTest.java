@@ -1,6 +1,7 @@
 package shardproof.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static shardproof.control.Site.archive;
 import static shardproof.control.Site.verdicts;
 import static shardproof.reconcile.Verdict.VERIFIED;
@@ -9,6 +10,8 @@ import java.io.IOException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import shardproof.api.Request;
+import shardproof.common.BadInputException;
 import shardproof.common.Code;
 import shardproof.control.WatchedStore.Moment;
 
@@ -56,5 +59,24 @@ class ManifestSampleTest extends OnSite {
         site.verify(7);
 
         assertThat(site.check(7, null).code()).isNull();
+    }
+
+    @Test
+    void soDoesTheNextVerifyAfterAClientHasMissedIt() throws IOException {
+        for (int shard = 0; shard < 5; shard++) {
+            var page = new Request.ManifestNode(site.shardState(shard)
+                    .standing()
+                    .source()
+                    .pages()
+                    .getFirst()
+                    .sha256());
+            site.delete("state/work/evidence/" + page.sha256());
+            assertThatThrownBy(() -> site.call(page)).isInstanceOf(BadInputException.class);
+
+            site.verify();
+
+            assertThat(site.call(page).bytes()).isNotEmpty();
+            site.verify();
+        }
     }
 }

@@ -14,7 +14,7 @@ import shardproof.task.ScanResult;
 
 /**
  * Lets a run read only a sample of the manifests that this leader has found whole, which is enough to notice a wipe. No deletion rests
- * on that: a gate reads every page that it relies on, and after any loss that it finds, so does the next run.
+ * on that: a gate reads every page that it relies on, and after any loss that anybody meets, so does the next run.
  */
 public final class ManifestSample {
     /** One worker reads so many objects at once. */
@@ -76,7 +76,8 @@ public final class ManifestSample {
         return spared.contains(page);
     }
 
-    void noteLoss() {
+    /** Has the next run read every manifest of its shards. */
+    public void noteLoss() {
         lossInRun = true;
         spared = Set.of();
         inspected.clear();
