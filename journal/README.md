@@ -146,6 +146,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 
 - [Sharing workers among jobs, and faults that belong to a worker](sharing-workers.md)
 - [Which tasks get a second copy](stragglers.md)
+- [What each fault costs a running job](cost-of-faults.md)
 - [The sizes of the last scans, second reads and joins](task-sizes.md)
 - [Small tasks that wait for S3](light-tasks.md)
 - [Recording the chunks that are scanned during a listing](early-scans.md)

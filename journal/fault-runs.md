@@ -38,6 +38,14 @@ each file separately, since it is not atomic.
 Linearizability needs no search: generations and the counter `ledgerEntries` only rise, so it is enough that no request
 gets less than one that returned before it began.
 
+## Acts, top-ups and audits
+
+Mixing erasures into the shared jobs would make the set of possible debts grow with every request whose answer was lost. So one *custodian* has a table to itself, and repeats each request under its idempotency key until
+it is answered. A replay (`debts.py`) then knows exactly what is owed, and can demand that sound archives pass as well as that losses fail. Only a recovery or a loss of the work store excuses a refusal, and nothing excuses a pass.
+Seven planted bugs show that these rules bite. The first two runs, of 19 faults, broke none.
+
+`DatabaseFaultsTest` first demanded that a run outlasts a crash of PostgreSQL. It does not: the shard is refused as `store-unavailable`, which the fourth promise allows, and the next run verifies it. A cut stream and a fail-over cost only time.
+
 ## What the runs found
 
 The first two runs, of 52 and 44 faults, had one violation each. Both were in released shards whose source was half

@@ -18,7 +18,24 @@ The second row changed nothing for one client, because the limiter alone settles
 The pause grows only while the limiter is at its least. Otherwise the first burst of refusals would send every request to sleep for seconds.
 
 **The goal of under 20 is missed from six clients on, and up to a tenth of the rate is now unused.** We did not trace either. The pause ends at 5 s, so a run's last requests may sleep while the store is idle, and 24 clients' 192 requests still wake about 50 times a second.
-A lower bound than eight for each client is the next thing to try.
+
+## Under a job
+
+`tools/faults costs throttled-store` has six workers run two jobs of about 7,000 requests. The first includes the burst with which they find the limit: each request in flight costs a refusal.
+Runs on shared cores, at a load of 110 to 175, were partly bound by their CPU, which lowers both figures.
+
+| Design | First job | Second job | Cores |
+|---|---|---|---|
+| A least bound of 8 | 33, 84% | 19, 82% | Shared |
+| **A least bound of 4** | 28, 95% | 19, 94% | Eight of its own |
+| A least bound of 4, 2 and 1, side by side | 23 each, 52% | 15, 14 and 13, about 62% | Shared |
+| 4, and every refusal lengthens a pause that has begun (`ded6f415`) | 22, 44% | 12, 36% | Shared |
+
+A model of the limiter had promised 15 and 89% for the last row. We did not trace the miss; a worker whose pause has grown probably never wins its share back. It was removed.
+A bound of 2 with larger steps used two thirds of the rate in `AmazonTest`, and never landed. Timeouts still lower the bound only to 8, so that a few requests that hang block no others.
+
+So the bound matters little. **The goal is met once the workers have found the limit, and missed by a short job that has to find it.** Starting with few requests would cure that, at a cost to every job on a sound store.
+One first job made 9,500 requests, about one more read of its archive's only chunk. A straggler is therefore no longer copied between two workers that are both throttled.
 
 ## A store that hangs
 

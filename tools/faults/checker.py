@@ -92,8 +92,9 @@ def check(entries: list[Json]) -> list[Violation]:
         around = job | {
             "deletions": deletions,
             "elsewhere": _changes_elsewhere(job, entries),
-            "withdrawals": [entry for entry in entries if entry["op"] == "withdraw"],
-            "outdated": _voided_for_advice(replies),
+            "withdrawals": [e for e in entries if e["op"] == "withdraw" and not e.get("reply", {}).get("refusal")],
+            "outdated": _voided_for("no longer proved elsewhere", replies),
+            "unbound": _voided_for("the obligation for which it kept rows has ended", replies),
         }
         for shard in range(job["shards"]):
             violations += _shard(around, shard, replies, Timeline(job, writes, shard), recoveries)
@@ -110,12 +111,10 @@ def _changes_elsewhere(job: Json, entries: list[Json]) -> list[Json]:
     ]
 
 
-def _voided_for_advice(replies: list[Json]) -> set[tuple[int, int]]:
-    """The shard and generation of each void that a history puts down to another archive."""
+def _voided_for(cause: str, replies: list[Json]) -> set[tuple[int, int]]:
+    """The shard and generation of each void that a history puts down to this cause."""
     events = (event for entry in replies if entry["op"] == "history" for event in entry["reply"]["events"])
-    return {
-        (e["shard"], e["generation"]) for e in events if e["what"] == "VOID" and "no longer proved elsewhere" in str(e)
-    }
+    return {(e["shard"], e["generation"]) for e in events if e["what"] == "VOID" and cause in str(e)}
 
 
 def sightings(replies: list[Json], shard: int) -> Iterator[Sighting]:
@@ -464,8 +463,12 @@ def _against_files(
     ):
         return
     # The next run lists a shard anew if its advice names an obligation that has ended.
-    if ended and any(
-        act["id"] in shown.get("reason", "") and act["invoked"] < ended["returned"] for act in job["withdrawals"]
+    if (
+        ended
+        and (shard, first.generation) in job["unbound"]
+        and any(
+            act["id"] in shown.get("reason", "") and act["invoked"] < ended["returned"] for act in job["withdrawals"]
+        )
     ):
         return
     if ended and not any(

@@ -13,7 +13,7 @@ MAJORITY_ANSWERS_S = 20
 def check(entries: list[Json]) -> Iterator[tuple[str, str]]:
     replies = [entry for entry in entries if "reply" in entry]
     for outage in (entry for entry in entries if entry["op"] == "outage"):
-        for entry in replies:
+        for entry in replies + [entry for entry in entries if "request" in entry and "output" in entry]:
             if outage["invoked"] < entry["invoked"] and entry["returned"] < outage["returned"]:
                 yield "no answer without a majority", f"line {entry['line']}, during line {outage['line']}"
     yield from (("a majority answers", what) for what in _silences(entries))

@@ -1,0 +1,64 @@
+# What each fault costs a running job
+
+## Method
+
+`tools/faults costs` runs three control nodes and six workers of two slots on a job of 6,144 tiny files. Its bucket is in memory and answers slowly, so the job mostly waits, and a crowded machine
+changes the figures less. They still moved by a third between runs. Unless a row says otherwise, the cluster had eight cores of a 32-core VM to itself, whose load was 110 to 180. Each figure is one run. "Before" is `e55fe47e`.
+
+| Fault | Before | After | Goal |
+|---|---|---|---|
+| The leader is killed after the listing: time without a source read | 11.0 s (shared cores, load 190) | 2.5 s beside that run; 1.1 and 1.5 s on the eight cores | 2 s |
+| The same: keys listed afterwards | 69,600 | 21,200, which is the confirming listing | |
+| One worker runs for 0.1 s in every 3: the job | 9.5 s | 5.7 s | 4.4 s, as without that worker |
+| The same: a `check` | 5.9 s | 1.1 s | 1.2 s |
+| A `check` beside 20 jobs: median and worst | 2.2 and 4.2 s, of 17 | 1.4 and 2.3 s, of 29 | Twice the idle 1.3 s |
+| The store hangs, until `status` says so | 15.3 s (shared cores) | No change was made | 20 s |
+| A follower catches up at 11 Mbit/s | No change was made | 25 MiB sent for 25, in 36 s (shared cores) | Sent once |
+| Its connections are forgotten four times | No change was made | Out for 9, 9, 9 and 8 s (shared cores) | 30 s |
+
+[Throttling](pacing-a-throttled-store.md#under-a-job) has its own entry, and restarts are below.
+
+## A new leader's listing
+
+| Option | Why it lost, or won |
+|---|---|
+| Each range's result in the ledger | It would also save a listing that is half done, but doubles what the ledger holds for each chunk. Not built. |
+| Scan from remembered chunks, and list again meanwhile | The store pays for the listing twice. Not built. |
+| **One object in scratch for each round's listing (`KeptListing`)** | It needs no ledger format. Its name covers the run, the revision and every shard's generation and digest, so any recorded change makes it unfindable. |
+
+It is safe because it is only the listing that the old leader would have gone on with: a verdict still needs a new one. Runs that would report a standing verdict, audits, live archives and databases list again, and so does a leader that
+fails during the listing. For those, scans still resume as each chunk is seen. Listings under a second are not kept, so the simulation seldom meets one. With that limit at zero, 500 seeds resumed 92 rounds and kept every promise.
+
+## A slow worker
+
+A copy came only 2 s after twice the usual time, and the next stage was dealt to the same worker. So a check paid that wait at each of its stages. Now a worker *lags* for 30 s once it has been silent for 1.5 s, or a copy has overtaken it.
+Its tasks are copied at once, and it gets only a backlog's tasks, or those that no other worker may run. That last case keeps the gate's listings on different workers.
+
+Treating it as dead was simpler, but one slow request would then cost a sound worker's whole capacity. Copying every short task after half a second would double many requests of a sound fleet. Neither was built.
+The job's remaining 1.3 s are about the time that it takes to notice the worker, which the comparison does not charge to the dead one.
+
+## A check among many jobs
+
+A full worker polled once a second and took only a listing, so the gate's other steps waited for a scan to end. It now also takes one step of a job with few open tasks, and polls often enough that some worker of the fleet does so every 20 ms.
+From 50 workers on, that is the old second. Holding a full worker's poll open would waste nothing, but the worker could not then tell of a place that comes free. A worker also dropped all job contexts on meeting a ninth, and now keeps 32.
+These three changes were not measured apart.
+
+## All control nodes restart
+
+A node spends over 5 s of CPU time before its first answer, and no part stands out: the two compilers take a quarter, and Ratis with gRPC, TLS and Jackson most of the rest.
+
+| With an idle cluster and a tiny ledger | Seconds to a status | CPU seconds a node |
+|---|---|---|
+| Before | 3.6, 3.6, 3.9 | 5.4 to 5.9 |
+| An ahead-of-time cache in place of the class archive, trained on a job and a restart | 3.7, 4.2, 4.4 | 5.5 to 6.4 |
+| The same without the launcher's trial start | 3.7, 3.2, 3.2 | 4.8 to 5.4 |
+| The third, with compiler thresholds four times as high | 3.1, 3.7, 3.4 | 3.7 to 4.3 |
+| The third, with the quick compiler alone | 2.7, 2.9, 3.2 | 3.3 to 3.7 |
+
+We expected most from the cache, but the class archive already had that gain, and it stays. The later rows also have Jetty in place of the JDK's server. The quick compiler alone would slow a leader of 1,000 workers for good.
+Ratis's Netty builds a Bouncy Castle provider that nothing uses, which was 7% of the samples.
+
+## The waits that stay
+
+The four cases of `OpenSilencesTest` each have [two histories that the nodes cannot tell apart](marks-that-cannot-mislead.md#the-silences-that-stay), so none has a safe cure.
+The field `throttled` also carries the notice of a store that hangs. It keeps its name, since 0.6.0's API has it.
