@@ -156,6 +156,8 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [A fail-over with 1,000 workers](fail-over-at-scale.md)
 - [Scaling out](scaling-out.md)
 - [Gates and tails at 120 million files](gates-and-tails-at-scale.md)
+- [A hundred jobs and a billion files in 2 GB](a-hundred-jobs.md)
+- [Commands that cost what they touch](work-follows-the-change.md)
 - [Fewer requests to the work store, and a linear check of keys](work-store-requests.md)
 - [A million files under writes](live-archive-load.md)
 - [Verifying 200 billion rows for real](two-hundred-billion-rows.md)

@@ -70,6 +70,8 @@ The bounds of sources that were never scanned stay in the leader's memory, and n
 
 ## What we did not do
 
+Some of this [was done later](work-follows-the-change.md), and so was [the heap](a-hundred-jobs.md).
+
 - **An unchanged `verify` still reads every page of its manifests,** and a repair reads them twice. Remembering what was whole, or listing the evidence, would miss a page that has rotted, and `verify` is what
   every refusal for a lost manifest prescribes. The first read runs beside the listing.
 - **A repair seals every shard's root again,** since each names the archive's node. That is one write a shard.
