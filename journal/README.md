@@ -176,6 +176,8 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [What a row costs after its hash](costs-after-the-hash.md)
 - [Nested columns, and the speed of decoding](decoding-speed.md)
 - [Assembling nested values a batch at a time](nested-batches.md)
+- [A window on a large page](page-windows.md)
+- [What is left to gain in the reader](reader-floors.md)
 - [Snappy: a decoder in Java against the library from clang](snappy.md)
 - [SHA-256 of 16 files at once: built, and removed](sha-256-in-lanes.md)
 - [Large files without a copy on disk](large-files.md)

@@ -61,3 +61,16 @@ Milliseconds for 150,000 mixed rows from pyarrow, on one warm thread. Polars rea
 
 An archive's gzip goes through zlib, since libdeflate takes codes that query engines refuse. Brotli's decoder is in Java, and a native one is the next thing to try.
 On `wide`, the codecs are two thirds of the reader's time, the row hash 8%, the read-back checks 4%, and footers 3%.
+
+## The goals are missed
+
+[The manual](../docs/performance.md) has every figure, at full size.
+
+| | `nested` | `columns` | `pages` | `blobs` | `counters` | `documents` | `embeddings` |
+|---|---|---|---|---|---|---|---|
+| Speed over 0.6.0's, in turn, with [the earlier changes](comparing-reads.md) | 1.10 | 1.25 | 1.29 | 1.25 | 1.23 | 1.77 | 1.54 |
+| Cold lead over the fastest peer | 0.76 | 0.74 | 0.42 | 0.35 | 1.31 | 0.65 | 0.62 |
+| Its goal | 1.3 | 1.1 | 0.7 | 0.55 | | | |
+| Warm lead, with a goal of 0.9 | 1.23 | 1.26 | 0.61 | 0.56 | 1.96 | 0.98 | 0.86 |
+
+A warm lead of 2 is reached on two tables, not four. On `pages` and `blobs`, SHA-256 alone takes a fifth and a half of the fastest peer's time.
