@@ -17,6 +17,26 @@ was 60 to 200. Equal workers differ by 4% in one race, so small changes are judg
 | Digests, tables, indexes, scratch and comparing | 8 | 8 | No method has over 1.3. |
 | Compilers, the collector, and calls to the leader | 7 | 5 to 7 | They follow the number of tasks, not of rows. |
 
+## Against 0.6.0
+
+**Every goal is missed.** `bf020084` and `4d198599` ran in turn, three times each, on a VM of 32 cores that ran nothing else. Two series ran side by side, each on its own 8 cores. The figures include all other
+work on speed up to that commit.
+
+| CPU seconds for 48 million rows | 0.6.0 | Now | Ratio of the medians | Goal |
+|---|---|---|---|---|
+| A worker's second job over TLS, with a CRC | 168, 175, 170 | 163, 158, 162 | 1.05 | 1.25 |
+| Its busy cores | 84, 84, 84% | 85, 84, 75% | | 92% |
+| The same without checksums | 209, 207, 202 | 182, 177, 177 | 1.17 | 1.3 |
+| Its busy cores | 85, 85, 85% | 79, 79, 74% | | 92% |
+| Cold `wide`, for which ClickHouse took 174, 164, 165 | 163, 171, 163 | 146, 148, 143 | A lead of 1.13 | 1.3 |
+| Cold `wide-time`, with damage in every shard; ClickHouse 210, 196, 199 | 162, 169, 158 | 152, 151, 144 | A lead of 1.32 | 1.4 |
+| Verify, rewrite 1% of the archive's files, verify and certify | | 180, 170, 163 | A lead of 1.94 over two runs | 2.5 |
+
+In the last run both workers lost 1 to 3 s of wall time, and we do not know why. At 0.4 of the size, an earlier state gave 1.07 with a CRC and 1.15 without.
+Verifying 30 million generated rows on all 32 cores took 6.5 s (6.0 to 6.9) against 6.6 (6.3 to 6.7), with 7% less CPU time.
+
+The gains below add up to about 10%, which is twice what the whole job shows. We suppose that a job of full size passes 0.6.0's thresholds by itself, so that the first of them helps only smaller jobs.
+
 ## Kept
 
 | Change | Gain by itself |
@@ -44,6 +64,7 @@ warm worker then took 11.4 and 13.3 s, where it had taken 10.5 and 14.2.
 | 8 tasks at once in place of 24, to spare the caches | The tasks' threads took 35.2 s, against 35.0. |
 | Chunks of at least 64 MB | 0.99 over seven races, and 19% more resident memory |
 | Huge pages for `malloc` | 0.97 over seven races, from 0.90 to 1.03. It added only 80 MB of huge pages, so we take that for noise. |
+| Huge pages for the files' buffers, only in a loop of its own | Copying and hashing took 0.71 s a GB against 0.78, which would be 1% of a job. |
 | G1 regions of 16 MB | 1.06, 0.98 and 1.05 |
 | The parallel collector, with one carrier | 0.95 against a worker that logged its tasks, and 1.07 |
 | Thresholds at a third of the JVM's | 1.05, 0.95 and 0.97, and the first job cost 5% more |
