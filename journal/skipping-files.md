@@ -55,5 +55,8 @@ Only the third was built. Each scan copies the extents that it used, so the late
 One job lists the archive, writes the files to its scratch as sorted runs, and reads the new ones. The others then list from those runs, as from a table's plan, and skip what they cannot touch.
 So the store is asked once, and the others' cost is hashing names. A job that has listed meanwhile asks the store, since older names would void a sound verdict.
 
+On a local cluster with four of the months above and a timer of 2 s, 61 files of another month were rewritten over half a minute. One job read each once, the others read none, and no verdict was voided.
+A duplicate file then voided only its own shard of its own month. Nothing was run at 200 million files.
+
 The other option was to tell the others only what had changed, and to leave those alone whose ranges it misses. That needs no work for each job, but a file that comes and goes between two listings
 is in no difference, though a verdict may rest on it. It was not built.
