@@ -3,6 +3,7 @@ package shardproof.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -24,10 +25,13 @@ class DeposedLeaderTest extends OnSite {
 
     @Test
     void itSweepsNoneOfItsSuccessorsScratch() throws IOException {
-        site.store.once(Moment.BEFORE_LISTING, "/scratch/", 1, () -> {
-            deposed = true;
-            Path folder = site.filesBelow("work/scratch").getFirst().getParent();
-            site.write(folder.resolve("successor").toString(), "an object that a later result stands on");
+        site.store.always(Moment.BEFORE_LISTING, "/scratch/", () -> {
+            // While there is no scratch, this is the search for an earlier leader's listing, and not the sweep.
+            if (!deposed && Files.exists(site.path("work/scratch"))) {
+                deposed = true;
+                Path folder = site.filesBelow("work/scratch").getFirst().getParent();
+                site.write(folder.resolve("successor").toString(), "an object that a later result stands on");
+            }
         });
         Ledger ledger = new Ledger();
         try (LocalLog log = LocalLog.open(site.path("ledger"), ledger);

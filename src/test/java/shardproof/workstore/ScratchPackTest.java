@@ -48,7 +48,8 @@ class ScratchPackTest {
     @Test
     void aDamagedPackIsLost() throws IOException {
         Ref pack = scratch.pack(objects, true);
-        byte[] stored = store.objects.get(Scratch.folder("/work/", "job") + pack.sha256());
+        byte[] stored = store.objects.get(
+                Scratch.folder("/work/", "job") + pack.sha256().charAt(0) + "/" + pack.sha256());
         stored[stored.length - 1] ^= 1;
 
         assertThatThrownBy(() -> scratch.unpack(List.of(pack), Set.copyOf(objects), 1000))
