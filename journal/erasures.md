@@ -75,9 +75,12 @@ Withdrawing one leaves its shared rows to the others, and closing one drops them
 
 - **Correcting only each erasure's own digest** lost. Withdrawing both of two would then have passed the loss of their common rows.
 - **A remainder for every subset of the open erasures** lost, since privacy requests come in dozens.
-- A part is split only if the archive still gives exactly its digest. Otherwise a late row could be subtracted, and a top-up would pass without it. So an erasure that is half done, or selects late rows too, keeps its rows. Trying the picks of earlier files could mend the second case.
+- A part is split only if the archive still gives exactly its digest. Otherwise a late row could be subtracted, and a top-up would pass without it. So an erasure that is half done keeps its rows. Late rows are left out by the files or keys of the last few proofs.
 
 A top-up's remainder takes those digests from its base and its later rows, never from the archive. So a half-done erasure and a hidden surplus row both drop out. An accepted loss measures them in the archive, or keeps those of its tally's record.
+
+A verdict during an erasure is first an heir of the remainder, which a withdrawal drops. So a whole export is also searched for the rows before the erasure, and a top-up gets an heir with what its base's erasures took.
+Making the top-up's remainder an heir of its base was not built: it would count as superseding that base, which would then be pruned.
 
 ## Tallies
 

@@ -165,7 +165,27 @@ A second new action announces two erasures, withdraws one, and restores a backup
 | Erased rows that came back passed the audit where two records had the same rows. | Fixed |
 | A selected row beyond the range, in a file of another schema, crashed the worker's task. | Fixed |
 | A whole export became the heir of an empty remainder only, so a withdrawal left the release unproved. | Fixed |
-| A withdrawal can fail a sound archive if the erasure had also selected late rows. | Two [known issues](../docs/guarantees.md#known-issues), which the two actions exempt |
+| A withdrawal can fail a sound archive if the erasure had also selected late rows. | Fixed, but for two [known issues](../docs/guarantees.md#known-issues) |
+
+## A third reader, and 20,000 more sequences
+
+**One exemption hid a loss.** The model let an erasure reach any archive that had its rows once they were not at their home, just as the product did. Both have lost that rule ([erasures.md](erasures.md#an-erasure-follows-its-rows)).
+The exemption for a withdrawal beside late rows is gone too, and that for a whole export now needs selected rows to have gone. The others excuse only refusals, or rows that no source had.
+Two gaps are left to fixed tests. The model lets an open erasure apply at the path where it was announced, even after a move, and the operator always gives `--despite-source`.
+
+Of these 20,000 sequences, 16 failed. None passed a loss.
+
+| Seeds | Fault | Outcome |
+|---|---|---|
+| -9373 | Redacted values came back, and a certificate of other terms admitted them. | Fixed |
+| -2151, -3645, -4550, -7970 | A verdict stood in only for a remainder, so a withdrawal and a compaction left the release unproved. | Fixed |
+| -2410 | A repeated release did not share the heirs of the first. | Fixed |
+| -8518, -8851 | `--gone --match` used a tally of other slots, or one from before an accepted loss. | Fixed |
+| -7813 | `erase` refused erased rows that had been verified again before any release. | Fixed |
+| -4466 | A chain moved no home of certified rows that were compacted with unverified ones. | Fixed where earlier files tell them apart, and otherwise a known issue |
+| -5514 | A rewritten copy listed a released key as `extra`, marked to be kept. | Open. The likely cause, unconfirmed: the same command then moved the home into that copy, and the model judges the list by the new home. |
+| -2810, -7707, -8364 | The model did not know that a tenant which the map has dropped is accepted with its former shard, that a hidden duplicate stops a top-up, or that a count of 0 can end a blank. | The model was mended. |
+| -5287, -8304 | The operator damaged an empty text, and crashed. | The operator was mended. |
 
 ## What it leaves out
 

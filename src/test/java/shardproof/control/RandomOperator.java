@@ -500,6 +500,7 @@ final class RandomOperator {
                     && kept != null
                     && shard < kept.job().job().shardCount();
             if (service.custody(name).of(shard).stream().noneMatch(owed -> model.answersFor(owed.id()))
+                    && !isVerifiedEmpty(name, shard)
                     && model.source(unnamed ? kept.job() : audited, shard).isEmpty()) {
                 require(
                         result.stream().anyMatch(each -> each.shard() == shard && each.code() == Code.UNACCOUNTED),
@@ -509,6 +510,15 @@ final class RandomOperator {
                 count("audit names a shard without release or source");
             }
         }
+    }
+
+    /** Under the count 0 a shard needs no file for a VERIFIED, which ends its blank. */
+    private boolean isVerifiedEmpty(String name, int shard) {
+        Verified kept = lastVerified.get(name);
+        return kept != null
+                && shard < kept.job().job().shardCount()
+                && Long.valueOf(0).equals(kept.job().job().sources().get(shard).rows())
+                && status(kept.job(), List.of(shard)).shards().getFirst().verdict() == Verdict.VERIFIED;
     }
 
     /** A job that the service names, with the map of the job file that it came from. */

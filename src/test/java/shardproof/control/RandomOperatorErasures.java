@@ -79,7 +79,12 @@ record RandomOperatorErasures(
         Row late = data.rowLike(like);
         data.addRow(job, flaw == 0 ? late.withText(REDACTED) : late, late);
         if (flaw == 1 || flaw == 2) {
-            data.archive(job, List.of(flaw == 1 ? like : data.rowLike(like)));
+            data.archive(
+                    job,
+                    List.of(
+                            flaw == 1
+                                    ? like.withText(job.compares("text") ? like.text() : "uncompared")
+                                    : data.rowLike(like)));
         }
         // Once selected rows have gone, no digest says whether those of a whole export are late or released ones.
         boolean whole = pick / 2 % 3 < 2

@@ -26,6 +26,12 @@ record RandomOperatorFlows(
         if (like == null) {
             return "no top-up";
         }
+        // An open erasure hides a repeated key from a released shard's verdict, but not from a top-up.
+        List<Row> hidden = rowsOf(model.archive(job)).stream()
+                .filter(row -> job.shardOf(row) == shard && model.erased.hides(job, row))
+                .toList();
+        boolean repeats = hidden.stream()
+                .anyMatch(row -> hidden.stream().filter(row::sameKey).count() > 1);
         data.addRowLike(job, like);
         if (pick / 10 % 2 == 0 && job.job().archiveSettings().skip().isEmpty()) {
             data.compact(job, (int) like.workspace());
@@ -39,6 +45,7 @@ record RandomOperatorFlows(
         require(
                 passes(found)
                         || damaged
+                        || repeats
                         || misreads != files.misreads()
                         || job.job().sources().get(shard).rows() != null,
                 SOUND,

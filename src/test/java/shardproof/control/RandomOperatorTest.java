@@ -127,6 +127,10 @@ class RandomOperatorTest {
             a shard was released twice before a withdrawn erasure | RANGE 5 83, RELEASE 0 66, EXPORT 0 16, TOP_UP_WHILE_ERASING 3 82
             or was topped up during an earlier one | TOP_UP 0 88, ERASE 0 8, TOP_UP_WHILE_ERASING 4 6, TOP_UP_WHILE_ERASING 4 16
             or its base has no record with the open erasures' rows | INSIST 4 39, ERASE 2 27, RELEASE 0 80, UNDO_ERASURES 5 44, TOP_UP_WHILE_ERASING 4 83
+            or nothing says what another of them took | TOP_UP_WHILE_ERASING 3 72, ERASE 3 57, TOP_UP_WHILE_ERASING 5 78
+            a tally is older than the order of the columns | CERTIFY 0 91, ACCEPT_GONE 3 112, NOTE_COLUMN 1 53, ACCEPT_GONE 2 7
+            or than a loss that was accepted during an erasure | ACCEPT_GONE 1 37, ERASE 2 7, INSIST 1 79, ACCEPT_GONE 2 24, ACCEPT_GONE 1 43
+            erased rows are verified again before any release | CERTIFY 2 24, UNDO_ERASURES 1 77, MIRROR_SOURCE 1 10, ERASE 3 38
             a top-up's remainder moves beside a late row | TOP_UP 2 60, LATE_ROW 5 52, TEXT_COLUMN 2 41, UNDO_ERASURES 4 37, TEXT_COLUMN 2 10, EXPORT 1 60, TOP_UP 1 82, MOVE_BY_CHAIN 3 103
             a release is repeated after its certified top-up | TOP_UP 5 8, MIGRATE 1 108, MAP 4 61, RELEASE 5 40, REPARTITION 4 103
             redacted values come back to a certificate of other terms | CERTIFY 4 38, TEXT_COLUMN 4 108, RELEASE 4 15, UNDO_ERASURES 0 90

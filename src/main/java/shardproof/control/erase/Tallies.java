@@ -131,6 +131,7 @@ record Tallies(ScannedArchive scanned) {
         for (Provable record : records) {
             Placing placing = record.terms().placing();
             if (record.hashKey().equals(job.context().hashKey())
+                    && record.terms().slots().equals(job.terms().slots())
                     && (placing == null || placing.column().equals(job.job().shardColumn()))
                     && ProofRule.compares(job.job(), record)) {
                 Stream.ofNullable(custody.tallyOf(record)).forEach(name -> tallies.put(name, record));

@@ -2,6 +2,7 @@ package shardproof.control.erase;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Map;
@@ -89,6 +90,13 @@ public record TenantAudit(Map<String, Long> rowsLeft, Map<Integer, String> damag
     /** The record that will have all of the shard's rows when the open erasures have been carried out. */
     private static @Nullable Provable wholeOnceErased(OwedRows rows, Custody custody, SelectedSums pending) {
         Provable whole = rows.whole();
+        if (whole == null
+                && !rows.differs()
+                && !pending.changeOf(rows.shard()).by().isEmpty()) {
+            // Only a released shard is searched for such a record. A tally that does not add up to this one is not
+            // stored.
+            return Iterables.getLast(custody.lineage(rows.open()), null);
+        }
         if (whole == null || rows.erasing()) {
             return whole;
         }

@@ -1,11 +1,13 @@
 package shardproof.rules.custody;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,26 +43,31 @@ public record ErasedBase(Provable record, Digest compared, Remainder resting, Se
             return null;
         }
         Remainder resting = bases.isEmpty() ? Remainder.NONE : Remainder.of(bases.getLast());
-        Traverser<Provable> upwards = Traverser.forGraph(each -> each instanceof Heir heir && restsOnAny(heir)
-                ? heir.of().stream()
-                        .flatMap(id -> Stream.ofNullable(custody.provable(id)))
-                        .toList()
-                : List.of());
+        // No rows are added back for these, so the verdict holds only the records that lack them too.
+        Set<String> unknown =
+                Sets.difference(resting.erasures(), resting.taken().keySet());
+        Predicate<Provable> isForebear = each -> Remainder.of(each).erasures().equals(unknown);
+        Traverser<Provable> upwards =
+                Traverser.forGraph(each -> each instanceof Heir heir && restsOnAny(heir) && !isForebear.test(heir)
+                        ? heir.of().stream()
+                                .flatMap(id -> Stream.ofNullable(custody.provable(id)))
+                                .toList()
+                        : List.of());
         return new ErasedBase(
                 record,
                 topUp == null ? rows : topUp.base().plus(topUp.later()),
                 resting,
                 Streams.stream(upwards.breadthFirst(Iterables.filter(bases, base -> resting.equals(base.remainder()))))
-                        .filter(each -> !restsOnAny(each))
+                        .filter(isForebear)
                         .map(Provable::id)
                         .collect(Collectors.toSet()));
     }
 
     /** The heir that the verdict would be without the erasures. Through it, the forebears stay proved after a withdrawal. */
     public Optional<Heir> unerased() {
-        return Optional.ofNullable(resting.takenBy(resting.erasures()))
+        return Optional.ofNullable(resting.takenBy(resting.taken().keySet()))
                 .map(compared::plus)
-                .filter(_ -> !forebears.isEmpty())
+                .filter(_ -> !forebears.isEmpty() && !resting.taken().isEmpty())
                 .map(rows -> new Heir(
                         Obligation.idOf(record.rowsId(), rows),
                         record.shard(),
