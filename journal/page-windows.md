@@ -28,3 +28,5 @@ So the gain is memory, and the whole runs' CPU times are within their noise. zst
 
 **Two wrong turns,** both of which made `pages` half again as slow, since a page was decompressed nearly twice. One value of a few megabytes made the window decline, so it now widens once.
 And a second read skipped 1,024 values at a time, which never fitted.
+
+**The widening had a bug.** Levels of over 3 MB widened the window too, and so lay in the array that a later fall-back gave to another column. A tester's sound file was refused as damaged. Such a page is now read whole.

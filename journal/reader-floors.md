@@ -74,3 +74,6 @@ On `wide`, the codecs are two thirds of the reader's time, the row hash 8%, the 
 | Warm lead, with a goal of 0.9 | 1.23 | 1.26 | 0.61 | 0.56 | 1.96 | 0.98 | 0.86 |
 
 A warm lead of 2 is reached on two tables, not four. On `pages` and `blobs`, SHA-256 alone takes a fifth and a half of the fastest peer's time.
+
+The cold runs of `nested` and `columns` took over 40 s more than the warm ones, so we suspected the launcher's flags. That was wrong: a worker's compiler thresholds, shorter delays of profiling and a heap of 16 GB
+each changed three runs at full size by 5% at most. With half of the VM idle the same cold runs took 98 and 84 s, not 120 and 102. So about half of the gap was the neighbours' load, and the warm leads are flattered by it.

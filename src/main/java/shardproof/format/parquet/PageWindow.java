@@ -22,6 +22,9 @@ final class PageWindow implements AutoCloseable {
     private byte[] bytes;
     private int room = BYTES;
 
+    /** The levels must lie in the first array, since the spare one is given up if the page is read whole after all. */
+    private boolean mayWiden;
+
     /** The levels stay in place, up to here. */
     private int valuesStart;
 
@@ -61,6 +64,7 @@ final class PageWindow implements AutoCloseable {
         if (position - valuesStart >= SLIDE_BYTES) {
             slide();
         }
+        mayWiden = true;
         int first = position;
         for (int i = 0; i < count; i++) {
             int offset = position + Integer.BYTES;
@@ -104,7 +108,7 @@ final class PageWindow implements AutoCloseable {
 
     private boolean reach(long end) throws FileFault {
         while (limit < end) {
-            if (room == BYTES && filled > room - PageStream.ROOM_BYTES) {
+            if (mayWiden && room == BYTES && filled > room - PageStream.ROOM_BYTES) {
                 widen();
             }
             int more = stream.isComplete() || filled > room - PageStream.ROOM_BYTES ? 0 : stream.read(bytes, filled);
