@@ -37,6 +37,7 @@ class NamesTest {
                         "read-slice readSliceTasks",
                         "find-traits findTraitsTasks",
                         "write-pages writePagesTasks",
+                        "sum-files sumFilesTasks",
                         "seal sealTasks");
     }
 
