@@ -60,7 +60,11 @@ final class TaskLog {
         private final int compacted;
         private final Consumer<Commands> onCompaction;
 
-        private FrozenCommands(List<Packed> all, int compacted, Consumer<Commands> onCompaction) {
+/** What the commands give, if that is loaded anyway. A leader has no room for a second copy of its results. */
+private final @Nullable FinishedWork work;
+
+
+        private FrozenCommands(List<Packed> all, int compacted, @Nullable FinishedWork work, Consumer<Commands> onCompaction) { this.work = work;
             this.all = List.copyOf(all);
             this.compacted = compacted;
             this.onCompaction = onCompaction;
@@ -71,16 +75,16 @@ final class TaskLog {
                 @JsonProperty("commands") List<byte[]> frames, @JsonProperty("compacted") int compacted) {
             var commands = new Commands();
             frames.forEach(commands::add);
-            return new FrozenCommands(commands.all, compacted, _ -> {});
+            return new FrozenCommands(commands.all, compacted, null, _ -> {});
         }
 
         @JsonValue
         Map<String, Object> written() {
-            if (2 * jsonBytes(all) <= 3 * jsonBytes(all.subList(0, compacted))) {
+            if (!isDue(all, compacted)) {
                 return Map.of("commands", all, "compacted", compacted);
             }
-            Commands fewer = Commands.of(replay(all));
-            var frozen = new FrozenCommands(fewer.all, fewer.compacted, _ -> {});
+            Commands fewer = Commands.of(work != null ? work : replay(all));
+            var frozen = new FrozenCommands(fewer.all, fewer.compacted, null, _ -> {});
             onCompaction.accept(fewer);
             return frozen.written();
         }
@@ -110,9 +114,9 @@ final class TaskLog {
             return new StoredWork(new LinkedHashMap<>(small.chunks), new LinkedHashMap<>(small.results), null);
         }
         Commands now = commands;
-        List<Packed> soFar = List.copyOf(now.all);
+        List<Packed> soFar = List.copyOf(now.all); FinishedWork work = isDue(soFar, now.compacted) ? loaded.get() : null; FinishedWork copy = work == null ? null : new FinishedWork(work.chunks, work.results);
         return new StoredWork(
-                Map.of(), Map.of(), new FrozenCommands(soFar, now.compacted, fewer -> replace(now, soFar, fewer)));
+                Map.of(), Map.of(), new FrozenCommands(soFar, now.compacted, copy, fewer -> replace(now, soFar, fewer)));
     }
 
     synchronized void apply(TaskCommand command) {
@@ -192,7 +196,9 @@ final class TaskLog {
         }
     }
 
-    private static FinishedWork replay(List<Packed> commands) {
+    private static boolean isDue(List<Packed> commands, int compacted) { return 2 * jsonBytes(commands) > 3 * jsonBytes(commands.subList(0, compacted)); }
+
+private static FinishedWork replay(List<Packed> commands) {
         var work = new FinishedWork(Map.of(), Map.of());
         commands.forEach(command -> work.apply(command.parse(TaskCommand.class)));
         return work;
