@@ -36,7 +36,7 @@ A repair in a frozen archive still compares every shard and seals its root again
 ## `forget` of 10,000 shards
 
 We blamed the synced copy of each object, and replaced it by a rename on local disks. That alone was no cure: after four minutes on an overloaded machine, 12,000 of 20,000 objects were left. Thread dumps then showed batches of one.
-Every sealed root was taken for an archive's node, which may be large and so got a batch and a confirmation of the ledger to itself. Only nodes that are seen to be large do now.
+Every sealed root was taken for an archive's node, which may be large and so got a batch and a confirmation of the ledger to itself. Only nodes that are seen to be large do now. It then took 46 s at a load of 208, and 23 s of CPU, to delete 40,000 files. It was 177 s at a load of 100; we have no run on an idle machine.
 
 ## Under one list request for 1,000 files
 

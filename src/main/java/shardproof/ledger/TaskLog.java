@@ -60,11 +60,12 @@ final class TaskLog {
         private final int compacted;
         private final Consumer<Commands> onCompaction;
 
-/** What the commands give, if that is loaded anyway. A leader has no room for a second copy of its results. */
-private final @Nullable FinishedWork work;
+        /** What the commands give, if that is loaded anyway. A leader has no room for a second copy of its results. */
+        private final @Nullable FinishedWork work;
 
-
-        private FrozenCommands(List<Packed> all, int compacted, @Nullable FinishedWork work, Consumer<Commands> onCompaction) { this.work = work;
+        private FrozenCommands(
+                List<Packed> all, int compacted, @Nullable FinishedWork work, Consumer<Commands> onCompaction) {
+            this.work = work;
             this.all = List.copyOf(all);
             this.compacted = compacted;
             this.onCompaction = onCompaction;
@@ -114,9 +115,13 @@ private final @Nullable FinishedWork work;
             return new StoredWork(new LinkedHashMap<>(small.chunks), new LinkedHashMap<>(small.results), null);
         }
         Commands now = commands;
-        List<Packed> soFar = List.copyOf(now.all); FinishedWork work = isDue(soFar, now.compacted) ? loaded.get() : null; FinishedWork copy = work == null ? null : new FinishedWork(work.chunks, work.results);
+        List<Packed> soFar = List.copyOf(now.all);
+        FinishedWork work = isDue(soFar, now.compacted) ? loaded.get() : null;
+        FinishedWork copy = work == null ? null : new FinishedWork(work.chunks, work.results);
         return new StoredWork(
-                Map.of(), Map.of(), new FrozenCommands(soFar, now.compacted, copy, fewer -> replace(now, soFar, fewer)));
+                Map.of(),
+                Map.of(),
+                new FrozenCommands(soFar, now.compacted, copy, fewer -> replace(now, soFar, fewer)));
     }
 
     synchronized void apply(TaskCommand command) {
@@ -196,9 +201,11 @@ private final @Nullable FinishedWork work;
         }
     }
 
-    private static boolean isDue(List<Packed> commands, int compacted) { return 2 * jsonBytes(commands) > 3 * jsonBytes(commands.subList(0, compacted)); }
+    private static boolean isDue(List<Packed> commands, int compacted) {
+        return 2 * jsonBytes(commands) > 3 * jsonBytes(commands.subList(0, compacted));
+    }
 
-private static FinishedWork replay(List<Packed> commands) {
+    private static FinishedWork replay(List<Packed> commands) {
         var work = new FinishedWork(Map.of(), Map.of());
         commands.forEach(command -> work.apply(command.parse(TaskCommand.class)));
         return work;
