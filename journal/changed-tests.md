@@ -78,3 +78,8 @@ These were changed by their authors after a failure.
 | SeaweedFS has its own backslash case | Justified. That server renames the key when it is written, and the case asserts just that. Local folders and MinIO, through the same S3 client, keep the strict case. |
 | The oracle expects REFUSED for a shard folder without a data file (`0ccf9fd`) | Justified: such a shard must be refused, the oracle derives it from its own list of files, and it checks the reason. |
 | The log's test of damaged files became one for each file (`ce0becc`) | Stricter for single files, but it dropped the case in which every log file is damaged. That case is back, and passes. |
+
+## A snapshot that was tiny
+
+`CatchUpTest.aFollowerCountsTheBytesOfASnapshotThatIsStillOnItsWay` failed in 3 of 40 repeats. We suspected a reload that resets the count, but the logs showed none. The test's machine drops the padding of its entries, so the
+snapshot had under 2 KB, and the test passed only on padded entries that followed it. Its snapshot now has 800 KB, of which over 256 KB must be counted on the way.

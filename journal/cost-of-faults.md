@@ -58,6 +58,10 @@ A node spends over 5 s of CPU time before its first answer, and no part stands o
 We expected most from the cache, but the class archive already had that gain, and it stays. The later rows also have Jetty in place of the JDK's server. The quick compiler alone would slow a leader of 1,000 workers for good.
 Ratis's Netty builds a Bouncy Castle provider that nothing uses, which was 7% of the samples.
 
+Control nodes now skip the trial and have the higher thresholds, for the CPU time that a crowded machine lacks. **Under a running job that showed no gain, and the goal of 5 s is missed.** Before, a status came after 4.3 to 4.6 s. After, it took
+4.5 to 5.3 s in one series and 5.6 to 6.6 s in another, beside 5.4 to 5.9 s with the old thresholds. Whether Jetty or the machine made the difference was not found. The case of three busy threads a core (`busy-restart`) has no
+figure, for want of cores without other work. The next things to try are loading the log while the HTTP server starts, and keeping Bouncy Castle from the nodes.
+
 ## The waits that stay
 
 The four cases of `OpenSilencesTest` each have [two histories that the nodes cannot tell apart](marks-that-cannot-mislead.md#the-silences-that-stay), so none has a safe cure.

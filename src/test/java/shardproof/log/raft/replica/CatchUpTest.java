@@ -18,6 +18,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.common.FileTrees;
+import shardproof.log.ListMachine;
 import shardproof.log.raft.ratis.RatisServer;
 import shardproof.log.raft.replica.TestCluster.Node;
 
@@ -78,7 +79,11 @@ class CatchUpTest {
     void aFollowerCountsTheBytesOfASnapshotThatIsStillOnItsWay() throws IOException {
         try (var cluster = new TestCluster(root, 3).start()) {
             cluster.agreed();
-            Node leader = cluster.write();
+            // A snapshot drops the padding of entries, so only these make it large.
+            Node leader = cluster.write(IntStream.range(0, 16)
+                    .mapToObj(n -> ListMachine.entry(n + "x".repeat(50_000)))
+                    .toArray(byte[][]::new));
+            cluster.agreed();
             Node follower = cluster.besides(leader).getFirst();
             follower.stop();
             cluster.writeUntilSnapshot(leader);
@@ -90,7 +95,7 @@ class CatchUpTest {
 
             cluster.await(
                     "a part of the snapshot",
-                    () -> follower.awaitLoaded().ratis().inbound().ofSnapshot() > 0);
+                    () -> follower.awaitLoaded().ratis().inbound().ofSnapshot() > TestCluster.SNAPSHOT_GAP_BYTES);
             cluster.agreed();
             cluster.await(
                     "its end", () -> follower.awaitLoaded().ratis().inbound().ofSnapshot() == 0);
