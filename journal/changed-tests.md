@@ -81,5 +81,5 @@ These were changed by their authors after a failure.
 
 ## A snapshot that was tiny
 
-`CatchUpTest.aFollowerCountsTheBytesOfASnapshotThatIsStillOnItsWay` failed in 3 of 40 repeats. We suspected a reload that resets the count, but the logs showed none. The test's machine drops the padding of its entries, so the
+`CatchUpTest.aFollowerCountsTheBytesOfASnapshotThatIsStillOnItsWay` failed in 37 of 40 repeats on a crowded machine. We suspected a reload that resets the count, but the logs showed none. The test's machine drops the padding of its entries, so the
 snapshot had under 2 KB, and the test passed only on padded entries that followed it. Its snapshot now has 800 KB, of which over 256 KB must be counted on the way.
