@@ -5,6 +5,10 @@ All figures here are from PostgreSQL 18 on loopback, with a load of 70 to 300 on
 
 ## Two reads
 
+**This was taken back.** `540f1578` has it. A tester (a model) updated a row after its slice was scanned, and the shard was VERIFIED, since a count shows no UPDATE. The gate still caught it, but sources are scanned
+before the archive, so that window can last hours. A changed file would have voided the verdict, and no guarantee is traded for speed. A first `verify` reads the table three times again.
+The figures below for a whole `verify` are of two reads.
+
 | Option | Outcome |
 |---|---|
 | The first survey also stores the scan, and a second survey precedes the verdict. | A scan's id is the hash of a version that only the read gives. The archive's scan would also have to wait for the listing, and so run between the two reads. Not built. |

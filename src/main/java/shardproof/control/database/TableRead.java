@@ -13,7 +13,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Json;
@@ -27,7 +26,6 @@ import shardproof.input.database.ReadLimits;
 import shardproof.input.database.SliceSum;
 import shardproof.input.database.TableContent;
 import shardproof.job.SourceDatabase;
-import shardproof.ledger.KeptResult;
 import shardproof.ledger.TaskCommand;
 import shardproof.reconcile.Digest;
 import shardproof.task.DatabaseResult;
@@ -106,14 +104,6 @@ public final class TableRead {
                 .exceptionallyCompose(failure -> refusalOf(failure).code() == Code.FILE_OVER_LIMIT
                         ? read(table, null)
                         : CompletableFuture.failedFuture(failure));
-    }
-
-    /** The shards of which an unfinished read has left slices. */
-    static Set<Integer> begunShards(Session session) {
-        return session.ledger.results(session.job.name()).values().stream()
-                .filter(kept -> kept.result() instanceof DatabaseResult.SliceRead)
-                .map(KeptResult::owner)
-                .collect(Collectors.toSet());
     }
 
     /** Drops the kept results of these shards' slices, so that the next read is a fresh one. */

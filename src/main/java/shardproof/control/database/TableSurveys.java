@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -25,8 +24,6 @@ import shardproof.common.Json;
 import shardproof.common.Refusal;
 import shardproof.control.session.Futures;
 import shardproof.control.session.Session;
-import shardproof.control.session.TaskFailures;
-import shardproof.input.database.RowSelection;
 import shardproof.input.database.SliceSum;
 import shardproof.input.database.TableContent;
 import shardproof.job.Job;
@@ -34,9 +31,7 @@ import shardproof.job.ListingFindings;
 import shardproof.ledger.JobState;
 import shardproof.ledger.KeptResult;
 import shardproof.ledger.TaskCommand;
-import shardproof.reconcile.Verdict;
 import shardproof.rules.DatabaseRule;
-import shardproof.rules.Decision;
 import shardproof.rules.ShardState;
 import shardproof.task.DatabaseResult;
 import shardproof.task.DatabaseTask;
@@ -65,11 +60,6 @@ public final class TableSurveys {
     /** A shard's surveys run in turn, so that an older read never replaces a newer one. */
     private final Map<Integer, CompletableFuture<?>> underWay = new HashMap<>();
 
-    /** What this run has itself read of each table that it found unsurveyed or with a verdict. */
-    private final Map<Integer, Fresh> fresh = new HashMap<>();
-
-    private record Fresh(RowSelection selection, long rows) {}
-
     public TableSurveys(Session session) {
         this.session = session;
     }
@@ -78,57 +68,23 @@ public final class TableSurveys {
     public CompletableFuture<?> beforeRun(List<Integer> shards) {
         List<Integer> tables = tablesOf(shards);
         Map<Integer, DatabaseResult.Surveyed> last = last(tables);
-        fresh.clear();
-        return session.settle().thenCompose(settled -> {
-            Set<Integer> resumed = TableRead.begunShards(session);
-            return forRun(
-                    tables.stream()
-                            .filter(shard -> session.state().shard(shard).standing() != null
-                                    || !last.containsKey(shard)
-                                    || last.get(shard).refusal() != null)
-                            .toList(),
-                    "start",
-                    (shard, content) -> {
-                        if (!resumed.contains(shard)) {
-                            fresh.put(shard, new Fresh(content.selection(), content.rows()));
-                        }
-                    });
-        });
+        return forRun(
+                tables.stream()
+                        .filter(shard -> session.state().shard(shard).standing() != null
+                                || !last.containsKey(shard)
+                                || last.get(shard).refusal() != null)
+                        .toList(),
+                "start");
     }
 
-    /**
-     * Before the listing that precedes these verdicts. A VERIFIED needs two equal reads of each slice, of which the later was
-     * made in this run. Its survey and its scans can be those two, and then a count shows any row that has come or gone since.
-     */
-    public CompletableFuture<?> beforeVerdicts(List<Decision> decisions) {
-        return Futures.each(
-                        decisions,
-                        decision -> isReadTwice(decision)
-                                .thenApply(twice -> twice ? List.<Integer>of() : List.of(decision.shard())))
-                .thenCompose(stale ->
-                        forRun(tablesOf(stale.stream().flatMap(List::stream).toList()), "verdict", (_, _) -> {}));
-    }
-
-    private CompletableFuture<Boolean> isReadTwice(Decision decision) {
-        int shard = decision.shard();
-        Fresh read = fresh.remove(shard);
-        if (read == null || decision.verdict() != Verdict.VERIFIED) {
-            return completedFuture(false);
-        }
-        return TaskFailures.ignore(
-                session.run(countOf(shard))
-                        .thenApply(now ->
-                                now.rows() == read.rows() && now.selection().equals(read.selection())),
-                false);
-    }
-
-    private DatabaseTask.CountTable countOf(int shard) {
-        return new DatabaseTask.CountTable(requireNonNull(source(shard).database()), shard, null);
+    /** Before the listing that precedes these shards' verdicts. */
+    public CompletableFuture<?> beforeVerdicts(List<Integer> shards) {
+        return forRun(tablesOf(shards), "verdict");
     }
 
     /** Outside a run. No slice of an interrupted survey is taken over. */
     public CompletableFuture<?> afresh(List<Integer> shards) {
-        return forRun(tablesOf(shards), session.environment.randomId(), (_, _) -> {});
+        return forRun(tablesOf(shards), session.environment.randomId());
     }
 
     /**
@@ -194,15 +150,16 @@ public final class TableSurveys {
     }
 
     /** A finding is left to the listing, which refuses only its shard. A release would stand in for an unreadable table, and hide its late rows. */
-    private CompletableFuture<?> forRun(List<Integer> tables, String step, BiConsumer<Integer, TableContent> onRead) {
+    private CompletableFuture<?> forRun(List<Integer> tables, String step) {
         return Futures.each(tables, shard -> {
             JobState state = session.state();
             String scope = Json.sha256(
                     state.runs().keySet().stream().limit(1).toList(),
                     state.shard(shard).generation(),
                     step);
-            return survey(new TableRead(session, countOf(shard), scope, false, () -> {}), _ -> {})
-                    .thenAccept(found -> onRead.accept(shard, found.content()))
+            var count = new DatabaseTask.CountTable(requireNonNull(source(shard).database()), shard, null);
+            return survey(new TableRead(session, count, scope, false, () -> {}), _ -> {})
+                    .thenRun(() -> {})
                     .exceptionally(failure -> {
                         Refusal refusal = TableRead.refusalOf(failure);
                         boolean listed = state.shard(shard).release() == null

@@ -255,8 +255,8 @@ final class Round {
     /** An audit, which gives verdicts only to released shards, reads no source. */
     private CompletableFuture<?> surveyTables(List<Decision> decisions) {
         return detector.survey(tables -> tables.beforeVerdicts(decisions.stream()
-                .filter(decision ->
-                        !(afresh && listing.state().shard(decision.shard()).sourceIsReleased()))
+                .map(Decision::shard)
+                .filter(shard -> !(afresh && listing.state().shard(shard).sourceIsReleased()))
                 .toList()));
     }
 

@@ -251,20 +251,21 @@ class DatabaseSourceTest extends OnNotes {
     }
 
     @Test
-    void aFirstVerifyReadsEachSliceTwiceAndALaterOneOnce() throws Exception {
+    void aFirstVerifyReadsEachSliceThreeTimesAndALaterOneOnce() throws Exception {
         describeSource("");
         verify(0);
-        assertThat(finished(DatabaseTask.ReadSlice.class)).as("beside the scan").isOne();
+        assertThat(finished(DatabaseTask.ReadSlice.class)).as("beside the scan").isEqualTo(2);
         long scans = finished(ScanTask.Scan.class);
 
         verify(0);
-        assertThat(finished(DatabaseTask.ReadSlice.class)).isEqualTo(2);
+        assertThat(finished(DatabaseTask.ReadSlice.class)).isEqualTo(3);
         assertThat(finished(ScanTask.Scan.class)).isEqualTo(scans);
     }
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             UPDATE notes SET body = '' WHERE id = 0 | false | altered
+            UPDATE notes SET body = '' WHERE id = 0 | true  | altered
             INSERT INTO notes VALUES (1, '')        | true  | missing
             """)
     void aWriteBehindARunningVerifyIsNoticed(String write, boolean behindScan, String kind) throws Exception {
