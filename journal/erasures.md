@@ -58,8 +58,7 @@ An erasure first applied to whatever lay at its path. After a move, the next arc
 | The same, but elsewhere only once the rows are not proved at their home (`303c1163`) | A tester unmounted the home, or lost one row in it, or erased all of it. Each time the second archive got remainders for good, and its audit passed a loss. |
 | **Reach only the recorded home, while the rows are proved there** | Chosen, as `ErasureReach`. Only the operator can tell a move from a second copy beside a failed mount, and does so by verifying the job at its new path. A job whose source is the home is reached at its gate. |
 
-A job keeps an erasure from its first remainder on, and proofs use only the erasures that their job keeps. A job that sees only another month's folders of the home pays for one listing, and for a read of the smallest obligation if files have changed.
-Jobs with other archives pay nothing.
+A job keeps an erasure from its first remainder on, and proofs use only the erasures that their job keeps. A new job that spells out another folder of the home was reached at first, and so was one whose source only had its top folder above the home. A tester made each an unrelated table, whose audit then passed a loss.
 
 Closing used to end an erasure for all jobs, which would have left a half-erased copy without its selector. It now spares the jobs whose rows lie elsewhere.
 

@@ -226,6 +226,22 @@ class ErasureUnderChangeTest extends OnErasures {
         assertThat(new Auditor(site).findings()).containsExactly("0 released-rows-differ");
     }
 
+    @Test
+    void aSourceBesideTheArchiveIsNoCopyOfIt() throws Exception {
+        releaseAll();
+        Files.createDirectories(site.path("data"));
+        site.move("archive", "data/archive");
+        site.verifyAs(Site.JOB.replace("archive/", "data/archive/"));
+        erase(tenants(3));
+        site.write("data/shard=0/part.parquet", Row.range(3, 7, 9));
+        site.write("second/workspace=3/part.parquet", Row.range(3, 7, 9));
+        releaseShard(another("second/").replace("export/", "data/"));
+
+        site.delete("second/workspace=3");
+
+        assertThat(new Auditor(site).findings()).containsExactly("0 released-rows-differ");
+    }
+
     /** The first month has selected rows only if {@code firstId} is 1. */
     @ParameterizedTest
     @CsvSource({"released, 1, 3", "released, 4, 2", "verified, 1, 3", "verified, 4, 2", "unknown, 1, 1"})
@@ -241,6 +257,12 @@ class ErasureUnderChangeTest extends OnErasures {
         site.write("job.yaml", one);
         assertThat(erase(matching("id", firstId, 4, 5)).rows()).isEqualTo(counted);
         releaseShard(two);
+        if (second.equals("unknown")) {
+            // Its folders could be another table's, so the erasure has to be repeated.
+            passes();
+            site.write("archive/workspace=3/month=1/part.parquet", Row.range(3, 2, 3));
+            erase(matching("id", 4, 5));
+        }
 
         site.write("archive/workspace=3/month=1/part.parquet", Row.range(3, firstId == 1 ? 2 : 1, 3));
         site.write("job.yaml", one);

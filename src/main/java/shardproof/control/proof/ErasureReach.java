@@ -70,12 +70,7 @@ record ErasureReach(ScanStage sides, ScanStage.Archive archive, boolean atGate) 
             return (keeper.open().isEmpty() ? completedFuture(true) : anyAtHome(keeper, keeper.open()))
                     .thenCompose(atHome -> atHome ? completedFuture(true) : holdsAny(keeper, witnesses));
         }
-        List<Obligation> unseen = keeper.open().stream()
-                .filter(owed -> owed.home().hasFolderOf(job().home(null)))
-                .filter(owed -> Layout.seesPartOfArchive(job().job())
-                        && !owed.home().path().equals(job().job().archivePath()))
-                .toList();
-        return holdsAny(keeper, here).thenCompose(held -> held ? completedFuture(true) : anyAtHome(keeper, unseen));
+        return holdsAny(keeper, here);
     }
 
     /** The records whose rows tell the erasure's archive from any other. A job that owes none yet has its verdicts. */

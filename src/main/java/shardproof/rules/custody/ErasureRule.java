@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.job.Job;
-import shardproof.job.Locations;
+import shardproof.job.Layout;
 import shardproof.job.RangeBounds;
 import shardproof.job.Selection;
 import shardproof.job.Selector;
@@ -89,12 +89,16 @@ public final class ErasureRule {
     public static boolean isSourceOf(Job job, Home archive) {
         String folder = archive.folder();
         var skipped = new SkipGlobs(archive.settings().skip());
-        return job.sources().stream()
-                .flatMap(source -> Stream.ofNullable(source.path()))
-                .distinct()
-                .map(Locations::topFolder)
+        // Beside a spelled-out folder, another table may lie below the same top folder.
+        boolean whole = Splitter.on('/')
+                .splitToStream(archive.path())
+                .dropWhile(name -> !name.contains("{"))
+                .noneMatch(name -> name.contains("=") && !name.contains("{"));
+        var layout = new Layout(job);
+        return job.shards().stream()
+                .flatMap(shard -> Stream.ofNullable(layout.sourceFolder(shard)))
                 .anyMatch(source -> folder.startsWith(source)
-                        || (source.startsWith(folder)
+                        || (whole && source.startsWith(folder)
                                 && Splitter.on('/')
                                         .omitEmptyStrings()
                                         .splitToStream(source.substring(folder.length()))
