@@ -63,6 +63,16 @@ class AcceptedLossTest extends OnErasures {
     }
 
     @Test
+    void soDoTheRowsThatAnOpenErasureHasTaken() throws Exception {
+        site.verifyAndRelease();
+        erase(tenants(3));
+        site.write(archive(3), Row.range(3, 2, 3));
+        site.write("archive/workspace=0/late.parquet", Row.range(0, 9, 9));
+
+        assertThat(ask(null, true, false, 0).code()).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+    }
+
+    @Test
     void surplusRowsAreAcceptedBesideTheSource() throws Exception {
         site.verifyAndRelease();
         site.write("archive/workspace=0/late.parquet", Row.range(0, 9, 9));

@@ -179,9 +179,16 @@ final class Acceptance {
         total.reduce(custody, List.copyOf(remainders.values()), _ -> true);
         total.rows = missing.values().stream().mapToLong(Long::longValue).sum();
         found.stream()
-                .flatMap(each -> each.rows().unproved().stream())
+                .flatMap(each -> mayHaveLostRows(each.rows()))
                 .filter(owed -> total.obligations.contains(owed.id()))
                 .forEach(owed -> total.losing.addAll(presentShardsOf(owed)));
+    }
+
+    /** An open erasure hides the rows that it has taken so far, and no withdrawal would make them owed again. */
+    private Stream<Obligation> mayHaveLostRows(OwedRows found) {
+        Set<String> erasing =
+                custody.forebears(heir -> !Remainder.of(heir).erasures().isEmpty());
+        return found.open().stream().filter(owed -> !found.proved().contains(owed.id()) || erasing.contains(owed.id()));
     }
 
     /** Surplus rows fail no obligation, and go to the shard's last release. */

@@ -16,7 +16,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import shardproof.control.session.Futures;
 import shardproof.control.verify.ScanStage;
-import shardproof.job.Layout;
 import shardproof.ledger.JobState;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.custody.Act;

@@ -98,7 +98,8 @@ public final class ErasureRule {
         return job.shards().stream()
                 .flatMap(shard -> Stream.ofNullable(layout.sourceFolder(shard)))
                 .anyMatch(source -> folder.startsWith(source)
-                        || (whole && source.startsWith(folder)
+                        || (whole
+                                && source.startsWith(folder)
                                 && Splitter.on('/')
                                         .omitEmptyStrings()
                                         .splitToStream(source.substring(folder.length()))
