@@ -85,47 +85,11 @@ public record JobStatus(
     public record Audit(String id, String by, String at, String archivePath, List<String> archiveAt, boolean passed) {}
 
     public JobStatus withAudits(@Nullable String passedAt, @Nullable Audit last) {
-        return new JobStatus(
-                job,
-                shards,
-                comparedAt,
-                finishedRun,
-                notedRun,
-                progress,
-                note,
-                doubt,
-                restored,
-                warnings,
-                faults,
-                strays,
-                strayCount,
-                counters,
-                passedAt,
-                last,
-                erasures,
-                unmappedRows);
+        return copy(job, shards, warnings, passedAt, last, erasures, unmappedRows);
     }
 
     public JobStatus withUnmappedRows(long rows) {
-        return new JobStatus(
-                job,
-                shards,
-                comparedAt,
-                finishedRun,
-                notedRun,
-                progress,
-                note,
-                doubt,
-                restored,
-                warnings,
-                faults,
-                strays,
-                strayCount,
-                counters,
-                auditedAt,
-                lastAudit,
-                erasures,
-                rows);
+        return copy(job, shards, warnings, auditedAt, lastAudit, erasures, rows);
     }
 
     /** With these after its own. */
@@ -133,25 +97,7 @@ public record JobStatus(
         List<String> all = warnings == null
                 ? more
                 : Stream.concat(warnings.stream(), more.stream()).toList();
-        return new JobStatus(
-                job,
-                shards,
-                comparedAt,
-                finishedRun,
-                notedRun,
-                progress,
-                note,
-                doubt,
-                restored,
-                all.isEmpty() ? null : all,
-                faults,
-                strays,
-                strayCount,
-                counters,
-                auditedAt,
-                lastAudit,
-                erasures,
-                unmappedRows);
+        return copy(job, shards, all.isEmpty() ? null : all, auditedAt, lastAudit, erasures, unmappedRows);
     }
 
     public JobStatus withShards(List<ShardStatus> others) {
@@ -159,9 +105,24 @@ public record JobStatus(
     }
 
     public JobStatus with(String name, List<ShardStatus> others) {
+        return copy(name, others, warnings, auditedAt, lastAudit, erasures, unmappedRows);
+    }
+
+    public JobStatus withErasures(List<OpenErasure> found) {
+        return copy(job, shards, warnings, auditedAt, lastAudit, found, unmappedRows);
+    }
+
+    private JobStatus copy(
+            String job,
+            List<ShardStatus> shards,
+            @Nullable List<String> warnings,
+            @Nullable String auditedAt,
+            @Nullable Audit lastAudit,
+            @Nullable List<OpenErasure> erasures,
+            @Nullable Long unmappedRows) {
         return new JobStatus(
-                name,
-                others,
+                job,
+                shards,
                 comparedAt,
                 finishedRun,
                 notedRun,
@@ -205,26 +166,4 @@ public record JobStatus(
 
     /** {@code rowsLeft} is null if the erasure's selector is lost. */
     public record OpenErasure(String id, @Nullable Long rowsLeft) {}
-
-    public JobStatus withErasures(List<OpenErasure> found) {
-        return new JobStatus(
-                job,
-                shards,
-                comparedAt,
-                finishedRun,
-                notedRun,
-                progress,
-                note,
-                doubt,
-                restored,
-                warnings,
-                faults,
-                strays,
-                strayCount,
-                counters,
-                auditedAt,
-                lastAudit,
-                found,
-                unmappedRows);
-    }
 }

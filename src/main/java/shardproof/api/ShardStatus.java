@@ -78,31 +78,7 @@ public record ShardStatus(
     }
 
     public ShardStatus withObligations(List<Owed> owed) {
-        return new ShardStatus(
-                shard,
-                verdict,
-                sourceRows,
-                archiveRows,
-                topUp,
-                manifest,
-                truncated,
-                offenders,
-                totals,
-                totalsExact,
-                totalsByColumn,
-                code,
-                reason,
-                released,
-                releases,
-                releasedFilesLeft,
-                sourceFiles,
-                mismatchedSinceRelease,
-                voided,
-                generation,
-                owed,
-                damaged,
-                sourceRowsOutside,
-                sourceRowsNull);
+        return copy(owed, damaged);
     }
 
     public ShardStatus withVerdict(
@@ -176,6 +152,10 @@ public record ShardStatus(
     }
 
     public ShardStatus withDamaged(List<DamagedTenant> found) {
+        return copy(obligations, found);
+    }
+
+    private ShardStatus copy(List<Owed> obligations, @Nullable List<DamagedTenant> damaged) {
         return new ShardStatus(
                 shard,
                 verdict,
@@ -198,7 +178,7 @@ public record ShardStatus(
                 voided,
                 generation,
                 obligations,
-                found,
+                damaged,
                 sourceRowsOutside,
                 sourceRowsNull);
     }

@@ -1,6 +1,5 @@
 package shardproof.common;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -10,9 +9,6 @@ import org.apache.parquet.column.ParquetProperties;
 import org.apache.parquet.compression.CompressionCodecFactory.BytesInputCompressor;
 import org.apache.parquet.hadoop.ColumnChunkPageWriteStore;
 import org.apache.parquet.hadoop.ParquetFileWriter;
-import org.apache.parquet.io.DelegatingPositionOutputStream;
-import org.apache.parquet.io.OutputFile;
-import org.apache.parquet.io.PositionOutputStream;
 import org.apache.parquet.schema.MessageType;
 
 /** A Parquet file of one row group, built in memory with parquet-java's column writers. */
@@ -52,7 +48,7 @@ public record ParquetBytes(byte[] content, long rows) {
     /** The same for a caller that makes its own pages. It is not asked for any if there are no rows. */
     public static byte[] write(MessageType type, ParquetProperties properties, long rows, RowGroupWriter columns)
             throws IOException {
-        MemoryFile output = new MemoryFile();
+        MemoryOutputFile output = new MemoryOutputFile();
         try (var file = new ParquetFileWriter(output, type, ParquetFileWriter.Mode.CREATE, 0, 0, null, properties)) {
             file.start();
             if (rows > 0) {
@@ -62,35 +58,6 @@ public record ParquetBytes(byte[] content, long rows) {
             }
             file.end(Map.of());
         }
-        return output.bytes.toByteArray();
-    }
-
-    private static final class MemoryFile implements OutputFile {
-        private final ByteArrayOutputStream bytes = new ByteArrayOutputStream(4096);
-
-        @Override
-        public PositionOutputStream create(long blockSizeHint) {
-            return new DelegatingPositionOutputStream(bytes) {
-                @Override
-                public long getPos() {
-                    return bytes.size();
-                }
-            };
-        }
-
-        @Override
-        public PositionOutputStream createOrOverwrite(long blockSizeHint) {
-            return create(blockSizeHint);
-        }
-
-        @Override
-        public boolean supportsBlockSize() {
-            return false;
-        }
-
-        @Override
-        public long defaultBlockSize() {
-            return 0;
-        }
+        return output.content();
     }
 }

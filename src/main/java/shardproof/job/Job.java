@@ -106,60 +106,23 @@ public record Job(
     }
 
     public Job withName(String other) {
-        return new Job(
-                other,
-                columns,
-                key,
-                shardColumn,
-                mapSha256,
-                sources,
-                archivePath,
-                offenderCap,
-                optional,
-                range,
-                live,
-                keptUntil,
-                archiveSettings,
-                shardScheme);
+        return copy(other, columns, optional, sources, range);
     }
 
     public Job withSources(List<Source> other) {
-        return new Job(
-                name,
-                columns,
-                key,
-                shardColumn,
-                mapSha256,
-                other,
-                archivePath,
-                offenderCap,
-                optional,
-                range,
-                live,
-                keptUntil,
-                archiveSettings,
-                shardScheme);
+        return copy(name, columns, optional, other, range);
     }
 
     public Job withColumns(List<Column> other, List<String> otherOptional) {
-        return new Job(
-                name,
-                other,
-                key,
-                shardColumn,
-                mapSha256,
-                sources,
-                archivePath,
-                offenderCap,
-                otherOptional,
-                range,
-                live,
-                keptUntil,
-                archiveSettings,
-                shardScheme);
+        return copy(name, other, otherOptional, sources, range);
     }
 
     public Job withRange(@Nullable Range other) {
+        return copy(name, columns, optional, sources, other);
+    }
+
+    private Job copy(
+            String name, List<Column> columns, List<String> optional, List<Source> sources, @Nullable Range range) {
         return new Job(
                 name,
                 columns,
@@ -170,7 +133,7 @@ public record Job(
                 archivePath,
                 offenderCap,
                 optional,
-                other,
+                range,
                 live,
                 keptUntil,
                 archiveSettings,

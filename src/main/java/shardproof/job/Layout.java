@@ -94,15 +94,6 @@ public final class Layout {
         }
     }
 
-    /** Whether an archive file's path says which shard its rows belong to. */
-    public static boolean archivePathNamesShard(Job job) {
-        PathPattern pattern = PathPattern.archive(job.archivePath(), job.columns());
-        return pattern.columns().contains(job.shardColumn())
-                || pattern.names().stream()
-                        .flatMap(name -> name.placeholders().stream())
-                        .anyMatch(Placeholder.Shard.class::isInstance);
-    }
-
     /** Whether the job has a range, and its archive's pattern spells out a folder {@code name=value} below a placeholder. */
     public static boolean seesPartOfArchive(Job job) {
         return job.range() != null && PathPattern.archive(job).names().stream().anyMatch(NamePattern::spellsOutValue);

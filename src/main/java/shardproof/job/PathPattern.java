@@ -179,11 +179,6 @@ record PathPattern(String root, List<NamePattern> names) {
         return below < 0 || (below < names.size() && !names.get(below).hasWildcard());
     }
 
-    /** Whether a file lies in a folder below the pattern's last. */
-    boolean endsAbove(String path) {
-        return CharMatcher.is('/').countIn(path) > CharMatcher.is('/').countIn(root) + names.size();
-    }
-
     /** A source pattern's folder for one shard, its number padded with zeros to {@code width}. */
     String folderOf(int shard, int width) {
         return names.stream().map(name -> name.spell(shard, width) + "/").collect(Collectors.joining("", root, ""));

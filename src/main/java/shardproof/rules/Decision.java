@@ -70,18 +70,7 @@ public record Decision(
     }
 
     public Decision withAdvice(String advice) {
-        return new Decision(
-                shard,
-                generation,
-                verdict,
-                code,
-                reason == null ? advice : reason + ". Also, " + advice,
-                basis,
-                offences,
-                statement,
-                reader,
-                keepsRows,
-                keptFor);
+        return copy(code, reason == null ? advice : reason + ". Also, " + advice, reader);
     }
 
     public boolean listsExtraKeys() {
@@ -98,8 +87,7 @@ public record Decision(
 
     /** The same verdict, as borne out by the given reader. */
     Decision confirmedBy(int other) {
-        return new Decision(
-                shard, generation, verdict, code, reason, basis, offences, statement, other, keepsRows, keptFor);
+        return copy(code, reason, other);
     }
 
     public Objection objection() {
@@ -107,18 +95,12 @@ public record Decision(
     }
 
     public Decision withObjection(Objection other) {
+        return copy(other.code(), other.reason(), reader);
+    }
+
+    private Decision copy(@Nullable Code code, @Nullable String reason, int reader) {
         return new Decision(
-                shard,
-                generation,
-                verdict,
-                other.code(),
-                other.reason(),
-                basis,
-                offences,
-                statement,
-                reader,
-                keepsRows,
-                keptFor);
+                shard, generation, verdict, code, reason, basis, offences, statement, reader, keepsRows, keptFor);
     }
 
     /** What stops the deletion of a released source whose shard is VERIFIED. Nothing does if there is no code. */

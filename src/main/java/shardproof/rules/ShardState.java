@@ -198,11 +198,4 @@ public record ShardState(
     public Decision.@Nullable Basis verifiedBasis() {
         return decision != null && decision.verdict() == Verdict.VERIFIED ? decision.basis() : null;
     }
-
-    /** For a shard that has been VERIFIED. */
-    boolean hasVerifiedOnlyReleasedRows() {
-        Release last = release();
-        return last != null
-                && last.basis().rows().equals(Objects.requireNonNull(verified).rows());
-    }
 }
