@@ -44,7 +44,6 @@ class LayeringTest {
             "rules", List.of("rules.custody"),
             "log.raft.ratis", List.of("log.raft.admission"),
             "ledger.upgrade", List.of("ledger"),
-            "control.session", List.of("control.schedule", "control.places", "control.listing", "control.verify"),
             "control.listing", List.of("control.verify", "control.release"),
             "control.verify", List.of("control.proof", "control.release", "control.audit"),
             "control.proof", List.of("control.release"));

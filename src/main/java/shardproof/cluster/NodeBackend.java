@@ -31,7 +31,7 @@ import shardproof.cluster.http.Backend;
 import shardproof.cluster.http.ControlTransport;
 import shardproof.cluster.http.NodeHealth;
 import shardproof.control.ControlService;
-import shardproof.control.places.Followers;
+import shardproof.control.runtime.Followers;
 import shardproof.job.TopFolders;
 import shardproof.ledger.Command;
 import shardproof.ledger.Ledger;

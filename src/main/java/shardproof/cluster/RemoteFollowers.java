@@ -16,7 +16,7 @@ import shardproof.cluster.http.ControlTransport;
 import shardproof.cluster.http.Exchange;
 import shardproof.cluster.http.Routes;
 import shardproof.common.Json;
-import shardproof.control.places.Followers;
+import shardproof.control.runtime.Followers;
 import shardproof.job.TopFolders;
 import shardproof.store.Place;
 

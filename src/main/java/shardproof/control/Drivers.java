@@ -14,8 +14,8 @@ import shardproof.api.JobStatus;
 import shardproof.control.erase.ArchiveTurns;
 import shardproof.control.listing.ChangeDetector;
 import shardproof.control.listing.WorkingSets;
-import shardproof.control.session.HeapBudget;
-import shardproof.control.session.Session;
+import shardproof.control.service.HeapBudget;
+import shardproof.control.tasks.Session;
 import shardproof.ledger.JobState;
 import shardproof.ledger.Ledger;
 

@@ -13,7 +13,7 @@ import shardproof.api.ClientPlaces;
 import shardproof.api.Request;
 import shardproof.api.UnavailableException;
 import shardproof.common.PrivateFiles;
-import shardproof.control.session.Futures;
+import shardproof.control.runtime.Futures;
 import shardproof.ledger.Deployment;
 import shardproof.ledger.Ledger;
 import shardproof.log.NotLeaderException;

@@ -21,7 +21,7 @@ import shardproof.common.Json;
 import shardproof.common.Jvm;
 import shardproof.common.Sha256;
 import shardproof.control.export.JobExport;
-import shardproof.control.session.HeapBudget;
+import shardproof.control.service.HeapBudget;
 import shardproof.job.Job;
 import shardproof.ledger.Ledger;
 import shardproof.log.local.LocalLog;

@@ -1,7 +1,7 @@
 package shardproof.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static shardproof.control.session.Environment.TICKS_PER_SECOND;
+import static shardproof.control.runtime.Environment.TICKS_PER_SECOND;
 
 import java.util.ArrayDeque;
 import java.util.List;
@@ -17,9 +17,9 @@ import shardproof.api.Request;
 import shardproof.api.WorkerActivity;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
+import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.schedule.Scheduler;
 import shardproof.control.schedule.WorkerChoice;
-import shardproof.control.session.TaskFailedException;
 import shardproof.task.Assignment;
 import shardproof.task.JobContext;
 import shardproof.task.ManifestResult;

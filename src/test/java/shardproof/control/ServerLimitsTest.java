@@ -1,7 +1,7 @@
 package shardproof.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static shardproof.control.session.Environment.TICKS_PER_SECOND;
+import static shardproof.control.runtime.Environment.TICKS_PER_SECOND;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;

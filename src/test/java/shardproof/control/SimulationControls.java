@@ -11,8 +11,8 @@ import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.UnavailableException;
 import shardproof.common.BadInputException;
-import shardproof.control.session.Environment;
-import shardproof.control.session.Futures;
+import shardproof.control.runtime.Environment;
+import shardproof.control.runtime.Futures;
 import shardproof.log.NotLeaderException;
 import shardproof.task.Assignment;
 

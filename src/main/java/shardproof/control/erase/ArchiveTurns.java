@@ -3,7 +3,7 @@ package shardproof.control.erase;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import shardproof.control.listing.ChangeDetector;
-import shardproof.control.session.Session;
+import shardproof.control.tasks.Session;
 
 /** Lends a job's archive to one step at a time, between that job's runs. */
 public interface ArchiveTurns {

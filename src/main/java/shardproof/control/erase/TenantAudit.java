@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.control.proof.ScannedArchive;
-import shardproof.control.session.Futures;
+import shardproof.control.runtime.Futures;
 import shardproof.reconcile.Digest;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Erasure;

@@ -4,8 +4,8 @@ import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
-import shardproof.control.session.Session;
-import shardproof.control.session.TaskFailedException;
+import shardproof.control.runtime.TaskFailedException;
+import shardproof.control.tasks.Session;
 import shardproof.task.Chunk;
 import shardproof.task.Result;
 

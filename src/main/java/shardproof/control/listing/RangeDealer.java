@@ -15,7 +15,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import shardproof.control.schedule.Scheduler;
 import shardproof.control.schedule.WorkerChoice;
-import shardproof.control.session.TaskCache;
+import shardproof.control.tasks.TaskCache;
 import shardproof.store.PathRange;
 import shardproof.task.ListingResult.Listed;
 import shardproof.task.ListingTask.ListFiles;

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import shardproof.control.session.Session;
+import shardproof.control.tasks.Session;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.job.Locations;

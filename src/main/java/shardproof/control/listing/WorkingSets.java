@@ -10,9 +10,9 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import shardproof.control.session.Futures;
-import shardproof.control.session.JobLog;
-import shardproof.control.session.Session;
+import shardproof.control.runtime.Futures;
+import shardproof.control.runtime.JobLog;
+import shardproof.control.tasks.Session;
 import shardproof.ledger.FinishedWork;
 import shardproof.task.Chunk;
 

@@ -1,13 +1,13 @@
 package shardproof.control.places;
 
-import static shardproof.control.session.Environment.TICKS_PER_SECOND;
+import static shardproof.control.runtime.Environment.TICKS_PER_SECOND;
 
 import com.google.common.collect.HashMultiset;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import shardproof.control.session.Alarms;
-import shardproof.control.session.Environment;
+import shardproof.control.runtime.Alarms;
+import shardproof.control.runtime.Environment;
 import shardproof.job.TopFolders;
 import shardproof.store.Place;
 

@@ -11,7 +11,7 @@ import shardproof.api.Request;
 import shardproof.api.UnavailableException;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
-import shardproof.control.session.Futures;
+import shardproof.control.runtime.Futures;
 
 /** Keeps from the gate the claims of a client at another place, since its deletion would go there. */
 public final class PlaceCheck {

@@ -1,6 +1,6 @@
 package shardproof.control.places;
 
-import static shardproof.control.session.Environment.TICKS_PER_SECOND;
+import static shardproof.control.runtime.Environment.TICKS_PER_SECOND;
 
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
@@ -20,9 +20,9 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Refusal;
+import shardproof.control.runtime.Alarms;
+import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.schedule.Scheduler;
-import shardproof.control.session.Alarms;
-import shardproof.control.session.TaskFailedException;
 import shardproof.task.Assignment;
 import shardproof.task.ListingResult.Located;
 import shardproof.task.Result;

@@ -17,7 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import shardproof.control.session.Futures;
+import shardproof.control.runtime.Futures;
 import shardproof.control.verify.ScanStage;
 import shardproof.ledger.JobState;
 import shardproof.reconcile.Comparison;

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import shardproof.control.session.Futures;
+import shardproof.control.runtime.Futures;
 import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.Remainder;
 import shardproof.task.ProofTask;

@@ -17,7 +17,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import shardproof.control.session.Futures;
+import shardproof.control.runtime.Futures;
 import shardproof.format.Meanings;
 import shardproof.job.Job;
 import shardproof.manifest.Page;

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import shardproof.control.listing.ListingSnapshot;
-import shardproof.control.session.Futures;
+import shardproof.control.runtime.Futures;
 import shardproof.manifest.Page;
 import shardproof.rules.Decision;
 import shardproof.task.CustodyTask;

@@ -6,10 +6,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import shardproof.control.session.Futures;
-import shardproof.control.session.ManifestInspector;
-import shardproof.control.session.Session;
-import shardproof.control.session.TaskFailures;
+import shardproof.control.runtime.Futures;
+import shardproof.control.runtime.TaskFailures;
+import shardproof.control.tasks.ManifestInspector;
+import shardproof.control.tasks.Session;
 import shardproof.rules.Decision;
 
 /** Finds whether the work store has the candidates' manifests, and fingerprints the files that are about to be released. */

@@ -1,12 +1,12 @@
 package shardproof.control.release;
 
-import static shardproof.control.session.Environment.TICKS_PER_SECOND;
+import static shardproof.control.runtime.Environment.TICKS_PER_SECOND;
 
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Caller;
 import shardproof.api.UnavailableException;
-import shardproof.control.session.Session;
+import shardproof.control.tasks.Session;
 
 /**
  * Ends a check that cannot go on. A run waits for a store or a worker to come back, but a release must follow its

@@ -10,7 +10,7 @@ import shardproof.certificate.Receipt;
 import shardproof.certificate.SigningKey;
 import shardproof.common.BadInputException;
 import shardproof.control.service.Certificates;
-import shardproof.control.session.Session;
+import shardproof.control.tasks.Session;
 import shardproof.ledger.Command;
 import shardproof.ledger.CustodyCommand;
 import shardproof.ledger.Deployment;

@@ -9,8 +9,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import shardproof.control.session.Futures;
-import shardproof.control.session.Session;
+import shardproof.control.runtime.Futures;
+import shardproof.control.tasks.Session;
 import shardproof.rules.ReleaseRule;
 import shardproof.task.ProbeTask;
 

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
-import shardproof.control.session.Futures;
+import shardproof.control.runtime.Futures;
 import shardproof.manifest.Page;
 import shardproof.store.Stores;
 import shardproof.task.CustodyTask;

@@ -1,6 +1,6 @@
 package shardproof.control.schedule;
 
-import static shardproof.control.session.Environment.TICKS_PER_SECOND;
+import static shardproof.control.runtime.Environment.TICKS_PER_SECOND;
 
 import com.google.common.collect.Sets;
 import java.util.HashMap;
@@ -23,7 +23,7 @@ import shardproof.api.Request;
 import shardproof.api.WorkerActivity;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
-import shardproof.control.session.TaskFailedException;
+import shardproof.control.runtime.TaskFailedException;
 import shardproof.store.Stores;
 import shardproof.task.Assignment;
 import shardproof.task.ListingTask;

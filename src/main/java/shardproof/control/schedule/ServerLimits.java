@@ -1,7 +1,7 @@
 package shardproof.control.schedule;
 
 import static java.util.Objects.requireNonNull;
-import static shardproof.control.session.Environment.TICKS_PER_SECOND;
+import static shardproof.control.runtime.Environment.TICKS_PER_SECOND;
 
 import java.util.ArrayList;
 import java.util.HashSet;

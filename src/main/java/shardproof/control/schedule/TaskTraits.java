@@ -1,7 +1,6 @@
 package shardproof.control.schedule;
 
 import java.util.Comparator;
-import shardproof.control.session.Meter;
 import shardproof.job.FileRole;
 import shardproof.reconcile.Side;
 import shardproof.task.Chunk;
@@ -50,9 +49,9 @@ record TaskTraits(int rank, int owner, long weight, Kind kind, long effort, bool
             default -> Side.of(owner);
         };
         long effort = switch (task) {
-            case ScanTask.Scan scan -> Meter.effort(scan.chunk().span().files(), bytes);
-            case OffenderTask.ReadBuckets read -> Meter.effort(1, read.bytes());
-            case CompareTask.Extract extract -> Meter.effort(1, extract.bytes());
+            case ScanTask.Scan scan -> Effort.of(scan.chunk().span().files(), bytes);
+            case OffenderTask.ReadBuckets read -> Effort.of(1, read.bytes());
+            case CompareTask.Extract extract -> Effort.of(1, extract.bytes());
             default -> 1;
         };
         boolean ofGate = rank == 0

@@ -1,6 +1,6 @@
 package shardproof.control.schedule;
 
-import static shardproof.control.session.Environment.TICKS_PER_SECOND;
+import static shardproof.control.runtime.Environment.TICKS_PER_SECOND;
 
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;

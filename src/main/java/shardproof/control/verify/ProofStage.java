@@ -16,7 +16,7 @@ import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.control.proof.ArchiveProofs;
 import shardproof.control.proof.HeirSearch;
-import shardproof.control.session.TaskFailedException;
+import shardproof.control.runtime.TaskFailedException;
 import shardproof.ledger.JobState;
 import shardproof.reconcile.Comparison;
 import shardproof.reconcile.Verdict;

@@ -5,27 +5,24 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.control.listing.ListingSnapshot;
-import shardproof.control.session.Futures;
-import shardproof.control.session.ManifestInspector;
-import shardproof.control.session.Meter;
-import shardproof.control.session.Session;
-import shardproof.control.session.TaskFailedException;
-import shardproof.control.session.TaskFailures;
+import shardproof.control.runtime.Futures;
+import shardproof.control.runtime.TaskFailedException;
+import shardproof.control.runtime.TaskFailures;
+import shardproof.control.tasks.ManifestInspector;
+import shardproof.control.tasks.ScanRefusals;
+import shardproof.control.tasks.Session;
 import shardproof.job.FileRole;
-import shardproof.job.Job;
 import shardproof.manifest.Node;
 import shardproof.manifest.Page;
 import shardproof.reconcile.Comparison;
 import shardproof.reconcile.Digest;
 import shardproof.rules.Judge;
-import shardproof.scan.RowScanner;
 import shardproof.task.CompareResult;
 import shardproof.task.CompareTask;
 import shardproof.task.ManifestResult;
@@ -259,38 +256,6 @@ public record ScanStage(
                 }));
     }
 
-    /** The scans, unless any of them met a faulty file. */
-    public static List<ScanResult.Scanned> requireSound(Job job, List<ScanResult.ScanOutcome> outcomes) {
-        List<ScanResult.Partial> partial = outcomes.stream()
-                .filter(ScanResult.Partial.class::isInstance)
-                .map(ScanResult.Partial.class::cast)
-                .toList();
-        if (!partial.isEmpty()) {
-            List<Refusal> faults = refusals(job, partial);
-            throw new TaskFailedException(new Result.Refused(faults, faults.getFirst()));
-        }
-        return outcomes.stream().map(ScanResult.Scanned.class::cast).toList();
-    }
-
-    /** The faults of some scans, with each value that the shard map lacks named once. */
-    public static List<Refusal> refusals(Job job, List<ScanResult.Partial> scans) {
-        Map<String, ScanResult.Unmapped> unmapped = new TreeMap<>();
-        List<Refusal> faults = new ArrayList<>();
-        for (ScanResult.Partial scan : scans) {
-            faults.addAll(scan.faults());
-            scan.unmapped().forEach(each -> unmapped.merge(each.value(), each, ScanResult.Unmapped::plus));
-        }
-        unmapped.values()
-                .forEach(each -> faults.add(new Refusal(
-                        Code.UNMAPPED_VALUE,
-                        "%s: %s, which %s on this side"
-                                .formatted(
-                                        each.file(),
-                                        RowScanner.noEntryFor(job, each.value()),
-                                        each.rows() == 1 ? "1 row holds" : each.rows() + " rows hold"))));
-        return faults;
-    }
-
     private CompletableFuture<ScanResult.ScanOutcome> scan(Task.Files files) {
         ScanResult.Scanned listed = listing.scans().get(files.chunk());
         return listed != null ? CompletableFuture.completedFuture(listed) : session.scans.scan(files);
@@ -314,7 +279,7 @@ public record ScanStage(
         // Faulty files are reported together with those that could not be read.
         CompletableFuture<List<ScanResult.Scanned>> sound = Futures.each(
                         started, scan -> scan.exceptionally(failure -> null))
-                .thenApply(outcomes -> requireSound(
+                .thenApply(outcomes -> ScanRefusals.requireSound(
                         session.job, outcomes.stream().filter(Objects::nonNull).toList()));
         return failures.all(Stream.concat(started.stream(), Stream.of(sound))
                         .map(each -> each.thenRun(() -> {}))

@@ -9,9 +9,10 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import shardproof.control.session.Futures;
-import shardproof.control.session.Session;
-import shardproof.control.session.TaskFailures;
+import shardproof.control.runtime.Futures;
+import shardproof.control.runtime.TaskFailures;
+import shardproof.control.tasks.ScanRefusals;
+import shardproof.control.tasks.Session;
 import shardproof.control.verify.ScanStage.Scans;
 import shardproof.control.verify.ScanStage.Sum;
 import shardproof.job.FileRole;
@@ -72,8 +73,8 @@ record SummaryMerges(Session session, TaskFailures failures) {
                 groups(chunks, chunks.stream().mapToLong(Chunk::bytes).sum() / FROZEN_GROUP_FACTOR);
         for (List<Integer> group : groups.size() > 1 ? groups : List.<List<Integer>>of()) {
             var _ = Futures.each(group, scans::get)
-                    .thenAccept(
-                            outcomes -> merge(new Scans(ScanStage.requireSound(session.job, outcomes)), groups.size()));
+                    .thenAccept(outcomes ->
+                            merge(new Scans(ScanRefusals.requireSound(session.job, outcomes)), groups.size()));
         }
     }
 

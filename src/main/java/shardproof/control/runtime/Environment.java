@@ -1,4 +1,4 @@
-package shardproof.control.session;
+package shardproof.control.runtime;
 
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
@@ -6,7 +6,6 @@ import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
-import shardproof.control.places.Followers;
 import shardproof.ledger.Command;
 import shardproof.store.Store;
 

@@ -1,4 +1,4 @@
-package shardproof.control.session;
+package shardproof.control.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

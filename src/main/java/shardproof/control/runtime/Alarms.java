@@ -1,4 +1,4 @@
-package shardproof.control.session;
+package shardproof.control.runtime;
 
 import java.util.List;
 import java.util.Map;
@@ -25,7 +25,7 @@ public final class Alarms {
     }
 
     /** No more ticks will come, so whoever waits for one is cancelled. */
-    void cancel() {
+    public void cancel() {
         cancelled = true;
         List<CompletableFuture<Void>> waiting = List.copyOf(byTick.values());
         byTick.clear();

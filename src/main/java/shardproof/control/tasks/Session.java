@@ -1,4 +1,4 @@
-package shardproof.control.session;
+package shardproof.control.tasks;
 
 import com.google.common.collect.Lists;
 import java.io.IOException;
@@ -14,8 +14,14 @@ import shardproof.common.Code;
 import shardproof.common.Json;
 import shardproof.common.Refusal;
 import shardproof.control.places.JobPlaces;
+import shardproof.control.runtime.Alarms;
+import shardproof.control.runtime.Cohort;
+import shardproof.control.runtime.Environment;
+import shardproof.control.runtime.Futures;
+import shardproof.control.runtime.ScratchLeases;
+import shardproof.control.runtime.TaskFailedException;
+import shardproof.control.runtime.Turns;
 import shardproof.control.schedule.Scheduler;
-import shardproof.control.verify.ScanStage;
 import shardproof.job.Job;
 import shardproof.ledger.Command;
 import shardproof.ledger.Entry;
@@ -132,8 +138,8 @@ public final class Session {
     /** Scans a chunk, and fails if any of its files is faulty. */
     public CompletableFuture<ScanResult.Scanned> scan(Task.Files files) {
         return scans.scan(files)
-                .thenApply(
-                        outcome -> ScanStage.requireSound(job, List.of(outcome)).getFirst());
+                .thenApply(outcome ->
+                        ScanRefusals.requireSound(job, List.of(outcome)).getFirst());
     }
 
     /** See {@link ScanCache#onFinding}. */

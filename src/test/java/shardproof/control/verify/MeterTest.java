@@ -1,7 +1,7 @@
-package shardproof.control.session;
+package shardproof.control.verify;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static shardproof.control.session.Environment.TICKS_PER_SECOND;
+import static shardproof.control.runtime.Environment.TICKS_PER_SECOND;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

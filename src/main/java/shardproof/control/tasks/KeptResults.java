@@ -1,4 +1,4 @@
-package shardproof.control.session;
+package shardproof.control.tasks;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,6 +12,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Json;
+import shardproof.control.runtime.Futures;
 import shardproof.ledger.Command;
 import shardproof.ledger.KeptResult;
 import shardproof.ledger.Ledger;

@@ -1,4 +1,4 @@
-package shardproof.control.session;
+package shardproof.control.runtime;
 
 import java.util.HashMap;
 import java.util.Map;
@@ -13,7 +13,7 @@ public final class ScratchLeases {
     private final Alarms alarms;
     private final Map<String, Long> lastTicks = new HashMap<>();
 
-    ScratchLeases(Alarms alarms) {
+    public ScratchLeases(Alarms alarms) {
         this.alarms = alarms;
     }
 

@@ -1,4 +1,4 @@
-package shardproof.control.session;
+package shardproof.control.tasks;
 
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,4 +1,4 @@
-package shardproof.control.places;
+package shardproof.control.runtime;
 
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

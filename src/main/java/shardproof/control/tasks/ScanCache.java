@@ -1,4 +1,4 @@
-package shardproof.control.session;
+package shardproof.control.tasks;
 
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,7 +17,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Json;
 import shardproof.common.Refusal;
-import shardproof.control.verify.ScanStage;
+import shardproof.control.runtime.Futures;
+import shardproof.control.runtime.TaskFailedException;
 import shardproof.job.FileRole;
 import shardproof.ledger.JobState;
 import shardproof.ledger.KeptResult;
@@ -276,7 +277,7 @@ public final class ScanCache {
         String id = outcome instanceof ScanResult.Partial ? partialId(scan) : keptId(scan);
         if (outcome instanceof ScanResult.Partial partial) {
             results.keep(id, new KeptResult(owner, new ScanResult.Partial(scan, List.of(), List.of())));
-            report(scan.chunk(), ScanStage.refusals(session.job, List.of(partial)));
+            report(scan.chunk(), ScanRefusals.refusals(session.job, List.of(partial)));
         } else if (scan.otherContent() != null) {
             onFinding.accept(scan.chunk(), scan.otherContent());
         }

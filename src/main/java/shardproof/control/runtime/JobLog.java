@@ -1,4 +1,4 @@
-package shardproof.control.session;
+package shardproof.control.runtime;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;

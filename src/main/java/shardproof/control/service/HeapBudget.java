@@ -1,4 +1,4 @@
-package shardproof.control.session;
+package shardproof.control.service;
 
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;

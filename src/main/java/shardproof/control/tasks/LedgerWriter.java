@@ -1,7 +1,10 @@
-package shardproof.control.session;
+package shardproof.control.tasks;
 
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import shardproof.control.runtime.Appender;
+import shardproof.control.runtime.Environment;
+import shardproof.control.runtime.Futures;
 import shardproof.ledger.Entry;
 import shardproof.ledger.Outcome;
 import shardproof.log.Log;

@@ -1,4 +1,4 @@
-package shardproof.control.session;
+package shardproof.control.runtime;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,6 @@
-package shardproof.control.session;
+package shardproof.control.verify;
 
-import static shardproof.control.session.Environment.TICKS_PER_SECOND;
+import static shardproof.control.runtime.Environment.TICKS_PER_SECOND;
 
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -8,14 +8,12 @@ import shardproof.api.Activity;
 import shardproof.api.JobStatus;
 import shardproof.api.WorkerActivity;
 import shardproof.control.listing.ListingPass;
+import shardproof.control.schedule.Effort;
 import shardproof.task.Chunk;
 import shardproof.task.ScanResult;
 
 /** Measures a round's scans. What an earlier run finished counts as done, but not toward the rate. */
 public final class Meter {
-    /** Opening a file takes about as long as reading this much of one. */
-    private static final int BYTES_PER_FILE = 20_000;
-
     private static final String LISTING = "listing";
 
     private String phase = LISTING;
@@ -49,7 +47,7 @@ public final class Meter {
             bytes += chunk.bytes();
             rows += found;
             timedRows += timed ? found : 0;
-            timedEffort += timed ? effort(chunk.span().files(), chunk.bytes()) : 0;
+            timedEffort += timed ? Effort.of(chunk.span().files(), chunk.bytes()) : 0;
         });
     }
 
@@ -87,7 +85,7 @@ public final class Meter {
         Long secondsLeft = null;
         if (scanning && timedEffort > 0) {
             double effortPerRow = timedRows == 0 ? 0 : (double) timedEffort / (double) timedRows;
-            double left = (double) effort(totalFiles - files, totalBytes - bytes)
+            double left = (double) Effort.of(totalFiles - files, totalBytes - bytes)
                     - (double) (shownRows - rows) * effortPerRow;
             double perSecond = Math.max((double) timedEffort / seconds, (double) rate * effortPerRow);
             secondsLeft = Math.round(Math.max(0, left) / perSecond);
@@ -102,9 +100,5 @@ public final class Meter {
             beforePhase = total;
         }
         return total.since(beforePhase);
-    }
-
-    public static long effort(long files, long bytes) {
-        return bytes + files * BYTES_PER_FILE;
     }
 }

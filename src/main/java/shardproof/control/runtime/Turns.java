@@ -1,4 +1,4 @@
-package shardproof.control.session;
+package shardproof.control.runtime;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -12,7 +12,7 @@ public final class Turns {
     private final Executor loop;
     private int free;
 
-    Turns(int atOnce, Executor loop) {
+    public Turns(int atOnce, Executor loop) {
         this.loop = loop;
         free = atOnce;
     }

@@ -1,4 +1,4 @@
-package shardproof.control.session;
+package shardproof.control.tasks;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import shardproof.control.runtime.Futures;
+import shardproof.control.runtime.TaskFailedException;
 import shardproof.rules.Decision;
 import shardproof.task.ManifestTask;
 import shardproof.task.Result;

@@ -1,4 +1,4 @@
-package shardproof.control.session;
+package shardproof.control.tasks;
 
 import com.google.common.collect.Lists;
 import java.util.HashMap;
@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import shardproof.control.runtime.Futures;
+import shardproof.control.runtime.TaskFailedException;
 import shardproof.manifest.Page;
 import shardproof.rules.Decision;
 import shardproof.task.ManifestTask;

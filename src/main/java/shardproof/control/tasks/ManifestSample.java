@@ -1,4 +1,4 @@
-package shardproof.control.session;
+package shardproof.control.tasks;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import shardproof.control.runtime.TaskFailures;
 import shardproof.job.FileRole;
 import shardproof.task.ManifestTask;
 import shardproof.task.ScanResult;

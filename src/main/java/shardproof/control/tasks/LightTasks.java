@@ -1,4 +1,4 @@
-package shardproof.control.session;
+package shardproof.control.tasks;
 
 import java.util.stream.Stream;
 import shardproof.job.Job;

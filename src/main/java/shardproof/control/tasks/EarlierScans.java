@@ -1,4 +1,4 @@
-package shardproof.control.session;
+package shardproof.control.tasks;
 
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.reverseOrder;
@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Json;
+import shardproof.control.runtime.Environment;
 import shardproof.job.FileRole;
 import shardproof.ledger.FinishedWork;
 import shardproof.ledger.JobState;
