@@ -41,8 +41,11 @@ public record Entry(
     /** Since this format, records of custody and of listings have fields that an earlier version would pass over. */
     static final int FOLLOWING = 8;
 
+    /** Since this format, an erasure stays open for all of its jobs until each has finished it. */
+    static final int JOINT = 9;
+
     /** Of what is written today, entries and snapshots alike. All earlier formats are read too. */
-    static final int VERSION = FOLLOWING;
+    static final int VERSION = JOINT;
 
     /** Small entries keep the log's heartbeats flowing. */
     public static final int PART_BYTES = Log.MAX_ENTRY_BYTES / 8;
