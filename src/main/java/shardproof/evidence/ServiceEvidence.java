@@ -13,7 +13,6 @@ import shardproof.certificate.BadEvidenceException;
 import shardproof.certificate.Certificate;
 import shardproof.certificate.Envelope;
 import shardproof.certificate.Receipt;
-import shardproof.common.Sha256;
 import shardproof.manifest.FileEntry;
 import shardproof.manifest.Manifest;
 
@@ -47,15 +46,6 @@ public final class ServiceEvidence implements Manifest.Nodes {
         } catch (BadEvidenceException e) {
             throw new IOException("the service gave a bad receipt: " + e.getMessage(), e);
         }
-    }
-
-    /** Reads an object, and holds it to its name. */
-    public byte[] readChecked(String sha256) throws IOException {
-        byte[] content = read(sha256);
-        if (!Sha256.hex(content).equals(sha256)) {
-            throw new IOException("manifest node " + sha256 + ": its content has another SHA-256");
-        }
-        return content;
     }
 
     /** The data files that a release lets go: not markers that were only passed over. */

@@ -16,12 +16,21 @@ public final class Manifest {
     /** Where nodes are kept. It need not be trusted. */
     public interface Nodes {
         byte[] read(String sha256) throws IOException;
+
+        /** Reads an object, and holds it to its name. */
+        default byte[] readChecked(String sha256) throws IOException {
+            byte[] content = read(sha256);
+            if (!Sha256.hex(content).equals(sha256)) {
+                throw new IOException("manifest node " + sha256 + ": its content has another SHA-256");
+            }
+            return content;
+        }
     }
 
     /** Opens the manifest whose root is {@code root}, with or without {@link #PREFIX}. */
     public Manifest(String root, Nodes nodes) throws IOException {
         this.nodes = nodes;
-        this.root = Node.parse(read(root.startsWith(PREFIX) ? root.substring(PREFIX.length()) : root));
+        this.root = Node.parse(nodes.readChecked(root.startsWith(PREFIX) ? root.substring(PREFIX.length()) : root));
     }
 
     /** The SHA-256 of the archive's node. */
@@ -34,20 +43,12 @@ public final class Manifest {
     }
 
     public void forEachArchiveFile(Consumer<FileEntry> action) throws IOException {
-        forEachFile(Node.parse(read(archive())), action);
+        forEachFile(Node.parse(nodes.readChecked(archive())), action);
     }
 
     private void forEachFile(Node node, Consumer<FileEntry> action) throws IOException {
         for (Page page : node.pages()) {
-            FileEntry.parsePage(read(page.sha256())).forEach(action);
+            FileEntry.parsePage(nodes.readChecked(page.sha256())).forEach(action);
         }
-    }
-
-    private byte[] read(String sha256) throws IOException {
-        byte[] content = nodes.read(sha256);
-        if (!Sha256.hex(content).equals(sha256)) {
-            throw new IOException("manifest node " + sha256 + ": its content has another SHA-256");
-        }
-        return content;
     }
 }

@@ -16,11 +16,7 @@ public sealed interface CompareTask<R extends Result> extends Task<R> {
     @JsonTypeName("check-unique")
     record CheckUnique(
             int shard, long shardRows, List<Ref> runs, Slice slice, int cap, List<Ref> packs, boolean regrouped)
-            implements CompareTask<CompareResult.Checked>, Kept<CompareResult.Checked> {
-        public CheckUnique(int shard, long shardRows, List<Ref> runs, Slice slice, int cap) {
-            this(shard, shardRows, runs, slice, cap, List.of(), false);
-        }
-    }
+            implements CompareTask<CompareResult.Checked>, Kept<CompareResult.Checked> {}
 
     /** Copies a slice of some of a source's runs into fewer runs, for so many {@code parts} to check.
      * The first has the number {@code firstRun} in its shard. */
@@ -86,9 +82,5 @@ public sealed interface CompareTask<R extends Result> extends Task<R> {
     /** Its result is not kept, since a shard's offenders go to the ledger once, with its verdict. */
     @JsonTypeName("join")
     record Join(int shard, long shardBytes, List<Input> inputs, Slice slice, int cap, List<Ref> packs)
-            implements CompareTask<CompareResult.Joined> {
-        public Join(int shard, long shardBytes, List<Input> inputs, Slice slice, int cap) {
-            this(shard, shardBytes, inputs, slice, cap, List.of());
-        }
-    }
+            implements CompareTask<CompareResult.Joined> {}
 }

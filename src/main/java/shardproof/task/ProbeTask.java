@@ -29,9 +29,6 @@ public sealed interface ProbeTask<R extends Result> extends Task<R> {
             int parts,
             boolean looksAround,
             @Nullable AnyArchive archive) implements ProbeTask<ProbeResult.Expiries> {
-        public Expiry(String node, List<Integer> shards, int part, int parts, boolean looksAround) {
-            this(node, shards, part, parts, looksAround, null);
-        }
 
         /** Only the first part looks around. */
         public Expiry withPart(int other) {

@@ -38,36 +38,32 @@ record CrossCheck(TaskContext context, Manifests manifests) {
         List<Page> contradicted = new ArrayList<>();
         List<Page> lost = new ArrayList<>();
         List<String> paths = new ArrayList<>();
-        context.evidence
-                .readAhead()
-                .forEach(
-                        List.copyOf(pages),
-                        page -> page.span().files() * Manifests.ENTRY_BYTES,
-                        page -> entries(page, scratch),
-                        (page, entries) -> entries.ifPresentOrElse(
-                                all -> all.stream()
-                                        .filter(entry -> contradicts(read, entry))
-                                        .findFirst()
-                                        .ifPresent(entry -> {
-                                            contradicted.add(page);
-                                            paths.add(entry.path());
-                                        }),
-                                () -> lost.add(page)));
+        manifests.readAhead(
+                List.copyOf(pages),
+                Page::span,
+                page -> entries(page, scratch),
+                (page, entries) -> entries.ifPresentOrElse(
+                        all -> all.stream()
+                                .filter(entry -> contradicts(read, entry))
+                                .findFirst()
+                                .ifPresent(entry -> {
+                                    contradicted.add(page);
+                                    paths.add(entry.path());
+                                }),
+                        () -> lost.add(page)));
         return new ManifestResult.Contradicted(contradicted, paths.isEmpty() ? null : paths.getFirst(), lost);
     }
 
     /** A mark for each file that was read or has failed, and one for the content of each that was read. Sorted. */
     private long[] marks(List<Task.Files> read) throws IOException {
         LongStream.Builder marks = LongStream.builder();
-        context.evidence
-                .readAhead()
-                .forEach(
-                        read,
-                        files -> files.chunk().span().files() * Manifests.ENTRY_BYTES,
-                        files -> manifests.part(files).source().read(),
-                        (files, entries) -> entries.stream()
-                                .filter(entry -> files.page() == null || entry.sha256() != null)
-                                .forEach(entry -> marks.add(fileMark(entry)).add(contentMark(entry))));
+        manifests.readAhead(
+                read,
+                files -> files.chunk().span(),
+                files -> manifests.part(files).source().read(),
+                (files, entries) -> entries.stream()
+                        .filter(entry -> files.page() == null || entry.sha256() != null)
+                        .forEach(entry -> marks.add(fileMark(entry)).add(contentMark(entry))));
         return marks.build().sorted().toArray();
     }
 

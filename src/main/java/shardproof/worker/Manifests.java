@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import shardproof.job.ExportedTables;
 import shardproof.job.FileRole;
@@ -21,6 +22,7 @@ import shardproof.manifest.FileEntry;
 import shardproof.manifest.FileFingerprints;
 import shardproof.manifest.Node;
 import shardproof.manifest.Page;
+import shardproof.manifest.Span;
 import shardproof.reconcile.Digest;
 import shardproof.rules.ReleaseRule;
 import shardproof.store.StoredFile;
@@ -32,12 +34,19 @@ import shardproof.task.Result;
 import shardproof.task.Task;
 import shardproof.workstore.EvidenceStore;
 import shardproof.workstore.LostObjectException;
+import shardproof.workstore.ReadAhead;
 import shardproof.workstore.Scratch;
 
 /** The tasks that write, check and compare manifests and file fingerprints. */
 record Manifests(TaskContext context, Scratch scratch) {
     /** About what a file's entry takes in memory. */
     static final long ENTRY_BYTES = 1000;
+
+    /** Hands over what is read of each span of files in order, while later ones are fetched. */
+    <T, V> void readAhead(List<T> items, Function<T, Span> span, ReadAhead.Fetch<T, V> fetch, ReadAhead.Sink<T, V> sink)
+            throws IOException {
+        context.evidence.readAhead().forEach(items, item -> span.apply(item).files() * ENTRY_BYTES, fetch, sink);
+    }
 
     ManifestResult.Sealed seal(ManifestTask.Seal task) throws IOException {
         return new ManifestResult.Sealed(context.evidence.put(task.node().bytes()));
@@ -115,13 +124,11 @@ record Manifests(TaskContext context, Scratch scratch) {
         Set<StoredFile> supporting = task.deletable()
                 ? Set.of()
                 : Lister.refusing(() -> new ArchiveListing(context, context.job).askOfSupportingFiles(files -> files));
-        context.evidence
-                .readAhead()
-                .forEach(
-                        task.pages(),
-                        page -> page.span().files() * ENTRY_BYTES,
-                        page -> covered(page, task, supporting),
-                        (page, found) -> names.addAll(found));
+        readAhead(
+                task.pages(),
+                Page::span,
+                page -> covered(page, task, supporting),
+                (page, found) -> names.addAll(found));
         return new Result.Named(
                 task.deletable()
                         ? names
@@ -130,20 +137,18 @@ record Manifests(TaskContext context, Scratch scratch) {
 
     CustodyResult.FileCount countDeletable(CustodyTask.CountDeletable task) throws IOException {
         LongAdder files = new LongAdder();
-        context.evidence
-                .readAhead()
-                .forEach(
-                        task.pages(),
-                        page -> page.span().files() * ENTRY_BYTES,
-                        page -> {
-                            Set<StoredFile> listed = listed(page, task.now());
-                            return listed.isEmpty()
-                                    ? 0
-                                    : deletable(page(page.sha256()), listed).stream()
-                                            .filter(entry -> entry.sha256() != null)
-                                            .count();
-                        },
-                        (_, count) -> files.add(count));
+        readAhead(
+                task.pages(),
+                Page::span,
+                page -> {
+                    Set<StoredFile> listed = listed(page, task.now());
+                    return listed.isEmpty()
+                            ? 0
+                            : deletable(page(page.sha256()), listed).stream()
+                                    .filter(entry -> entry.sha256() != null)
+                                    .count();
+                },
+                (_, count) -> files.add(count));
         return new CustodyResult.FileCount(files.sum());
     }
 
@@ -202,13 +207,11 @@ record Manifests(TaskContext context, Scratch scratch) {
 
     CustodyResult.Matched match(CustodyTask.Match task) throws IOException {
         List<CustodyResult.Matched> chunks = new ArrayList<>();
-        context.evidence
-                .readAhead()
-                .forEach(
-                        task.now(),
-                        files -> files.chunk().span().files() * ENTRY_BYTES,
-                        files -> match(task.roster(), files),
-                        (files, matched) -> chunks.add(matched));
+        readAhead(
+                task.now(),
+                files -> files.chunk().span(),
+                files -> match(task.roster(), files),
+                (files, matched) -> chunks.add(matched));
         return new CustodyResult.Matched(
                 chunks.stream()
                         .flatMap(chunk -> chunk.arrivals().stream())

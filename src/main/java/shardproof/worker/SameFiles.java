@@ -177,17 +177,11 @@ record SameFiles(TaskContext context, Manifests manifests) {
 
     private void forEach(List<Changes.Part> now, Visitor visitor) throws IOException {
         AtomicInteger numbers = new AtomicInteger();
-        context.evidence
-                .readAhead()
-                .forEach(
-                        now,
-                        part -> part.span().files() * Manifests.ENTRY_BYTES,
-                        part -> part.source().read(),
-                        (_, entries) -> {
-                            for (FileEntry entry : entries) {
-                                visitor.accept(entry, numbers.getAndIncrement());
-                            }
-                        });
+        manifests.readAhead(now, part -> part.span(), part -> part.source().read(), (_, entries) -> {
+            for (FileEntry entry : entries) {
+                visitor.accept(entry, numbers.getAndIncrement());
+            }
+        });
     }
 
     private static boolean counts(FileEntry entry, CustodyTask.Recognize task, Batch earlier, int index)
@@ -237,18 +231,16 @@ record SameFiles(TaskContext context, Manifests manifests) {
     private Batch read(List<Page> pages, BiFunction<Page, FileEntry, LongStream> marksOf) throws IOException {
         LongStream.Builder marks = LongStream.builder();
         LongStream.Builder times = LongStream.builder();
-        context.evidence
-                .readAhead()
-                .forEach(
-                        pages,
-                        page -> page.span().files() * Manifests.ENTRY_BYTES,
-                        page -> manifests.page(page.sha256()),
-                        (page, entries) -> entries.stream()
-                                .filter(entry -> entry.rows() > 0)
-                                .forEach(entry -> marksOf.apply(page, entry).forEach(mark -> {
-                                    marks.add(mark);
-                                    times.add(changedNanos(entry));
-                                })));
+        manifests.readAhead(
+                pages,
+                Page::span,
+                page -> manifests.page(page.sha256()),
+                (page, entries) -> entries.stream()
+                        .filter(entry -> entry.rows() > 0)
+                        .forEach(entry -> marksOf.apply(page, entry).forEach(mark -> {
+                            marks.add(mark);
+                            times.add(changedNanos(entry));
+                        })));
         long[] asRead = marks.build().toArray();
         long[] changed = times.build().toArray();
         long[] sorted = sortedOnce(asRead);

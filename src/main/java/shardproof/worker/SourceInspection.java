@@ -76,14 +76,11 @@ record SourceInspection(TaskContext context, Manifests manifests) {
         }
         var exported = new ExportedTables(context.store, context.job.profiles(), task.topFolder());
         Set<Optional<String>> tables = new HashSet<>();
-        context.evidence
-                .readAhead()
-                .forEach(
-                        pages, page -> page.span().files() * Manifests.ENTRY_BYTES, this::filesWithRows, (_, files) -> {
-                            for (StoredFile file : files) {
-                                tables.add(Optional.ofNullable(exported.tableOf(file.path())));
-                            }
-                        });
+        manifests.readAhead(pages, Page::span, this::filesWithRows, (_, files) -> {
+            for (StoredFile file : files) {
+                tables.add(Optional.ofNullable(exported.tableOf(file.path())));
+            }
+        });
         return new CustodyResult.Tables(
                 tables.stream().flatMap(Optional::stream).collect(Collectors.toCollection(TreeSet::new)),
                 !tables.contains(Optional.<String>empty()));

@@ -65,14 +65,12 @@ final class TwinSearch {
 
     /** Hands over the files that have rows. Any two writers can make the same empty file. */
     private void forEach(List<Page> pages, ReadAhead.Sink<Page, List<FileEntry>> sink) throws IOException {
-        context.evidence
-                .readAhead()
-                .forEach(
-                        pages,
-                        page -> page.span().files() * Manifests.ENTRY_BYTES,
-                        page -> manifests.page(page.sha256()).stream()
-                                .filter(entry -> entry.rows() > 0)
-                                .toList(),
-                        sink);
+        manifests.readAhead(
+                pages,
+                Page::span,
+                page -> manifests.page(page.sha256()).stream()
+                        .filter(entry -> entry.rows() > 0)
+                        .toList(),
+                sink);
     }
 }

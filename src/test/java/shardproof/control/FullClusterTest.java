@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Base64;
@@ -37,20 +36,7 @@ class FullClusterTest {
     @ParameterizedTest
     @ValueSource(strings = {"restore", "export"})
     void itRefusesWhatWouldExhaustItsHeap(String request, @TempDir Path folder) throws Exception {
-        Path log = folder.resolve("log");
-        Process service = Jvm.process(
-                        List.of("-Xmx200m", "-XX:+UseSerialGC", "-XX:+ExitOnOutOfMemoryError"),
-                        FullClusterTest.class,
-                        List.of(folder.toString(), request))
-                .redirectErrorStream(true)
-                .redirectOutput(log.toFile())
-                .start();
-        try {
-            int exit = service.waitFor();
-            assertThat(exit).as(Files.readString(log)).isZero();
-        } finally {
-            service.destroyForcibly();
-        }
+        Jvm.runOnSmallHeap(200, FullClusterTest.class, folder, request).assertSucceeded();
     }
 
     static void main(String[] arguments) throws IOException {

@@ -6,7 +6,6 @@ import static shardproof.control.Site.verdicts;
 import static shardproof.reconcile.Verdict.VERIFIED;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,20 +42,7 @@ class FullServiceTest {
 
     @Test
     void itRefusesWhatIsNewAndServesWhatItHolds() throws Exception {
-        Path log = folder.resolve("log");
-        Process service = Jvm.process(
-                        List.of("-Xmx200m", "-XX:+UseSerialGC", "-XX:+ExitOnOutOfMemoryError"),
-                        FullServiceTest.class,
-                        List.of(folder.toString()))
-                .redirectErrorStream(true)
-                .redirectOutput(log.toFile())
-                .start();
-        try {
-            int exit = service.waitFor();
-            assertThat(exit).as(Files.readString(log)).isZero();
-        } finally {
-            service.destroyForcibly();
-        }
+        Jvm.runOnSmallHeap(200, FullServiceTest.class, folder).assertSucceeded();
     }
 
     @Test

@@ -94,9 +94,10 @@ class GatheredSliceTest extends OnSite {
     private Report runOverstated(Assignment given, TaskContext taskContext, Consumer<String> beforeFile) {
         Task<?> task = switch (given.task()) {
             case CompareTask.CheckUnique check ->
-                new CompareTask.CheckUnique(check.shard(), STATED_ROWS, check.runs(), check.slice(), check.cap());
+                new CompareTask.CheckUnique(
+                        check.shard(), STATED_ROWS, check.runs(), check.slice(), check.cap(), List.of(), false);
             case CompareTask.Join join ->
-                new CompareTask.Join(join.shard(), STATED_BYTES, join.inputs(), join.slice(), join.cap());
+                new CompareTask.Join(join.shard(), STATED_BYTES, join.inputs(), join.slice(), join.cap(), List.of());
             default -> given.task();
         };
         RUNNING.set(task);

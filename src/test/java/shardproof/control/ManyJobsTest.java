@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -42,22 +41,9 @@ class ManyJobsTest {
     }
 
     private boolean runsOutOfMemory(boolean forget) throws IOException, InterruptedException {
-        Path log = folder.resolve("log");
-        Process leader = Jvm.process(
-                        List.of("-Xmx80m", "-XX:+UseSerialGC", "-XX:+ExitOnOutOfMemoryError"),
-                        ManyJobsTest.class,
-                        List.of(folder.toString(), Boolean.toString(forget)))
-                .redirectErrorStream(true)
-                .redirectOutput(log.toFile())
-                .start();
-        try {
-            boolean failed = leader.waitFor() != 0;
-            String output = Files.readString(log);
-            checkState(!failed || output.contains("OutOfMemoryError"), output);
-            return failed;
-        } finally {
-            leader.destroyForcibly();
-        }
+        Jvm.Ended leader = Jvm.runOnSmallHeap(80, ManyJobsTest.class, folder, Boolean.toString(forget));
+        checkState(leader.exit() == 0 || leader.output().contains("OutOfMemoryError"), leader.output());
+        return leader.exit() != 0;
     }
 
     static void main(String[] arguments) throws IOException {

@@ -6,7 +6,6 @@ import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -33,20 +32,7 @@ class ManyShardsTest {
         write("all/part.parquet", LongStream.range(0, ROWS));
         write("shards/0/part.parquet", LongStream.iterate(0, id -> id < ROWS, id -> id + SHARDS));
         write("shards/1999/part.parquet", LongStream.iterate(1999, id -> id < ROWS + SHARDS, id -> id + SHARDS));
-        Path log = folder.resolve("log");
-        Process service = Jvm.process(
-                        List.of("-Xmx256m", "-XX:+UseSerialGC", "-XX:+ExitOnOutOfMemoryError"),
-                        ManyShardsTest.class,
-                        List.of(folder.toString()))
-                .redirectErrorStream(true)
-                .redirectOutput(log.toFile())
-                .start();
-        try {
-            int exit = service.waitFor();
-            assertThat(exit).as(Files.readString(log)).isZero();
-        } finally {
-            service.destroyForcibly();
-        }
+        Jvm.runOnSmallHeap(256, ManyShardsTest.class, folder).assertSucceeded();
     }
 
     static void main(String[] arguments) throws IOException {

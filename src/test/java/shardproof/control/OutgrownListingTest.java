@@ -41,20 +41,7 @@ class OutgrownListingTest {
     @ParameterizedTest
     @EnumSource
     void whatARefusedListingHasSeenCounts(Story story, @TempDir Path folder) throws Exception {
-        Path log = folder.resolve("log");
-        Process service = Jvm.process(
-                        List.of("-Xmx96m", "-XX:+UseSerialGC", "-XX:+ExitOnOutOfMemoryError"),
-                        OutgrownListingTest.class,
-                        List.of(folder.toString(), story.name()))
-                .redirectErrorStream(true)
-                .redirectOutput(log.toFile())
-                .start();
-        try {
-            int exit = service.waitFor();
-            assertThat(exit).as(Files.readString(log)).isZero();
-        } finally {
-            service.destroyForcibly();
-        }
+        Jvm.runOnSmallHeap(96, OutgrownListingTest.class, folder, story.name()).assertSucceeded();
     }
 
     static void main(String[] arguments) throws IOException {

@@ -80,6 +80,8 @@ final class FilesAnswer {
                 0,
                 Map.of(),
                 null,
+                null,
+                null,
                 null);
     }
 

@@ -78,7 +78,7 @@ class ChargesTest {
         try (LoopbackS3 server = serve(Estate.SOURCE_ROOT);
                 Store store = Stores.open(server.environment("http://127.0.0.1"))) {
             String node = new EvidenceStore(store, StepTimes.WORK).put(new Node(Map.of(), List.of()).bytes());
-            var task = new ProbeTask.Expiry(node, List.of(0), part, 2, part == 0);
+            var task = new ProbeTask.Expiry(node, List.of(0), part, 2, part == 0, null);
 
             Result result = StepTimes.run(task, StepTimes.taskContext(ESTATE, store, Path.of("")));
 

@@ -133,8 +133,9 @@ final class StepTimes {
         while (runs.size() < Answers.runs(ESTATE)) {
             runs.add(fingerprints(sliceRows));
         }
-        var checked = (CompareResult.Checked)
-                time("Check a 256th of a shard's keys", new CompareTask.CheckUnique(0, shardRows, runs, slice, 1000));
+        var checked = (CompareResult.Checked) time(
+                "Check a 256th of a shard's keys",
+                new CompareTask.CheckUnique(0, shardRows, runs, slice, 1000, List.of(), false));
         Preconditions.checkState(checked.finding().rows() == (long) sliceRows * runs.size(), "%s", checked);
     }
 

@@ -36,7 +36,6 @@ import shardproof.rules.ShardState;
 import shardproof.task.DatabaseResult;
 import shardproof.task.DatabaseTask;
 import shardproof.task.ListingResult;
-import shardproof.workstore.EvidenceStore;
 
 /**
  * Lists the tables that are sources. Only a read of every row shows whether a table has changed, so a listing gives the slices
@@ -204,7 +203,10 @@ public final class TableSurveys {
                 .orElse(0);
         String reading = session.state().readingOf(shard);
         return session.offLoop(() -> new DatabaseResult.Surveyed(
-                        reading, number, content == null ? null : evidence().put(Json.bytes(content)), refusal))
+                        reading,
+                        number,
+                        content == null ? null : session.environment.evidence().put(Json.bytes(content)),
+                        refusal))
                 .thenCompose(survey -> session.commit(new TaskCommand.RecordResults(
                         job, Map.of(session.environment.randomId(), new KeptResult(shard, survey)), Map.of())))
                 .thenCompose(saved -> TableRead.forgetSlices(session, Set.of(shard)))
@@ -243,16 +245,16 @@ public final class TableSurveys {
     private Optional<TableContent> content(DatabaseResult.@Nullable Surveyed survey) throws IOException {
         return (survey == null || survey.content() == null)
                 ? Optional.empty()
-                : evidence().find(survey.content()).map(json -> Json.parse(json, TableContent.class));
+                : session.environment
+                        .evidence()
+                        .find(survey.content())
+                        .map(json -> Json.parse(json, TableContent.class));
     }
 
     private List<TableContent> released(ShardState state) throws IOException {
         return Lists.transform(
-                LicensedRows.of(state, evidence()), each -> each.slices().content());
-    }
-
-    private EvidenceStore evidence() {
-        return new EvidenceStore(session.environment.store(), session.environment.workFolder());
+                LicensedRows.of(state, session.environment.evidence()),
+                each -> each.slices().content());
     }
 
     private List<Integer> tablesOf(List<Integer> shards) {

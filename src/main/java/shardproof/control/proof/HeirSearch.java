@@ -251,7 +251,7 @@ public final class HeirSearch {
                 .filter(placing ->
                         !placing.equals(Placing.of(job)) && placing.column().equals(job.shardColumn()))
                 .collect(Collectors.toSet());
-        var evidence = new EvidenceStore(session.environment.store(), session.environment.workFolder());
+        EvidenceStore evidence = session.environment.evidence();
         return Futures.each(
                 earlier,
                 placing -> sides.failures()

@@ -55,7 +55,7 @@ public record ArchiveExpiry(Session session, String caller) {
 
     private CompletableFuture<ExpiryDates> ask(
             String node, int pages, List<Integer> shards, boolean looksAround, int times) {
-        var question = new ProbeTask.Expiry(node, shards, 0, ManifestInspector.parts(pages), looksAround);
+        var question = new ProbeTask.Expiry(node, shards, 0, ManifestInspector.parts(pages), looksAround, null);
         return ExpiryDates.ask(session, question, times).thenCompose(dates -> requirePresent(dates, shards));
     }
 

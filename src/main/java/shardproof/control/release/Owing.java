@@ -149,7 +149,7 @@ public final class Owing {
 
     /** The ledger lacks the pages of a check by 0.5.0 or earlier. */
     private static CompletableFuture<List<Page>> pagesOf(Session session, Obligation.Cover cover) {
-        var evidence = new EvidenceStore(session.environment.store(), session.environment.workFolder());
+        EvidenceStore evidence = session.environment.evidence();
         return cover.pages() != null
                 ? completedFuture(cover.pages())
                 : session.offLoop(() -> Node.parse(evidence.find(cover.manifest())

@@ -105,7 +105,7 @@ record ReleasedFingerprints(Session session, int shard, Decision.Source source) 
     }
 
     private boolean isSealed(Page page) throws IOException {
-        Optional<byte[]> content = evidence().find(page.sha256());
+        Optional<byte[]> content = session.environment.evidence().find(page.sha256());
         if (content.isEmpty()) {
             return false;
         }
@@ -123,10 +123,6 @@ record ReleasedFingerprints(Session session, int shard, Decision.Source source) 
         return ReleaseRule.areReleased(FileEntry.parsePage(content.get()), entry -> released.contains(seals.of(entry)));
     }
 
-    private EvidenceStore evidence() {
-        return new EvidenceStore(session.environment.store(), session.environment.workFolder());
-    }
-
     private CompletableFuture<Void> fingerprintFiles(List<Page> pages) {
         return session.run(new CustodyTask.FingerprintFiles(pages))
                 .thenCompose(made -> session.commit(new TaskCommand.StoreFingerprints(
@@ -134,7 +130,7 @@ record ReleasedFingerprints(Session session, int shard, Decision.Source source) 
     }
 
     private int store(List<FingerprintPart> parts) throws IOException {
-        EvidenceStore evidence = evidence();
+        EvidenceStore evidence = session.environment.evidence();
         for (FingerprintPart part : parts) {
             evidence.put(part.content().bytes());
         }

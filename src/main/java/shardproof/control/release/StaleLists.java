@@ -48,12 +48,7 @@ final class StaleLists {
         return Futures.each(
                         session.ledger.others(session.job.name()),
                         other -> ofSourcesAt(session, added, other, other.job().shards())
-                                .thenApply(shards -> shards.stream()
-                                        .map(shard -> new Command.Listed(
-                                                other.context().id(),
-                                                shard,
-                                                other.shard(shard).generation()))
-                                        .toList()))
+                                .thenApply(shards -> listsOf(other, shards)))
                 .thenCombine(
                         ofArchives(added),
                         (ofSources, ofArchives) -> Stream.concat(
@@ -84,6 +79,13 @@ final class StaleLists {
                 .thenApply(found -> found.stream().flatMap(List::stream).toList());
     }
 
+    private static List<Command.Listed> listsOf(JobState job, List<Integer> shards) {
+        return shards.stream()
+                .map(shard -> new Command.Listed(
+                        job.context().id(), shard, job.shard(shard).generation()))
+                .toList();
+    }
+
     private CompletableFuture<List<Command.Listed>> ofArchives(List<Obligation> added) {
         return Futures.each(session.ledger.others(session.job.name()), other -> {
                     List<Integer> shards = other.job().shards().stream()
@@ -94,13 +96,7 @@ final class StaleLists {
                     return shards.isEmpty()
                             ? completedFuture(List.<Command.Listed>of())
                             : sharesArchive(other, shards)
-                                    .thenApply(shares -> shards.stream()
-                                            .filter(_ -> shares)
-                                            .map(shard -> new Command.Listed(
-                                                    other.context().id(),
-                                                    shard,
-                                                    other.shard(shard).generation()))
-                                            .toList());
+                                    .thenApply(shares -> listsOf(other, shares ? shards : List.of()));
                 })
                 .thenApply(lists -> lists.stream().flatMap(List::stream).toList());
     }

@@ -8,6 +8,7 @@ import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import shardproof.ledger.Command;
 import shardproof.store.Store;
+import shardproof.workstore.EvidenceStore;
 
 /**
  * All that a {@code Coordinator} takes from outside, so that a simulation can stand in for it.
@@ -52,6 +53,10 @@ public record Environment(
      */
     public <T> CompletableFuture<T> onLoop(CompletableFuture<T> future) {
         return future.whenCompleteAsync((value, failure) -> {}, loop);
+    }
+
+    public EvidenceStore evidence() {
+        return new EvidenceStore(store, workFolder);
     }
 
     public Command.Stamp stamp(String by) {

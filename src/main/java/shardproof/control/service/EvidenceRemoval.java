@@ -77,7 +77,7 @@ public final class EvidenceRemoval {
         this.ledger = ledger;
         this.log = log;
         this.own = own;
-        evidence = new EvidenceStore(environment.store(), environment.workFolder());
+        evidence = environment.evidence();
         before = EvidenceNames.of(ledger, own);
     }
 

@@ -108,7 +108,7 @@ record ReleasedFiles(ScanStage sides, int shard, Decision.Source released) {
         if (earlier != null || unread.isEmpty() || scans.all().isEmpty()) {
             return completedFuture(Optional.ofNullable(earlier));
         }
-        var evidence = new EvidenceStore(session.environment.store(), session.environment.workFolder());
+        EvidenceStore evidence = session.environment.evidence();
         var layout = new Layout(session.job);
         return sides.failures().watch(session.offLoop(() -> {
             for (Page page : scans.pages()) {

@@ -31,19 +31,8 @@ public record OwedRows(
             Set<String> proved,
             @Nullable Provable whole,
             @Nullable Long archiveRows,
-            String changedFiles,
-            boolean misread) {
-        this(shard, open, proved, whole, archiveRows, changedFiles, misread, false);
-    }
-
-    public OwedRows(
-            int shard,
-            List<Obligation> open,
-            Set<String> proved,
-            @Nullable Provable whole,
-            @Nullable Long archiveRows,
             String changedFiles) {
-        this(shard, open, proved, whole, archiveRows, changedFiles, false);
+        this(shard, open, proved, whole, archiveRows, changedFiles, false, false);
     }
 
     public List<Obligation> unproved() {
