@@ -35,3 +35,15 @@ Those lists said to keep their keys. The model now asks the ledger for the home.
 | Retired rows that were VERIFIED again were plain `extra`. | Let no retirement count, so that such a job would never give another a plain list. Or count one only if it ends the VERIFIED, as that of a release does, and none follows. | The second. The ledger notes whether a VERIFIED came after its rows' retirement. |
 | `offenders --all` let a repair copy erased rows back. | Mark exactly the selected keys, which needs the selector for good, though it names the people who asked to be forgotten. Mark only the shards that the act names, which misses selected rows that no obligation had. Add a column, which existing scripts would ignore. Or set `_keep` on every `missing` and `altered` key. | The last. Its price is that the operator must filter those keys by their own record of erasures. |
 | A list named an obligation that had ended. | Void it in the act's entry, which misses a list in flight, and leaves a shard without a verdict although no file changed. Or have the next run list it anew. | The second. A decision stores the id that it names, and `status` says when that has ended. |
+
+## The whole rule
+
+Operators remove `extra` and `duplicate` rows, and overwrite `altered` ones. So a list of any keys but `missing` ones says to keep the archive's rows, unless every open obligation is safe from the repair. One is safe if its
+range or shard has none of these rows, if it is this job's and is proved in the source, or if it is proved to last at a home that shares no folder and no file's bytes with this archive.
+
+A shard with `extra` keys is refused instead, as `released-rows-at-risk`, if an unsafe release shares such a folder or file, or has the job's columns and key. Any archive may be a rewritten copy of a home, whatever its columns.
+So a list says to keep `extra` keys beside any obligation that is safe only at its home, unless RDS's status files name different tables for the two sources. It says to keep
+`duplicate` and `misplaced` rows if its source is a home. It also says to keep rows after a restore, and if source files have vanished since the shard was VERIFIED. A new obligation voids other jobs' lists for its archive, and for copies of its files, and so does a home's move into their archive. If a lost manifest hides whether an archive is such a copy, its lists stand and say to keep their rows.
+A list tells of the moment of the last `verify`, which asks again whether the obligations are safe. So run it just before a repair.
+
+A copy of a released archive in which every file was rewritten looks like another table. Its released keys can be listed as `extra`, marked to be kept, while they are proved at their home.

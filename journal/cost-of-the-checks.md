@@ -17,5 +17,5 @@ every worker look at the input once more. A slower disk pays more. Nothing was t
 can cost one HEAD for each of its shard's archive files. Nor were these costs timed:
 
 - If one side is local and the other on S3, a check makes one more pass over the archive's manifest.
-- On MinIO and SeaweedFS, a listing [looks for hidden files](../docs/stores.md#what-a-listing-guarantees), which can take a request for each file or folder.
+- On MinIO and SeaweedFS, a listing [looks for hidden files](../docs/stores.md#which-stores-are-believed), which can take a request for each file or folder.
 - A large remote file takes up to twice the requests. Jobs of about 1,000 columns, or of more than 3,600 shards, run fewer tasks at once.

@@ -62,3 +62,7 @@ Joining sorted sides without scratch would save more, but only for sorted export
 A record holds 64 bits of its row's keyed hash, so a list misses an altered key once in 2^64. No VERIFIED rests on a list.
 
 With a work store in S3, a worker with a heap of 400 MB ran out of memory, because each join fetched 48 MB ahead whatever its budget. That is now held to the budget.
+
+## When the command writes nothing
+
+The command writes nothing and exits with 3 if a chosen shard has no verdict, if its files have changed, or if a release may cover an `extra` key. It starts again after a change of leader.

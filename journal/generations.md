@@ -35,3 +35,28 @@ own page, so no task holds all files, and a verdict names only the root, the arc
 
 The price is that a root depends on the chunk bounds, and that the pages lie in the work store, which can be lost. That took
 [rosters](released-rosters.md) to make good for a half-deleted source.
+
+## A shard's life
+
+```mermaid
+stateDiagram-v2
+    [*] --> PENDING
+    PENDING --> VERIFIED: verify
+    PENDING --> MISMATCH: verify
+    PENDING --> REFUSED: verify
+    REFUSED --> PENDING: the next verify
+    MISMATCH --> VOID: a file changes, as in a repair
+    VERIFIED --> VOID: a file or the job changes
+    VOID --> PENDING: the next verify
+    VERIFIED --> Released: release
+    state Released {
+        [*] --> Intact
+        Intact --> Unchecked: an archive file changes
+        Unchecked --> Intact: verify or audit finds the released digest
+        Unchecked --> Lost: it finds another
+        Intact --> Lost: audit finds another
+        Lost --> Unchecked: the archive is restored
+    }
+```
+
+A released shard still shows a verdict: VERIFIED while it is intact, VOID while it is unchecked, and MISMATCH once rows are lost.

@@ -43,3 +43,22 @@ words and a random 64-bit identifier in each block gave 3.5. A test now holds th
 
 Every document has 16 revisions, and by default the archive files of a workspace hold disjoint key ranges. Both flatter a
 verifier that exploits key order; `--unsorted` and `--shuffle-archive` take that away. Each file has one row group.
+
+## The kinds of damage
+
+The table holds revisions of documents, in workspaces whose sizes follow Zipf's law. The source is written as RDS exports PostgreSQL, with
+gzip and with UUIDs and timestamps as text. The archive has zstd, native types, and `workspace_id` only in the path. The same options give
+the same rows on any machine. For other writers' files, use the [benchmark's workloads](../docs/performance.md).
+
+`--kinds` deals these to the damaged shards in turn. No row is hit twice, and no file is added or removed.
+
+| Reported as | Kinds |
+|---|---|
+| `missing` | `missing`; `lost-hour` drops an hour's rows. |
+| `extra` | `extra` |
+| `altered` | `altered` delays a timestamp by a microsecond; `null-to-empty`; `shifted-boundary` moves a letter to the next column; `swapped-values` exchanges two rows' payloads; `column-cut-short` halves a week's payloads. |
+| `duplicate` | `duplicate-in-archive`, `duplicate-in-source`, `duplicate-on-both-sides`; `batch-written-twice` repeats up to 1,000 rows. |
+| `misplaced` | `misplaced-in-archive`; `misplaced-in-source`, whose row is also `extra` in its own shard |
+
+`shards` in `expected.json` has the shape of `verify --json`, without manifests. It lists every offending key, even beyond the cap, except
+under `--damage every-row`, where it only counts them.

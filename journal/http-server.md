@@ -41,3 +41,8 @@ We had taken the stuck dispatcher for a rare race. It happened in all three runs
 - Jetty answers a failed handler with 500, which a client takes for final. A handler that fails on input or output must abort the connection, so that the client tries another node.
 - Its time limit also fires while a handler only thinks, unless a listener declines. A `check` may think for minutes.
 - It does not read between a request and its reply either. `ServerExchange.hasEnded` asks TLS to fill an empty buffer, which shows an end or a reset and consumes no request.
+
+## Large bodies
+
+A body of more than 256 MiB, as with a shard map of more than 190 MiB, needs six times its size as each control node's heap. A node that has less answers 413, and
+names the heap that it needs. A body of more than 4 MiB waits on the node's disk until it is whole, so that a slow sender delays nobody, unless that disk has less than 1 GiB to spare. In a job's `sources`, `true` may stand for the `path`, `snapshot` or `settings` that an earlier source last gave.

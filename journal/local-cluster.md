@@ -34,3 +34,7 @@ CPU seconds on a busy 32-core VM, for 5 million rows a side in 150 shards, with 
 So local control nodes run on C1. The cluster then took no more wall time than one process, but with the 5 s of the client
 it used 14% and 25% more CPU, start-up aside. The price of C1 shows under a thousand workers
 ([http-client.md](http-client.md)), so `node control` and the systemd unit keep the full compiler.
+
+## Many workers
+
+Local control nodes run without the optimising compiler. To serve hundreds of workers, they need `-XX:TieredStopAtLevel=4` in `SHARDPROOF_JAVA_OPTS`.

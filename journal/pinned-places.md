@@ -128,3 +128,16 @@ Each range goes to another worker than the last time, if there is one, and any d
 An archive file that fails a read puts in doubt every job whose archive holds its path, at once. After each round, all that the job has
 read on either side is also held against the other jobs' archives, by name, size and version, which finds other bytes and other paths.
 A job in doubt forgets its scans of the file, so only a new read ends the doubt.
+
+## How a place is spelt
+
+| The folder lies | Its place |
+|---|---|
+| On Amazon S3, over TLS | `amazon`, or `amazon-cn` or `amazon-us-gov` |
+| Behind any other endpoint | The endpoint's URL. A loopback address also names the machine, as in `http://127.0.0.1:9000 on db7-3fa9c1`. |
+| On a file server | The server's folder, as in `/data/archive (nfs filer:/history/archive)` |
+| On a local disk, or on FUSE | The mount points and the machine, as in `/data (xfs) on db7-3fa9c1` |
+
+The first `verify` that finds files pins the place on which its client and most control nodes agree, or else all workers. Editing a side's path or profile pins it anew.
+Only workers at the pinned places get tasks. `verify`, `check` and `release` refuse a client at another place with `place-differs`, since its deletion would go there.
+An audit may run anywhere, but counts as the job's own only at the pin.

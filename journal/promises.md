@@ -206,7 +206,7 @@ release has rebuilt the manifest.
 Testing that case apart found a real gap. Release a shard, change the archive, verify, wipe the work store while the source is
 whole, verify again, and delete one released file: the shard is REFUSED. Without the change of the archive it stays VERIFIED.
 The docs had said that `verify` cures a wipe. It errs on the safe side, and a new `release` before the deletion cures it, so
-[the manual](../docs/operations.md#a-released-shard-is-refused) now says that, and a test holds the cure. One of the
+[the manual](../docs/deleting.md#late-rows) now says that, and a test holds the cure. One of the
 15 voids that the exception excused in the final runs was of this kind. Both the gap and the exception are
 [gone since](released-rosters.md).
 

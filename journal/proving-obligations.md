@@ -95,8 +95,23 @@ checksum, other rows or a column that the release lacks, the source is judged as
 If they cannot be listed or read, or no longer fit the source's settings, the shard stays VERIFIED with an objection, and nothing more is printed until
 a later run has read them. A finding of other rows stays with the release until all its files give its digest again. A listing that has more released files than the one before, as after a failed mount, voids the shard.
 
-[Advice](../docs/custody.md#advice) keeps a repair from removing owed rows.
+[Advice](../docs/repairing.md#rows-to-keep) keeps a repair from removing owed rows.
 
 A release also stores a 40-bit fingerprint of each source file, by which a late file still voids the shard if the manifest is lost.
 That fails with a chance under 2^-29, but no deletion rests on it. If the source's manifest pages are lost in mid-deletion, a file is printed only if the ledger
 has its *seal*, a keyed 96-bit hash of its path, version and SHA-256.
+
+## What an audit and a restore change
+
+An audit reads the archive where and as the job file says, and refuses a job file whose key, range, columns or shard rule differ from a release's. It changes no job.
+It updates verdicts and the obligations' states only if it read the kept job's own archive, and the job file adds no column, setting or entry of the map to that job.
+It says at which [place](../docs/stores.md#places) it read, and warns if that is not the job's. It does not start if it sees an object in cold storage within 8 seconds.
+
+`restore --bundle` adds all that the bundle holds to a state or cluster, in any order. It replaces a job of the same name that has no release, and keeps what that job
+owed. The bundle may predate a release, so from then on every `extra` key is marked to be kept. Each unreleased shard also gets a *blank*, an obligation without a
+digest, which ends when the shard is VERIFIED or the blank is withdrawn. A recovery or a detected rollback does the same.
+
+`restore` exits with 2 if the bundle's releases conflict with the ledger's, or a part of a manifest is damaged. The ledger still takes the bundle's obligations, so audits test them, but keep that bundle.
+
+Released files that are still there must bear out their release whenever they are read again, as after an upgrade. Otherwise `release` prints nothing more.
+A digest of an earlier version is also tried as that version read values.

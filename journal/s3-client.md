@@ -53,3 +53,18 @@ MinIO calls a damaged upload `XAmzContentChecksumMismatch`, which the list of pa
 failed. SeaweedFS turns a backslash in a key into a slash, and answers 412 where a pinned object is gone. A fresh
 SeaweedFS takes one write and then holds the next for 13 s; growing one volume at a time did not change that, and the
 cause is unknown.
+
+## Where the settings come from
+
+| Setting | Taken from, in this order |
+|---|---|
+| Credentials | `AWS_ACCESS_KEY_ID` with `AWS_SECRET_ACCESS_KEY`, a web identity, `AWS_PROFILE` and `~/.aws/`, the container's or instance's role |
+| Endpoint | `AWS_ENDPOINT_URL_S3`, `AWS_ENDPOINT_URL`, the profile's `endpoint_url`, else Amazon's |
+| Region | `AWS_REGION`, `AWS_DEFAULT_REGION`, the profile; then `us-east-1` with an endpoint, or the instance's region without. A bucket in another region is found. |
+| FIPS, IPv6 | `AWS_USE_FIPS_ENDPOINT`, `AWS_USE_DUALSTACK_ENDPOINT`, or the profile |
+| Trusted authorities | The JVM's trust store (`-Djavax.net.ssl.trustStore=FILE` in `SHARDPROOF_JAVA_OPTS`), and the PEM file in `AWS_CA_BUNDLE` |
+
+That profile gives the side's keys, and its endpoint and
+region outrank the variables. Every node needs it. The work store always uses the process's own settings, so all three can be in
+different accounts or stores. A profile with `role_arn`, `source_profile` and an `endpoint_url` asks that endpoint for its role.
+A running node reads its keys again when the store rejects them, but needs a restart for another endpoint or region.

@@ -45,7 +45,7 @@ scripts/scale-run $hosts --me "$(hostname)" --dir /var/scale --stop
 | `--download SECONDS` | Downloads the same files with `curl` in place of verifying, to show the store's and the network's limit |
 | `--link MB/S` | Limits the objects that this machine receives |
 | `--generate-only` | Makes the set and ends |
-| `-- OPTION…` | Goes to [`generate`](../docs/generator.md). The set must be one whose keys `expected.json` lists, so not `--damage every-row`. |
+| `-- OPTION…` | Goes to [`generate`](../CONTRIBUTING.md#test-data). The set must be one whose keys `expected.json` lists, so not `--damage every-row`. |
 
 On one computer, name the hosts `127.0.0.2`, `127.0.0.3` and so on, and give each its own `--dir`, as `ScaleRunTest` does.
 

@@ -60,3 +60,8 @@ A duplicate file then voided only its own shard of its own month. Nothing was ru
 
 The other option was to tell the others only what had changed, and to leave those alone whose ranges it misses. That needs no work for each job, but a file that comes and goes between two listings
 is in no difference, though a verdict may rest on it. It was not built.
+
+## What two jobs must share
+
+The two jobs need the same `archive.path`, place and profile, and the same key and range column, read with the same `names`, `units` and `nulls`. No file with a fault is skipped,
+and a job in doubt skips none. An audit skips only what its own command has read, so `audit --all` reads an archive about twice.

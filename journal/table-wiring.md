@@ -86,3 +86,10 @@ The launcher then verified that table with `--state` on four cores, beside the s
 - Another job's gate plans a home on one worker, as it lists a folder on one, and holds each file's name.
 - A worker holds all commits since a Delta checkpoint, and no budget counts them.
 - Every listing reads every delete file again.
+
+## What a verdict is bound to
+
+A verdict is bound to *logical files*. Each is a data file with its deleted rows, partition values and statistics, the fields of the compared columns, and the table's UUID.
+In a manifest, the hash of these follows the file's version after a `+`. A certificate states the snapshot or version as `archiveSnapshot`, but does not depend on it.
+
+The rules on [expiry](../docs/stores.md) cover metadata and delete files too. Each listing reads all of the table's metadata again, but parses it only if it has changed. The work store keeps about 320 bytes a file for that.

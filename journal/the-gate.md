@@ -4,7 +4,7 @@
 Spark's file names. Each guess had been added for one lost column or one needless refusal, and the README still listed six ways to lose a column and five needless refusals. Where a guess could not decide,
 the operator put a hashed word into `source.snapshot`, which voided the verdict and left no record of who had said so.
 
-The gate now assumes that any source may be an earlier archive, and asks of each open obligation whether the deletion could harm it. [The manual](../docs/custody.md) has the rule.
+The gate now assumes that any source may be an earlier archive, and asks of each open obligation whether the deletion could harm it. [The manual](../docs/custody.md#last-copies) has the rule.
 
 ## Which facts are gathered, and when
 
@@ -103,3 +103,19 @@ Beside the cases in the manual, a job leaves something out for one obligation in
 - It reads two owed columns as one.
 - It has `units`, and does not meet condition 1 for a column to which the home gives a unit.
 - Some of its files lack an owed column, and the job fills in another value than the obligation's default or NULL.
+
+## The four conditions, exactly
+
+An obligation *covers* the source files of its manifest.
+
+**A covered file counts as no archive file,** except in its own archive, because it may be deleted at any time. That leaves out a file with rows outside its job's range. A covered file is known by its path, and locally also by its inode and
+SHA-256, unless it is a hard link. If its manifest is lost, a local archive file that is older than the obligation is refused too, and a fresh copy passes. The code is `released-file-in-archive`.
+
+Every open obligation must meet one of these conditions:
+
+1. Every source file has each of the obligation's columns, under the home's name or under its own, unless the home gives that to another column, and the job compares it as a column of its own, with that type, without `nulls`, and in no other `units` than the home's. The job's `keptUntil` is no earlier than the obligation's.
+2. The job leaves nothing out, and its source does not overlap the home.
+3. The source is another database table, and does not overlap the home. RDS's status files must name the folder of all its files, with a table's name that the obligation did not find on either of its own sides.
+4. The obligation is proved at its home now, without covered files or this source, and the store shows that those files will last. Where a gateway or a mount could serve the home as this source, a file with the bytes of a source file proves nothing. If the job compares all its columns and keeps them long enough, a proof in the job's own archive counts too.
+
+The gate believes column names and status files. It misses a column that was moved outside its home into file names, or into folders that the pattern spells out without its name, and a last copy in a database table whose name was not recorded.

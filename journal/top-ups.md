@@ -57,3 +57,13 @@ that no release holds can use them, for the obligation and its three latest heir
 | A released source's disk is unmounted | It stays. A failed mount looks the same, and passing would report "released, no files left" of a disk that holds late files. |
 | The work store is wiped while an old release is half deleted | It stays. Only a 40-bit fingerprint of each file is left, and no checksum, so printing on it could name a late file. |
 | A former order of more than 8 columns | It stays. The ledger has only a hash of the order, and 12 columns have 479 million. |
+
+## The whole rule
+
+A source's *later rows* are those of all its files that no open release
+covers at their present version. The shard is VERIFIED as a *top-up* if the archive holds exactly those rows and a *base* of rows that it already owed, and no key repeats there.
+A compaction in between does no harm. If it fails, the reason names the first few later keys that differ.
+
+`sourceRows`, `source.rows`, `--live-rows` and the database's check then count only the later rows. `release` prints their files, and any released ones that remain.
+
+The third and fourth picks need the source's key index. Scratch keeps that until the rows are released, if they are at most 268 million. Once their source's [key index](../docs/proof.md#after-a-release) is gone, owed rows cannot be told from later ones with which they were compacted. A whole new export then does not prove them, but a top-up does. Another job's gate has no such index, so it moves no home of such rows.

@@ -33,3 +33,28 @@ such a copy passes. 128 files from DuckDB 1.3.2, with NULLs and lists, of 255 to
 
 Before a loss is reported, an earlier version's release is also tried as that version read it. Up to 0.6.0, that gave Trino's old timestamps Hive's calendar.
 0.3.0 also differed in infinity, old dates, Hive's NULL folder and the order of columns. Every order of up to 8 columns is tried, and of up to 100 each single move or swap. For any other, run `verify` once with that order.
+
+## The edge cases
+
+A column of NULLs may have any type. Nothing is guessed or rounded, so these are faults:
+
+- A bare integer as a date or time, and unannotated bytes as a number, unless the job gives a [unit](../docs/job-file.md#settings-of-one-side).
+- A DATE as a `timestamp`, a text column as a `float`, and a number whose unit only Arrow's or Spark's schema gives as an `int`.
+- Zone names, a leap second, an integer outside its declared width, and MySQL's `0000-00-00` unless `nulls` names it.
+- A VARIANT, GEOMETRY or GEOGRAPHY column, GeoParquet's included, as any type. Equal variants have different bytes, and only the footer
+  names a geometry's coordinate system. Write a variant as JSON text, and a geometry as text or bytes that include its system.
+- An interval of pandas, since only the footer says which of its ends belong to it.
+
+The same rules hold for an array's elements and for the names of folders. A `float` in such text stands for a double, so `{0.1}` differs from
+the 32-bit float that is nearest to it.
+
+**Infinity.** The greatest DATE or TIMESTAMP and its negative, as DuckDB stores them, equal the texts `infinity` and
+`-infinity`. In nanoseconds this holds only for DuckDB's own files.
+
+**pandas' index.** pandas keeps an index of evenly spaced integers only in the footer. In a source, such an index is a column like any other if it has a name.
+The job need not list one that repeats the stored column of that name in every row.
+In the archive it counts for nothing, since no other engine reads it.
+
+**Old dates.** Hive, and Spark in its legacy mode, use the Julian calendar before 1582-10-15, and Spark uses other zone
+offsets before 1900. Such values are read as the writer meant them. They are faults if the footer does not name the calendar
+or the zone, or if it has Hive's `writer.time.zone` from a writer that is neither Hive nor Trino. In a few zones, whose early history has been revised since Spark recorded it, they give a MISMATCH.
