@@ -36,7 +36,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Control nodes need positive news](positive-news.md)
 - [Comparing the nodes' views of the input](comparing-views.md) is **replaced** by [pinned-places.md](pinned-places.md).
 - [Listings that are wrong each time](listings-that-are-wrong-each-time.md) is **replaced in part** by [evidence-from-stores.md](evidence-from-stores.md).
-- [Every scanned byte is confirmed](confirmed-reads.md)
+- [Every scanned byte is confirmed](confirmed-reads.md) is **replaced in part** by [comparing-reads.md](comparing-reads.md).
 - [A second read is compared, and not hashed](comparing-reads.md)
 - [An ETag's MD5 against a second download](confirming-by-etag.md)
 - [A file's checksum stays SHA-256](file-hash.md)
@@ -45,12 +45,12 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [A file that cannot be read again](read-errors.md)
 - [Versions of local files](local-versions.md)
 - [Seeing that two folders are one](folder-identity.md)
-- [Deciding overlap on text](paths-and-overlap.md)
+- [Deciding overlap on text](paths-and-overlap.md) is **replaced in part** by [folder-identity.md](folder-identity.md).
 
 ## Verdicts and the ledger
 
 - [What voids a verdict, and what a verdict is bound to](generations.md)
-- [One home for the rules](one-home-for-the-rules.md)
+- [One home for the rules](one-home-for-the-rules.md) is **replaced in part** by [ledger-format-6.md](ledger-format-6.md).
 - [An archive that keeps taking writes](live-archive.md)
 - [Rules that span the files of a listing](rules-that-span-files.md)
 - [Tasks are remembered by the hash of their inputs](tasks-by-hash.md)
@@ -78,17 +78,17 @@ product changes, so this index marks those that a later one has replaced. [The m
 ## Comparing, and naming bad keys
 
 - [Which bucket a key falls in](buckets.md)
-- [Proving "exactly once"](uniqueness.md)
+- [Proving "exactly once"](uniqueness.md) is **replaced in part** by [work-store-requests.md](work-store-requests.md).
 - [Naming bad keys at little cost](naming-bad-keys.md)
 - [Every offending key](every-offending-key.md)
-- [Read again, or keep a record of every row?](join-records.md)
+- [Read again, or keep a record of every row?](join-records.md) is **replaced in part** by [reading-once.md](reading-once.md).
 - [One shard of a billion unsorted rows](huge-shard.md)
 
 ## Input
 
 - [The seam for inputs](input-seam.md)
 - [Planning Iceberg and Delta tables](table-planners.md)
-- [A table in the place of a listing](table-wiring.md)
+- [A table in the place of a listing](table-wiring.md) is **replaced in part** by [table-speed.md](table-speed.md).
 - [Planning a table once](table-speed.md)
 - [Reading PostgreSQL and MySQL](reading-databases.md)
 - [A release compares the database](database-release.md)
@@ -116,7 +116,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [A warm worker over TLS: what was left above the floor](transport-floor.md)
 - [The S3 transport again: Netty and BoringSSL in place of the CRT](netty-transport.md)
 - [The S3 transport: the AWS CRT against the JDK's TLS](s3-transport.md) is **replaced** by [netty-transport.md](netty-transport.md).
-- [Whose fault is a failed request?](s3-failures.md)
+- [Whose fault is a failed request?](s3-failures.md) is **replaced in part** by [pacing-a-throttled-store.md](pacing-a-throttled-store.md).
 - [A store that falls behind](a-store-that-falls-behind.md)
 
 ## The log and the cluster
@@ -136,7 +136,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [The local cluster](local-cluster.md)
 - [Credentials: certificates for control nodes, signed tokens for the rest](credentials.md)
 - [Making a revocation take effect](revocation.md)
-- [The client: start-up, and fail-over without a time limit](http-client.md)
+- [The client: start-up, and fail-over without a time limit](http-client.md) is **replaced in part** by [http-server.md](http-server.md).
 - [The control nodes' HTTP server: Jetty in place of the JDK's](http-server.md)
 - [Short commands](short-commands.md)
 - [A bound on every reply](bounded-replies.md)
@@ -151,8 +151,8 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Small tasks that wait for S3](light-tasks.md)
 - [Recording the chunks that are scanned during a listing](early-scans.md)
 - [Progress that stood still](progress-between-scans.md)
-- [Uniqueness tasks that carried their whole shard](large-task-descriptions.md)
-- [The leader's heap at 120 million files](leader-heap.md)
+- [Uniqueness tasks that carried their whole shard](large-task-descriptions.md) is **replaced in part** by [work-store-requests.md](work-store-requests.md).
+- [The leader's heap at 120 million files](leader-heap.md) is **replaced in part** by [a-hundred-jobs.md](a-hundred-jobs.md).
 - [A fail-over with 1,000 workers](fail-over-at-scale.md)
 - [Scaling out](scaling-out.md)
 - [Gates and tails at 120 million files](gates-and-tails-at-scale.md)
@@ -163,8 +163,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 - [Verifying 200 billion rows for real](two-hundred-billion-rows.md)
 - [A whole job on real machines](a-whole-job-on-real-machines.md)
 - [Scale runs and sizing of 0.3.0](scale-runs-of-0.3.0.md) is **replaced** by [two-hundred-billion-rows.md](two-hundred-billion-rows.md).
-- [A whole job on real machines](a-whole-job-on-real-machines.md)
-- [The control plane's figures in 0.3.0](control-plane-0.3.0.md)
+- [The control plane's figures in 0.3.0](control-plane-0.3.0.md) is **replaced** by [gates-and-tails-at-scale.md](gates-and-tails-at-scale.md).
 
 ## Speed
 
@@ -211,5 +210,6 @@ product changes, so this index marks those that a later one has replaced. [The m
 
 ## The manual
 
-- [Shortening the manual](shortening-the-manual.md)
+- [A manual by task](a-manual-by-task.md)
+- [Shortening the manual](shortening-the-manual.md) is **replaced** by [a-manual-by-task.md](a-manual-by-task.md).
 - [What became of the manual's false statements](false-statements.md)
