@@ -7,15 +7,23 @@ Files behaved alike. Nothing had looked at the source, since a released source c
 
 | Option | Why it lost or won |
 |---|---|
-| Let `release` refuse after an accepted loss | The first release's list or script is already in the operator's hands. The warning must come with the loss. |
 | Refuse only for released files at their released versions, or unchanged slices | A touched file and a slice with one late row still hold the rows, and a lost manifest would blind it. |
 | Read the source, and compare it with the archive | A half-deleted source has no digest to hold it to, and the operator needs that comparison for the repair anyway. |
 | Refuse while the job's source has any data file, or cannot be examined (`63ed3b07`) | It refused sound input: a shard that is accepted beside a new export, and a tenant that was erased after the fact. |
 | Refuse `--shards` only if rows are fewer | One late row hid a lost one. The act said "0 rows", and the next release printed the last copy. |
-| **Refuse `--shards` if an obligation is unproved, and a released file is there at any version, or the table has rows** | Chosen. It costs a listing and a count, and only after a loss. |
+| Refuse `--shards` if an obligation is unproved and its source is there, unless `--despite-source` is given (`74c7fc02`) | An unmounted source looked deleted, `--match` was exempt, and a table with only late rows was refused. It took three patches and an option. |
+| Let the gate refuse every verdict after an accepted loss | Each later top-up would need a waiver, although its source holds nothing that was lost. |
+| **`--gone` never looks at the source. The gate refuses to license a row that was not compared after the loss.** | Chosen. |
 
-`--match` names its tenants, so it relies on the advice in the report. `--despite-source` is for a loss that was meant, and for a table with only later rows.
-Audits ask no database server, so their advice says that a table *may* still hold the rows. Files at a path that the job no longer names are not seen, and no release prints them again.
+We had first rejected a refusal at the gate, since the first release's list is already in the operator's hands. That was the wrong reason: no refusal takes that list back, and both the failed audit and the act say to stop using it.
+Only the gate sees the source at the moment that matters, so it need not guess whether an absent source will come back. The rule reads nothing more, and `--waive` is the signed way past it.
+If the rows are restored and accepted again, the obligation's remainder is its own digest, and the gate passes.
+
+The act's signed record lists the `unproved` obligations, and the gate reads that list. So bundles and restores carry it, and the ledger has no new field. The first such act of each obligation never moves to the evidence.
+The record also says `exact: false`. Its `rows` is a difference of counts, which misses altered rows and those that late ones replace.
+
+**What it does not do.** A certificate or check of an export reads no database, so only a release sees that table. Acts of builds before this rule list nothing, and stop no gate.
+A digest cannot tell a part of a release from other rows, so a half-deleted top-up from after the loss can need a waiver too, until its deletion is finished.
 
 ## After the shard rule has changed
 

@@ -171,7 +171,7 @@ A second new action announces two erasures, withdraws one, and restores a backup
 
 **One exemption hid a loss.** The model let an erasure reach any archive that had its rows once they were not at their home, just as the product did. Both have lost that rule ([erasures.md](erasures.md#an-erasure-follows-its-rows)).
 The exemption for a withdrawal beside late rows is gone too, and that for a whole export now needs selected rows to have gone. The others excuse only refusals, or rows that no source had.
-Two gaps are left to fixed tests. The model lets an open erasure apply at the path where it was announced, even after a move, and the operator always gives `--despite-source`.
+Two gaps are left to fixed tests. The model lets an open erasure apply at the path where it was announced, even after a move, and it counts as given up whatever `erase --gone` names, even while the source has it.
 
 Of these 20,000 sequences, 16 failed. None passed a loss.
 

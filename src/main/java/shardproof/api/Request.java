@@ -218,7 +218,6 @@ public sealed interface Request<R> {
      *
      * @param gone accept instead, as they are now, the tenants that the selection lists, or else the {@code shards}
      * @param places as in {@link Verify}
-     * @param despiteSource accept a loss although the source may still have the rows
      */
     @Route("/v1/erase")
     record Erase(
@@ -228,35 +227,20 @@ public sealed interface Request<R> {
             boolean gone,
             @JsonInclude(NON_EMPTY) List<Integer> shards,
             boolean dryRun,
-            @JsonInclude(NON_EMPTY) Map<String, Place> places,
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean despiteSource)
+            @JsonInclude(NON_EMPTY) Map<String, Place> places)
             implements Request<Reply.Acted> {
         public Erase {
             shards = requireNonNullElse(shards, List.of());
             places = requireNonNullElse(places, Map.of());
         }
 
-        public Erase(
-                Job job,
-                String reason,
-                @Nullable Selection selection,
-                boolean gone,
-                List<Integer> shards,
-                boolean dryRun,
-                Map<String, Place> places) {
-            this(job, reason, selection, gone, shards, dryRun, places, false);
-        }
-
         public Erase withPlaces(Map<String, Place> own) {
-            return new Erase(job, reason, selection, gone, shards, dryRun, own, despiteSource);
+            return new Erase(job, reason, selection, gone, shards, dryRun, own);
         }
 
         /** Throws a {@link BadInputException} unless its parts go together. */
         public void check() {
             Ending.checkReason(reason);
-            if (despiteSource && !gone) {
-                throw new BadInputException("--despite-source goes only with --gone");
-            }
             if (gone ? (selection == null) == shards.isEmpty() : selection == null || !shards.isEmpty()) {
                 throw new BadInputException(
                         gone

@@ -1,5 +1,8 @@
 package shardproof.certificate;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.LocalDate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,11 +12,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param by the credential that asked
  * @param at in ISO 8601
- * @param act {@code withdraw}, {@code retire} or {@code waive}
+ * @param act {@code withdraw}, {@code retire}, {@code erase} or {@code waive}
  * @param obligations the ids of those that it ends, or that a waiver puts at risk
  * @param columns their columns, or those of them that a waiver gives up
- * @param rows how many rows they owe
+ * @param rows how many rows they owe, or an erasure selects
  * @param keptUntil for a retirement that ends no obligation, the day until which their rows are still owed
+ * @param exact false if {@code rows} is only a lower bound, and otherwise null. Counts show how many rows fewer an archive
+ *     has, but not those that were altered, or replaced by late ones.
+ * @param unproved those of the obligations that may have lost rows when {@code erase --gone} accepted them
  */
 public record ActRecord(
         String id,
@@ -25,12 +31,15 @@ public record ActRecord(
         List<String> obligations,
         List<String> columns,
         long rows,
-        @Nullable LocalDate keptUntil) {
+        @Nullable LocalDate keptUntil,
+        @Nullable Boolean exact,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unproved) {
     private static final Statement<ActRecord> STATEMENT = new Statement<>("act", ActRecord.class);
 
     public ActRecord {
         obligations = List.copyOf(obligations);
         columns = List.copyOf(columns);
+        unproved = List.copyOf(requireNonNullElse(unproved, List.of()));
     }
 
     /** One that names no day. */
@@ -44,11 +53,16 @@ public record ActRecord(
             List<String> obligations,
             List<String> columns,
             long rows) {
-        this(id, job, by, at, act, reason, obligations, columns, rows, null);
+        this(id, job, by, at, act, reason, obligations, columns, rows, null, null, List.of());
     }
 
     public ActRecord withKeptUntil(LocalDate day) {
-        return new ActRecord(id, job, by, at, act, reason, obligations, columns, rows, day);
+        return new ActRecord(id, job, by, at, act, reason, obligations, columns, rows, day, exact, unproved);
+    }
+
+    /** As the record of an {@code erase --gone} that has found a difference. */
+    public ActRecord accepting(List<String> losing) {
+        return new ActRecord(id, job, by, at, act, reason, obligations, columns, rows, keptUntil, false, losing);
     }
 
     /** The text that is signed. */

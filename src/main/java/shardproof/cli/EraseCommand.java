@@ -52,11 +52,6 @@ final class EraseCommand extends ActCommand {
                     "Accept what has happened already: take the tenants in --match, or the --shards, as they are now.")
     private boolean gone;
 
-    @Option(
-            names = "--despite-source",
-            description = "With --gone, give up lost rows although the source may still have them.")
-    private boolean despiteSource;
-
     @Option(names = "--shards", paramLabel = "SET", description = "With --gone, these whole shards, such as 0-9,12.")
     private @Nullable String shards;
 
@@ -78,8 +73,7 @@ final class EraseCommand extends ActCommand {
                 gone,
                 shards == null ? List.of() : ShardSet.parse(shards, Job.MAX_SHARDS),
                 dryRun,
-                Map.of(),
-                despiteSource);
+                Map.of());
         request.check();
         return request;
     }
@@ -87,10 +81,15 @@ final class EraseCommand extends ActCommand {
     @Override
     List<String> details(ActRecord act, Connection service) {
         if (gone) {
-            return List.of(
-                    act.obligations().isEmpty()
-                            ? "Nothing that you named had changed."
-                            : "Run audit to see whether anything else differs.");
+            if (act.obligations().isEmpty()) {
+                return List.of("Nothing that you named had changed.");
+            }
+            String audit = "Run audit to see whether anything else differs.";
+            return act.unproved().isEmpty()
+                    ? List.of(audit)
+                    : List.of(
+                            "The source was not examined, and may still hold the lost rows. Delete nothing more from an earlier list or script.",
+                            audit);
         }
         return act.rows() == 0
                 ? List.of("No row in the archive is selected. If you expected some, check how the values are spelt.")

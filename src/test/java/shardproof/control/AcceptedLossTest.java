@@ -6,70 +6,142 @@ import static shardproof.control.Site.source;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.api.Reply;
 import shardproof.api.Request;
+import shardproof.certificate.ActRecord;
 import shardproof.common.Code;
+import shardproof.reconcile.Verdict;
 
-/** What {@code erase --gone} must not give up: rows that the source still has, and tenants that were not named. */
+/** What {@code erase --gone} must not give up: the source's copy of lost rows, and tenants that were not named. */
 class AcceptedLossTest extends OnErasures {
     private static final String ADVICE = "stop deleting the source";
 
-    @Test
-    void aLossThatTheSourceCanRepairIsReportedSoAndNotAccepted() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSourceThatCanRepairALossIsReportedSoAndNotLetGo(boolean byTenant) throws Exception {
         site.verifyAndRelease();
         passes();
         site.delete(source(0));
         site.delete(archive(3));
-
         assertThat(Site.reason(site.verify(), 0)).contains(ADVICE);
         assertThat(Site.reason(audit(), 0)).contains(ADVICE);
-
-        assertThat(ask(null, true, true, 0).code()).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
         assertThat(damaged()).containsExactly("3 3 0");
 
-        site.delete(source(3));
-        assertThat(Site.reason(audit(), 0)).doesNotContain(ADVICE);
-        site.write("source/shard=0/later.parquet", Row.range(0, 9, 9));
-        recorded(ask(null, true, false, 0));
+        assertThat(accept(byTenant).rows()).isEqualTo(3);
+
         passes();
+        keepsTheSource();
+        assertThat(site.deletable(1)).isNotEmpty();
+        site.delete(source(3));
+        assertThat(site.deletable(0)).isEmpty();
     }
 
     @Test
-    void aSourceThatHasComeBackSinceTheLastListingCounts() throws Exception {
-        site.verifyAndRelease();
-        site.move("source", "aside");
-        passes();
+    void lateRowsAreToppedUpOnceTheReleasedSourceIsGone() throws Exception {
+        releaseAll();
         site.delete(archive(3));
-        site.move("aside", "source");
-        site.delete(source(0));
-        site.write(source(3), Row.range(3, 1, 2));
-
-        assertThat(ask(null, true, false, 0).code()).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
-
-        recorded(site.call(new Request.Erase(site.job(), "meant", null, true, List.of(0), false, Map.of(), true)));
+        assertThat(Site.reason(audit(), 0)).doesNotContain(ADVICE);
+        site.write(source(0) + "-9", Row.range(0, 9, 9));
+        accept(false);
         passes();
+
+        for (int late = 1; late <= 2; late++) {
+            writeLate(0, 8 + late);
+            site.verify();
+            assertThat(site.deletable(0)).hasSize(late);
+        }
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aLossThatLeavesNoFewerRowsCountsToo(boolean altered) throws Exception {
+    void aSourceThatWasAwayGoesOnlyUnderAWaiver(boolean byTenant) throws Exception {
         site.verifyAndRelease();
+        site.move("source", "aside");
+        passes();
+        site.delete(archive(3));
+        ActRecord loss = accept(byTenant);
+        site.verify();
+        assertThat(site.deletable(0)).isEmpty();
+
+        site.move("aside", "source");
+
+        keepsTheSource();
+        var release = new Request.Check(site.job(), List.of(new Request.Claim(0, null, null)), true, false);
+        assertThat(site.call(release.withWaiver("meant"))
+                        .waivers()
+                        .getFirst()
+                        .act()
+                        .obligations())
+                .containsAll(loss.unproved());
+        assertThat(site.deletable(0)).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void aLossThatLeavesNoFewerRowsCountsToo(boolean altered, boolean byTenant) throws Exception {
+        site.verifyAndRelease();
+        passes();
         site.write(archive(3), altered ? Row.altered(3) : Row.range(3, 2, 5));
 
-        assertThat(ask(null, true, false, 0).code()).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+        ActRecord act = accept(byTenant);
+
+        assertThat(act.exact()).isFalse();
+        assertThat(act.unproved()).isNotEmpty().hasSameElementsAs(act.obligations());
+        keepsTheSource();
     }
 
     @Test
     void soDoTheRowsThatAnOpenErasureHasTaken() throws Exception {
         site.verifyAndRelease();
-        erase(tenants(3));
+        ActRecord erasure = erase(tenants(3));
         site.write(archive(3), Row.range(3, 2, 3));
         site.write("archive/workspace=0/late.parquet", Row.range(0, 9, 9));
 
-        assertThat(ask(null, true, false, 0).code()).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+        accept(false);
+        recorded(withdraw(erasure));
+
+        keepsTheSource();
+    }
+
+    @Test
+    void aTopUpDoesNotLetItGoEither() throws Exception {
+        releaseAndAcceptALoss();
+
+        writeLate(0, 9);
+        keepsTheSource();
+
+        site.delete(source(0) + "-9");
+        keepsTheSource();
+    }
+
+    @Test
+    void norDoManyLaterErasures() throws Exception {
+        releaseAndAcceptALoss();
+
+        for (int day = 0; day < 34; day++) {
+            accept(false);
+        }
+
+        assertThat(ledger().custodies())
+                .anyMatch(custody -> !custody.actVolumes().isEmpty());
+        keepsTheSource();
+    }
+
+    @Test
+    void itMayGoOnceTheRowsAreRestored() throws Exception {
+        releaseAndAcceptALoss();
+
+        site.write(archive(3), Row.all(3));
+        accept(false);
+
+        site.verify();
+        assertThat(site.deletable(0)).hasSize(2);
+        site.delete(archive(3));
+        assertThat(audit().lastAudit().passed()).isFalse();
     }
 
     @Test
@@ -77,9 +149,11 @@ class AcceptedLossTest extends OnErasures {
         site.verifyAndRelease();
         site.write("archive/workspace=0/late.parquet", Row.range(0, 9, 9));
 
-        recorded(ask(null, true, false, 0));
+        assertThat(accept(false).unproved()).isEmpty();
 
         passes();
+        site.verify();
+        assertThat(site.deletable(0)).hasSize(2);
     }
 
     @Test
@@ -108,6 +182,23 @@ class AcceptedLossTest extends OnErasures {
         passes();
         site.delete(archive(3));
         assertThat(audit().lastAudit().passed()).isFalse();
+    }
+
+    private void releaseAndAcceptALoss() throws IOException {
+        site.verifyAndRelease();
+        site.delete(archive(3));
+        accept(false);
+    }
+
+    private ActRecord accept(boolean byTenant) {
+        return byTenant ? gone(3) : recorded(ask(null, true, false, 0));
+    }
+
+    private void keepsTheSource() {
+        assertThat(Site.verdicts(site.verify())).containsOnly(Verdict.VERIFIED);
+        assertThat(List.of(site.fetch(0), site.check(0, null), site.release(0, null)))
+                .map(Reply.Outcome::code)
+                .containsOnly(Code.RELEASED_ROWS_AT_RISK);
     }
 
     private void certifyAndGoToTwoShards() throws IOException, InterruptedException {

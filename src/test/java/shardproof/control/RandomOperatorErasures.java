@@ -223,8 +223,7 @@ record RandomOperatorErasures(
 
     private Reply.Acted gone(
             RandomOperatorJob job, @Nullable Selection tenants, List<Integer> shards, Predicate<Row> selects) {
-        return announce(
-                job, new Request.Erase(job.job(), "lost", tenants, true, shards, false, Map.of(), true), selects);
+        return announce(job, new Request.Erase(job.job(), "lost", tenants, true, shards, false, Map.of()), selects);
     }
 
     /** A job's audit says nothing of open erasures, or of what other jobs owe or cover in its archive. */

@@ -55,7 +55,9 @@ public final class Text {
                         count(obligations),
                         obligations == 1 ? "" : "s",
                         act.act().equals("erase") ? "and" : "with",
-                        count(act.rows()),
+                        act.exact() == null
+                                ? count(act.rows())
+                                : act.rows() == 0 ? "an unknown number of" : "at least " + count(act.rows()),
                         act.job(),
                         act.keptUntil() == null ? "" : ", which stay owed until " + act.keptUntil());
     }

@@ -180,8 +180,9 @@ final class Acceptance {
         total.rows = missing.values().stream().mapToLong(Long::longValue).sum();
         found.stream()
                 .flatMap(each -> mayHaveLostRows(each.rows()))
-                .filter(owed -> total.obligations.contains(owed.id()))
-                .forEach(owed -> total.losing.addAll(presentShardsOf(owed)));
+                .map(Obligation::id)
+                .filter(total.obligations::contains)
+                .forEach(total.losing::add);
     }
 
     /** An open erasure hides the rows that it has taken so far, and no withdrawal would make them owed again. */

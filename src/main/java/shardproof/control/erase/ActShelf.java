@@ -2,7 +2,9 @@ package shardproof.control.erase;
 
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Lists;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import shardproof.certificate.ActVolume;
 import shardproof.certificate.SigningKey;
@@ -30,8 +32,11 @@ record ActShelf(Session session) {
 
     private CompletableFuture<Void> tidy(JobState job) {
         Custody custody = job.custody();
+        // The gate needs the first act that states each obligation's loss.
+        Set<String> losing = new HashSet<>();
         List<Act> closed = custody.acts().stream()
                 .filter(act -> act.type() == Act.Type.ERASE && custody.erasure(act.id()) == null)
+                .filter(act -> !losing.addAll(Statements.record(act).unproved()))
                 .toList();
         if (closed.size() < 2 * KEPT_ACTS) {
             return Futures.done();

@@ -124,22 +124,12 @@ public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns
     private CompletableFuture<Void> accept(Caller caller, Request.Erase request, Subtraction total) {
         Selection selection = request.selection();
         return look(request.job().name(), caller, !request.dryRun(), scanned -> {
-                    total.fence = scanned.fence();
-                    return Acceptance.of(scanned, total)
-                            .thenCompose(acceptance -> selection == null
-                                    ? acceptance.ofShards(request.shards())
-                                    : acceptance.ofTenants(Lists.transform(selection.lines(), List::getFirst)));
-                })
-                .thenCompose(done -> request.despiteSource()
-                                || selection != null
-                                || total.losing.isEmpty()
-                                || !total.refusals.isEmpty()
-                        ? Futures.done()
-                        : turns.take(
-                                        request.job().name(),
-                                        (session, detector) -> new SourceRemains(session, detector, request.job())
-                                                .refusals(total.losing, caller.name()))
-                                .thenAccept(total.refusals::addAll));
+            total.fence = scanned.fence();
+            return Acceptance.of(scanned, total)
+                    .thenCompose(acceptance -> selection == null
+                            ? acceptance.ofShards(request.shards())
+                            : acceptance.ofTenants(Lists.transform(selection.lines(), List::getFirst)));
+        });
     }
 
     private CompletableFuture<StoredSelector> announce(
@@ -206,12 +196,15 @@ public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns
         Command.Stamp stamp = environment.stamp(caller.name());
         List<String> redacted =
                 request.selection() == null ? List.of() : request.selection().redacted();
-        Act act = ActRule.act(
+        Act counted = ActRule.act(
                 new ActRule.Decree(id, Act.Type.ERASE, job, stamp.by(), stamp.at(), request.reason()),
                 List.copyOf(total.obligations),
                 request.selection() == null ? List.of() : request.selection().named(),
                 total.rows,
                 List.of());
+        Act act = request.gone() && !total.obligations.isEmpty()
+                ? counted.stating(Statements.record(counted).accepting(List.copyOf(total.losing)))
+                : counted;
         if (request.dryRun()) {
             return completedFuture(Optional.of(new Reply.Acted(null, null, Statements.record(act), null)));
         }

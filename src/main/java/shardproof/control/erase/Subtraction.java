@@ -31,8 +31,8 @@ final class Subtraction {
     final List<Refusal> refusals = new ArrayList<>();
     long rows;
 
-    /** The shards in which {@code --gone} accepts a loss. */
-    final Set<Integer> losing = new TreeSet<>();
+    /** Those of the {@link #obligations} that may have lost rows, under {@code --gone}. */
+    final Set<String> losing = new TreeSet<>();
     /** Whether any selected row is not yet as the erasure leaves it. */
     boolean anyLeft;
     /** {@link Fence#obligations} from before the first job was looked at. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -48,6 +49,7 @@ final class CustodyStep {
     private final TableNames tables;
     private final HomeMoves moves;
     private final LastCopyStep lastCopies;
+    private final LossStep losses;
     private final StaleLists lists;
     private final DatabaseStep databases;
 
@@ -65,6 +67,7 @@ final class CustodyStep {
         tables = new TableNames(session);
         moves = new HomeMoves(candidates);
         lastCopies = new LastCopyStep(candidates, tables, moves);
+        losses = new LossStep(candidates, databases);
         lists = new StaleLists(candidates, tables);
     }
 
@@ -113,6 +116,7 @@ final class CustodyStep {
      * @param passing the claims that pass now; it throws if their caller gets no answer
      */
     CompletableFuture<Void> record(ListingSnapshot listing, Supplier<List<Request.Claim>> passing) {
+        losses.inspect(listing.state());
         return session.grants.take(() -> attempt(listing, passing));
     }
 
@@ -209,7 +213,7 @@ final class CustodyStep {
                         stamp.by(),
                         stamp.at(),
                         request.waive()),
-                atRisk.keySet(),
+                Sets.union(atRisk.keySet(), losses.atRisk(waived)),
                 Stream.concat(
                                 atRisk.values().stream(),
                                 waived.stream()

@@ -55,8 +55,10 @@ final class DatabaseStep {
     private final Request.Check request;
     private final Patience patience;
     private final TableSurveys surveys;
+    private final boolean hashed;
     private final Map<Integer, ComparedTable> compared = new HashMap<>();
     private final Set<Integer> read = new HashSet<>();
+    private final Map<Integer, Digest> held = new HashMap<>();
 
     DatabaseStep(Candidates candidates, Patience patience, TableSurveys surveys) {
         this.surveys = surveys;
@@ -64,6 +66,8 @@ final class DatabaseStep {
         this.patience = patience;
         session = candidates.session;
         request = candidates.request;
+        hashed = request.release()
+                || !LossStep.unproved(candidates.before.custody()).isEmpty();
     }
 
     /** Reads the tables of these shards, which nothing is known against so far. */
@@ -97,6 +101,11 @@ final class DatabaseStep {
         return compared.get(shard);
     }
 
+    /** The digest of the rows that this gate has found in the shard's table, which is empty if it has hashed none. */
+    Digest rowsOf(int shard) {
+        return held.getOrDefault(shard, Digest.EMPTY);
+    }
+
     /** Drops the slices' results once the gate has its answer, so that the next release reads afresh. */
     CompletableFuture<Void> forgetSlices() {
         return read.isEmpty() ? Futures.done() : TableRead.forgetSlices(session, read);
@@ -105,7 +114,7 @@ final class DatabaseStep {
     /** The gate's listing then voids the verdict if a slice has changed. */
     private CompletableFuture<?> survey(int shard, SourceDatabase database) {
         return surveys.survey(readOf(shard, database), _ -> {})
-                .thenRun(() -> {})
+                .thenAccept(found -> note(shard, found))
                 .exceptionally(failure -> {
                     Refusal refusal = TableRead.refusalOf(failure);
                     boolean dropped = refusal.code() == Code.SOURCE_ABSENT
@@ -115,16 +124,16 @@ final class DatabaseStep {
                 });
     }
 
+    private void note(int shard, TableRead.Found found) {
+        held.put(shard, found.digests().stream().reduce(Digest.EMPTY, Digest::plus));
+    }
+
     private TableRead readOf(int shard, SourceDatabase database) {
         String scope = request.sql() != null
                 ? GUARDED
                 : "command " + requireNonNullElseGet(request.id(), session.environment::randomId);
         return new TableRead(
-                session,
-                new DatabaseTask.CountTable(database, shard, request.sql()),
-                scope,
-                request.release(),
-                patience::require);
+                session, new DatabaseTask.CountTable(database, shard, request.sql()), scope, hashed, patience::require);
     }
 
     /** One read serves a table that is the source as its survey too. Beside an export, a wrong count spares the read. */
@@ -178,7 +187,10 @@ final class DatabaseStep {
                                 release.source().rows(), release.source().exportedRows()))
                         .toList());
         return read(shard, database, rule)
-                .thenCompose(found -> save(shard, database, judge(found, rule), found.count(), last))
+                .thenCompose(found -> {
+                    note(shard, found);
+                    return save(shard, database, judge(found, rule), found.count(), last);
+                })
                 .exceptionallyCompose(failure -> last != null && isDropped(failure, database, last.table())
                         ? save(shard, database, last.slices(), null, last)
                         : CompletableFuture.failedFuture(failure));

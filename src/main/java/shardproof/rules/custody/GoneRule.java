@@ -1,13 +1,26 @@
 package shardproof.rules.custody;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Joiner;
+import java.util.List;
+import java.util.Set;
 import java.util.SortedSet;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.job.Job;
+import shardproof.reconcile.Digest;
+import shardproof.rules.Decision;
 import shardproof.rules.ShardState;
 
-/** Keeps an operator from giving up lost rows that the source still has, or rows of tenants that were not named. */
+/**
+ * What {@code erase --gone} gives up. It ends the archive's debt for the tenants that it names, and licenses no deletion.
+ * A released source that may still hold the lost rows passes the gate again only under a waiver.
+ */
 public final class GoneRule {
 
     private GoneRule() {}
@@ -26,12 +39,63 @@ public final class GoneRule {
         return state.releases().stream().anyMatch(release -> !release.tables().isEmpty());
     }
 
-    /** The next release would let that source go. */
-    public static Refusal sourceRemains(int shard, String rest) {
-        return new Refusal(
-                Code.RELEASED_ROWS_AT_RISK,
-                "the source of shard " + shard + " still has " + rest
-                        + ", which may be the last copy of what the archive has lost. Restore the lost rows from it, or give them up with --despite-source");
+    /**
+     * The releases of a shard whose sources may hold the last copy of a lost row.
+     *
+     * @param archived the digests that a source can have if all its rows were compared after the loss
+     */
+    public record Loss(List<Obligation> releases, Set<Digest> archived) {
+        public boolean mayBeIn(Digest sourceRows) {
+            return sourceRows.count() > 0 && !archived.contains(sourceRows);
+        }
+
+        public Refusal refusal() {
+            return new Refusal(
+                    Code.RELEASED_ROWS_AT_RISK,
+                    "erase --gone has accepted a loss from " + ObligationText.describe(releases.getFirst())
+                            + ", and what is left of its source may be the last copy of those rows."
+                            + " Restore them to the archive and run erase --gone again, or give that copy up with --waive");
+        }
+    }
+
+    /**
+     * Null unless a release of this shard has an accepted loss.
+     *
+     * @param unproved the ids that the job's acts state as unproved
+     * @param verified the source of the verdict that stands
+     */
+    public static @Nullable Loss lossOf(Custody custody, Set<String> unproved, int shard, Decision.Source verified) {
+        // Each repeat of a release is another obligation on the same source.
+        Set<Digest> incomplete = releases(custody.of(shard))
+                .filter(owed -> unproved.contains(owed.id()) && !isRestored(custody, owed))
+                .map(GoneRule::exported)
+                .collect(Collectors.toSet());
+        List<Obligation> open = releases(custody.open(shard)).toList();
+        List<Obligation> losing = open.stream()
+                .filter(owed -> incomplete.contains(exported(owed)))
+                .toList();
+        Set<Digest> archived = Stream.concat(
+                        Stream.of(verified.exportedRows()),
+                        open.reversed().stream().map(GoneRule::exported))
+                .distinct()
+                .takeWhile(rows -> !incomplete.contains(rows))
+                .gather(Gatherers.scan(() -> Digest.EMPTY, Digest::plus))
+                .collect(Collectors.toSet());
+        return losing.isEmpty() ? null : new Loss(losing, archived);
+    }
+
+    private static Stream<Obligation> releases(List<Obligation> all) {
+        return all.stream().filter(owed -> owed.kind() == Obligation.Kind.RELEASE);
+    }
+
+    private static boolean isRestored(Custody custody, Obligation owed) {
+        return custody.lineage(owed).stream()
+                .filter(record -> record.remainder() != null)
+                .allMatch(owed::hasRowsOf);
+    }
+
+    private static Digest exported(Obligation release) {
+        return requireNonNull(release.basis()).source().exportedRows();
     }
 
     /** {@code shards} are the obligation's own, and those that may have its tenants now. */

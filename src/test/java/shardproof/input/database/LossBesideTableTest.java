@@ -11,17 +11,9 @@ class LossBesideTableTest extends OnNotes {
 
     @ParameterizedTest
     @ValueSource(strings = {"", "path: 'source/shard={shard}/'"})
-    void theLossIsAcceptedOnlyOnceTheTableIsEmpty(String export) throws Exception {
+    void noScriptFollowsAnAcceptedLossWhileTheTableHasItsRows(String export) throws Exception {
         addRows("second", "generate_series(1, 5, 2)");
-        Files.writeString(
-                jobFile, """
-                name: notes
-                columns: {id: int, body: string}
-                key: [id]
-                shards: {count: 1, column: id, rule: modulo}
-                source: {database: '%s', table: notes, %s}
-                archive: {path: archive/}
-                """.formatted(url("postgres", "127.0.0.1", "?sslrootcert=" + server.certificate()), export));
+        describeSource(export);
         certify();
         release(0, "--sql", "delete");
         Files.delete(root.resolve("source/shard=0/first.parquet"));
@@ -30,10 +22,24 @@ class LossBesideTableTest extends OnNotes {
         Object[] accept = {"erase", jobFile, "--reason", "lost", "--gone", "--shards", 0, "--json"};
 
         assertThat(run("audit", jobFile, "--json").expect(1).out()).contains("stop deleting the source");
-        assertThat(run(accept).expect(1).json().path("code").asString()).isEqualTo("released-rows-at-risk");
-
-        runScript(0);
         run(accept).expect(0);
         run("audit", jobFile).expect(0);
+        run("verify", jobFile).expect(0);
+        if (export.isEmpty()) {
+            assertThat(run("certificate", jobFile, "--shard", 0).expect(1).err())
+                    .contains("released-rows-at-risk");
+        } else {
+            certify();
+            assertThat(refusal("--sql", "delete")).isEqualTo("released-rows-at-risk");
+        }
+
+        admin.execute("DELETE FROM notes");
+        certify();
+        release(0);
+        addRows("late", "generate_series(601, 602)");
+        certify();
+        release(0, "--sql", "delete");
+        runScript(0);
+        assertThat(rowsLeft()).isZero();
     }
 }
