@@ -41,12 +41,32 @@ If `source.database` were among a certificate's terms, lowering `rowsPerSecond` 
 |---|---|
 | Give each worker a share of the rate | With 1,000 workers and 2 connections, the shares are useless. |
 | Advisory locks on the server | They hold across clusters, but a worker needs a connection to learn that it may have none, and a paused worker keeps its lock. |
-| **The scheduler holds tasks back** | Chosen (`ServerLimits`). It copies no straggler. A worker that is cut off can exceed the limit by its one statement. |
+| **The scheduler holds tasks back** | Chosen (`ServerLimits`). It copies no straggler. |
 
 Pauses lie between slices, so with a million rows in each, a rate would not slow a smaller table at all. Under a rate, a slice therefore has the rows of one second.
 
 From the release archive, three control nodes and three workers released 3 million rows at 150,000 a second. A worker was killed after 8 s, and the leader after 12 s.
 The command took 24.6 s, where the rate alone needs 19. It counted 20 finished tasks for 20 slices, and counted and cut the table twice. 350 samples of `pg_stat_activity` never showed more than one connection.
+
+### Connections are leased
+
+The scheduler gave a lost worker's task to another after 5 s, but that worker might only be cut off or paused. A new leader also counted a table again beside its predecessor's count, and a cancelled count ran on for up to a day.
+
+| Option | Outcome |
+|---|---|
+| End the connection with the task's own lease of 5 s. | A poll may take 2 s, so any hitch of 3 s would start a count of half an hour again. |
+| Keep a lost worker's place until it reports. | A dead one never does. |
+| **A `ConnectionLease` of 10 s, which each answer to a poll renews** | Chosen. The worker aborts its connection when that ends, and the server is told to drop a client that is silent as long. |
+
+The leader counts a connection until its worker no longer names the task, or for one term after taking the task away. A new leader that has jobs waits one term. So a killed worker or leader now costs a table's read 10 s more.
+`DatabaseFaultsTest` cuts a worker off in mid-slice, and `DatabaseContract` pauses a reader on all three servers. **A count sends nothing until it ends,** so a paused worker's count still runs beside its successor's.
+PostgreSQL 14 and later on Linux is asked to look for a closed socket meanwhile. Only a connection limit on the database's user holds in every case.
+
+## An outage is waited out
+
+A worker tried a slice four times in 9 s, and a count or a scan once, so a restart refused the run. That loop is gone. The scheduler now postpones the task, as it does one whose store is down, so `status` and a gate's patience treat both alike.
+For S3 each worker decides whether the store is down or mistyped, by whether it has ever had an answer. That would not do here: with two connections, most workers have never met the server. So `ServerLimits` remembers it.
+The price is that an error which never passes, such as a damaged page, is retried for 10 minutes. A new leader gives the server only the 15 s of one that has never answered.
 
 ## A writable replica
 
@@ -64,6 +84,25 @@ So a MySQL replica without GTIDs is unseen after a restart if its applier does n
 
 The active server of a circular pair is refused too until its channel is reset, since nothing shows which of the two takes the writes. Galera and group replication have no such channel,
 but can make a read wait for all earlier writes, so every read asks for that. MySQL took that setting from a user with no further right, but no running group or Galera cluster was tried. A copy that no channel feeds, such as a restored backup, looks like a primary, so the receipt names the server that it read.
+
+### What an unseen replica can lose
+
+A release deletes nothing. Rows are lost only if the `DROP` reaches a table that has other rows than the one that was read. A replica that stopped before the exchange has no such table or an empty one, which a first release refuses. That leaves these cases:
+
+- The primary's table got a write or another exchange after the replica stopped, or its name was used again for another month.
+- The replica had drifted, and lacked rows all along.
+
+Each needs an archive that lacks the same rows, as it does if the export also came from that replica. And the `DROP` must either run on the primary, or run on the replica and travel back, as in a circular pair.
+
+| Option | Outcome |
+|---|---|
+| A rule on what SELECT shows | There is none: the comparison above found no difference from a primary. |
+| Rename the table to a fresh name just before the release. | Any server that shows the name has all earlier writes, but it may have drifted. |
+| **Guard the `DROP`, whose user has more rights.** | Chosen. It runs only in a session on the server that was read, so it drops the very table that was compared. On MySQL that server must have no channel, so every table that the `DROP` reaches through replication derives from that one. |
+
+The receipt's identifier now has the host's name and port beside the server's ids, since a restored copy may share those, and every MariaDB starts with the id 1.
+`ExchangePartitionTest` has a release pass on a real stopped replica of each product, and shows that the manual's statement then keeps the primary's later row.
+MariaDB 10.11 has no table of its channels, so there the second condition is left to the release. That misses only a member of a circular pair that has no replication position at all.
 
 ## What a fresh test found
 

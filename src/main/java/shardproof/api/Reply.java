@@ -133,8 +133,13 @@ public interface Reply {
     /** The imported job, and its released shards. */
     record Imported(Job job, List<Integer> shards) {}
 
-    /** New tasks, and running ones that nobody needs any more. {@code workers} is how many the leader has. */
-    record Assigned(List<Assignment> tasks, List<String> dropped, int workers) {}
+    /**
+     * New tasks, and running ones that nobody needs any more.
+     *
+     * @param connected those of the worker's tasks that may hold a connection to a database for one more term
+     * @param workers how many the leader has
+     */
+    record Assigned(List<Assignment> tasks, List<String> dropped, List<String> connected, int workers) {}
 
     record Context(JobContext context, String revision, String workFolder) {}
 

@@ -32,7 +32,7 @@ public record ComparedTable(
      */
     public record Script(String action, List<String> allow, String sha256) {}
 
-    /** Which server answered, and how far its log had got. A replica shares its primary's identifier. */
+    /** Which server answered, and how far its log had got. A PostgreSQL replica shares its primary's identifier. */
     public record Server(String version, String identifier, boolean readOnly, String logPosition) {}
 
     /** Whether both let the same rows go in the same way, whenever they were read. */

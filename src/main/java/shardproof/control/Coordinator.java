@@ -68,6 +68,11 @@ final class Coordinator implements Service {
         drivers = new Drivers(ledger, state -> new Session(state, environment, ledger, log, scheduler));
         audits = new Audits(environment, ledger, intake, alarms, job -> drivers.current(job).session);
         readable = current(() -> found().thenCompose(founded -> discardParts())
+                .thenRun(() -> {
+                    if (resume && !ledger.jobNames().isEmpty()) {
+                        scheduler.awaitEarlierConnections();
+                    }
+                })
                 .thenRun(() -> intake.removals().resume(resume))
                 .thenCompose(resumed -> resume ? Futures.done() : dropLeftovers()));
         // Taking up a large job keeps the loop busy for a while, and reads do not wait for that.

@@ -27,8 +27,8 @@ final class DatabaseTrial {
 
     private static final int SAMPLE_ROWS = 1000;
 
-    /** For its slices' checksums, and for the scan. */
-    private static final int READS_OF_A_VERIFY = 2;
+    /** For its slices' checksums, for the scan, and before the verdict. */
+    private static final int READS_OF_A_VERIFY = 3;
 
     /** Measured on cached tables; see journal/reading-databases.md. */
     private static final double SERVER_CORE_SECONDS_PER_BYTE = 3e-9;

@@ -4,18 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import shardproof.common.Code;
+import java.util.function.Supplier;
 import shardproof.common.Json;
 import shardproof.input.InputException;
 import shardproof.input.Split;
 import shardproof.input.SplitOpener;
+import shardproof.input.database.ConnectionLease;
 import shardproof.input.database.Database;
 import shardproof.input.database.DatabaseInput;
 import shardproof.input.database.GuardScript;
@@ -25,6 +24,7 @@ import shardproof.input.database.ServerPosition;
 import shardproof.input.database.SliceSum;
 import shardproof.job.Job;
 import shardproof.job.ListingFindings;
+import shardproof.job.SourceDatabase;
 import shardproof.manifest.Span;
 import shardproof.reconcile.Digest;
 import shardproof.scan.RowScanner;
@@ -41,10 +41,8 @@ import shardproof.workstore.Scratch;
 /** Runs each kind of {@link DatabaseTask}. A task's connection is closed before it reports. */
 final class DatabaseRunner {
 
-    /** A replica may cancel a read, and a pooler may drop a connection. Neither should end hours of work, nor should a short restart. */
-    private static final int READ_ATTEMPTS = 4;
-
-    private static final Duration PAUSE = Duration.ofSeconds(3);
+    /** Bound while a {@link Worker} runs a task that the leader counts against a server's connections. */
+    static final ScopedValue<ConnectionLease> LEASE = ScopedValue.newInstance();
 
     private DatabaseRunner() {}
 
@@ -63,9 +61,17 @@ final class DatabaseRunner {
     /** Reads the slices of a shard whose source is a table. A server that fails refuses the task, and is no fault of the rows. */
     static SplitOpener slicesOf(Job job, int shard) {
         return new DatabaseInput(
-                () -> Database.of(requireNonNull(job.sources().get(shard).database())),
+                connectionsTo(requireNonNull(job.sources().get(shard).database())),
                 shard,
                 outage -> new RefusalException(Result.Refused.of(outage)));
+    }
+
+    private static Supplier<Database> connectionsTo(SourceDatabase source) {
+        if (!LEASE.isBound()) {
+            return () -> Database.of(source);
+        }
+        ConnectionLease lease = LEASE.get();
+        return () -> Database.of(source).under(lease);
     }
 
     private static Result list(DatabaseTask.ListSlices task, TaskContext context, Scratch scratch) throws IOException {
@@ -99,7 +105,7 @@ final class DatabaseRunner {
     }
 
     private static Result onServer(DatabaseTask.OnServer<?> any, TaskContext context) throws IOException {
-        try (var database = Database.of(any.database())) {
+        try (var database = connectionsTo(any.database()).get()) {
             return switch (any) {
                 case DatabaseTask.CountTable task -> count(database, task, context.job);
                 case DatabaseTask.CutTable task ->
@@ -126,22 +132,15 @@ final class DatabaseRunner {
     }
 
     private static Result read(Database database, DatabaseTask.ReadSlice task, TaskContext context) throws IOException {
-        for (int attempt = 1; ; attempt++) {
-            RowScanner scanner = context.borrowScanner();
-            try {
-                if (!task.hashed()) {
-                    SliceSum sum = database.checksum(task.selection(), task.slice());
-                    return new DatabaseResult.SliceRead(sum.rows(), sum.sha256(), Digest.EMPTY);
-                }
-                return SliceScan.run(database, task.selection(), task.slice(), task.shard(), scanner);
-            } catch (InputException e) {
-                if (e.refusal().code() != Code.STORE_UNAVAILABLE || attempt == READ_ATTEMPTS) {
-                    throw e;
-                }
-            } finally {
-                context.giveBack(scanner);
-            }
-            Uninterruptibles.sleepUninterruptibly(PAUSE.multipliedBy(attempt - 1));
+        if (!task.hashed()) {
+            SliceSum sum = database.checksum(task.selection(), task.slice());
+            return new DatabaseResult.SliceRead(sum.rows(), sum.sha256(), Digest.EMPTY);
+        }
+        RowScanner scanner = context.borrowScanner();
+        try {
+            return SliceScan.run(database, task.selection(), task.slice(), task.shard(), scanner);
+        } finally {
+            context.giveBack(scanner);
         }
     }
 

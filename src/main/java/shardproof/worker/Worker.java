@@ -28,6 +28,7 @@ import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.UnavailableException;
 import shardproof.common.BadInputException;
+import shardproof.input.database.ConnectionLease;
 import shardproof.store.Store;
 import shardproof.task.Assignment;
 import shardproof.task.JobContext;
@@ -67,6 +68,7 @@ public final class Worker implements AutoCloseable {
     private final Set<String> held = ConcurrentHashMap.newKeySet();
 
     private final Set<String> dropped = ConcurrentHashMap.newKeySet();
+    private final Map<String, ConnectionLease> connectionLeases = new ConcurrentHashMap<>();
     private final BlockingQueue<Report> reports = new LinkedBlockingQueue<>();
     private final AtomicInteger sharesTaken = new AtomicInteger();
     private final Semaphore placeFreed = new Semaphore(0);
@@ -133,6 +135,7 @@ public final class Worker implements AutoCloseable {
         List<Report> finished = new ArrayList<>();
         reports.drainTo(finished);
         threads.shutdownNow();
+        connectionLeases.values().forEach(ConnectionLease::end);
         Thread leaving = Thread.ofPlatform().daemon().start(() -> leave(finished));
         Uninterruptibles.joinUninterruptibly(leaving, LEAVE_WAIT);
         leaving.interrupt();
@@ -181,6 +184,7 @@ public final class Worker implements AutoCloseable {
         if (freePlaces() == 0) {
             var _ = placeFreed.tryAcquire(heartbeatMillis, TimeUnit.MILLISECONDS);
         }
+        long askedAtNanos = System.nanoTime();
         Reply.Assigned reply = api.call(new Request.Poll(
                 id,
                 name,
@@ -195,16 +199,36 @@ public final class Worker implements AutoCloseable {
                 reply.workers() * FLEET_HEARTBEAT.toMillis(), HEARTBEAT.toMillis() / 10, HEARTBEAT.toMillis());
         dropped.clear();
         dropped.addAll(reply.dropped());
+        connectionLeases.forEach((task, lease) -> {
+            if (reply.connected().contains(task)) {
+                lease.renew(askedAtNanos);
+            } else if (dropped.contains(task)) {
+                lease.end();
+            }
+        });
         for (Assignment assignment : reply.tasks()) {
             if (held.add(assignment.id())) {
+                if (reply.connected().contains(assignment.id())) {
+                    connectionLeases.put(assignment.id(), new ConnectionLease(askedAtNanos));
+                }
                 sharesTaken.addAndGet(assignment.shares());
-                threads.execute(() -> execute(assignment));
+                threads.execute(() -> executeUnderLease(assignment));
             }
         }
     }
 
     private int freePlaces() {
         return Math.max(0, capacity - Math.ceilDiv(sharesTaken.get(), Assignment.SHARES_A_PLACE));
+    }
+
+    private void executeUnderLease(Assignment assignment) {
+        ConnectionLease lease = connectionLeases.get(assignment.id());
+        if (lease == null) {
+            execute(assignment);
+        } else {
+            ScopedValue.where(DatabaseRunner.LEASE, lease).run(() -> execute(assignment));
+            connectionLeases.remove(assignment.id(), lease);
+        }
     }
 
     private void execute(Assignment assignment) {

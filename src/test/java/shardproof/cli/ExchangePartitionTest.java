@@ -1,10 +1,13 @@
 package shardproof.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.SQLSyntaxErrorException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +27,7 @@ import shardproof.oracle.DuckDb;
 class ExchangePartitionTest {
 
     private static final String PAGE = "databases.md";
+    private static final String NO_GTIDS = "--loose-gtid-mode=OFF";
 
     @TempDir
     Path root;
@@ -34,9 +38,7 @@ class ExchangePartitionTest {
         DatabaseServer server = DatabaseServer.shared(product);
         Path work = Files.createDirectory(root.resolve("work"));
         describe(work, server);
-        Path passwords = Files.writeString(
-                root.resolve("passwords"), "*:*:*:reader:" + DatabaseServer.PASSWORD.replace(":", "\\:"));
-        Map<String, String> environment = Map.of(Engine.MYSQL.passwordVariable, passwords.toString());
+        Map<String, String> environment = passwords();
         String release = """
                 eval "$(jq -r '.env | to_entries[] | @sh "export \\(.key)=\\(.value)"' cluster/cluster.json)"
                 server=--server=$(jq -r .servers cluster/cluster.json)
@@ -60,12 +62,18 @@ class ExchangePartitionTest {
             sql.execute("UPDATE revisions_2024 SET score = 1234570 WHERE id = 2");
             Result tooWide = Manual.bash(release, work, environment).expect(1);
             assertThat(tooWide.out()).as("a row lies outside the range").endsWith("false\n");
+            assertThatThrownBy(() -> drop(sql, tooWide)).isInstanceOf(SQLException.class);
 
             sql.execute("DELETE FROM revisions_2024 WHERE id = 0");
             Manual.bash(release, work, environment).expect(0);
-            Manual.bash("sed -i '/path: source/d; s/^name: .*/name: direct/' job.yaml\n" + release, work, environment)
+            Result direct = Manual.bash(
+                            "sed -i '/path: source/d; s/^name: .*/name: direct/' job.yaml\n" + release,
+                            work,
+                            environment)
                     .expect(0);
-            sql.execute(statements.getLast().strip());
+            drop(sql, direct);
+            assertThat(sql.executeQuery("SHOW TABLES LIKE 'revisions_2024'").next())
+                    .isFalse();
 
             assertThat(sql.executeUpdate("DELETE FROM revisions"))
                     .as("the rows that stay")
@@ -74,6 +82,71 @@ class ExchangePartitionTest {
             Result.run("cluster", "down", "--dir", work.resolve("cluster"));
         }
         Manual.bash("! grep -r s3cret .", work, environment).expect(0);
+    }
+
+    /** With only SELECT, a release takes this replica of MySQL for a primary. MariaDB's must also lose its position, as a copy would. */
+    @ParameterizedTest
+    @EnumSource(names = {"MYSQL", "MARIADB"})
+    void aReleaseThatHasReadAStoppedReplicaDropsNothing(Product product) throws Exception {
+        boolean mysql = product == Product.MYSQL;
+        try (var primary = DatabaseServer.ownMysql(product, "--server-id=1", NO_GTIDS, "--log-bin=writes");
+                var replica = DatabaseServer.ownMysql(
+                        product, "--server-id=2", NO_GTIDS, mysql ? "--skip-replica-start" : "--skip-slave-start");
+                Connection toPrimary = primary.admin("");
+                Statement onPrimary = toPrimary.createStatement()) {
+            onPrimary.execute("""
+                    CREATE DATABASE app; USE app; GRANT SELECT ON app.* TO reader@'127.0.0.1';
+                    CREATE TABLE revisions_2024 (id int PRIMARY KEY, score float);
+                    INSERT INTO revisions_2024 VALUES (1, 0.5), (2, 1234570); FLUSH BINARY LOGS
+                    """);
+            String follow = """
+                    CHANGE MASTER TO MASTER_HOST = '127.0.0.1', MASTER_PORT = %d, MASTER_USER = 'admin', MASTER_SSL = 1,
+                      MASTER_LOG_FILE = 'writes.000001', MASTER_LOG_POS = 4;
+                    START REPLICA; DO MASTER_POS_WAIT('writes.000002', 4, 60); STOP REPLICA
+                    """.formatted(primary.port);
+            try (Connection toReplica = replica.admin("");
+                    Statement onReplica = toReplica.createStatement()) {
+                onReplica.execute(
+                        mysql
+                                ? follow.replace("MASTER_", "SOURCE_").replace("MASTER", "REPLICATION SOURCE")
+                                : follow + "; SET GLOBAL gtid_slave_pos = ''");
+            }
+            replica.restartMysql();
+            onPrimary.execute("INSERT INTO revisions_2024 VALUES (3, 0.5)");
+            Path work = Files.createDirectory(root.resolve("work"));
+            describe(work, replica);
+
+            Result release = Manual.bash(
+                            "server=--state=state\n" + String.join("", Manual.blocks(PAGE)), work, passwords())
+                    .expect(0);
+
+            assertThatThrownBy(() -> drop(onPrimary, release)).isInstanceOf(SQLSyntaxErrorException.class);
+            assertThat(onPrimary.executeUpdate("DELETE FROM revisions_2024")).isEqualTo(3);
+            try (Connection toReplica = replica.admin("app");
+                    Statement onReplica = toReplica.createStatement()) {
+                if (mysql) {
+                    assertThatThrownBy(() -> drop(onReplica, release))
+                            .as("in a circular pair, this would reach the primary")
+                            .isInstanceOf(SQLSyntaxErrorException.class);
+                }
+                onReplica.execute("RESET REPLICA ALL");
+                drop(onReplica, release);
+            }
+        }
+    }
+
+    /** Gives the manual's guarded DROP the last line that its commands have printed. */
+    private static void drop(Statement sql, Result release) throws Exception {
+        sql.execute(Manual.blocks(PAGE, "sql")
+                .getLast()
+                .replace("IDENTIFIER", release.out().lines().toList().getLast())
+                .strip());
+    }
+
+    private Map<String, String> passwords() throws Exception {
+        Path file = Files.writeString(
+                root.resolve("passwords"), "*:*:*:reader:" + DatabaseServer.PASSWORD.replace(":", "\\:"));
+        return Map.of(Engine.MYSQL.passwordVariable, file.toString());
     }
 
     /** The export has a FLOAT as MySQL prints it. */

@@ -117,7 +117,7 @@ class ClusterClientTest {
     void aWorkerOfALargeFleetWaitsItsTurnAndThenFindsTheNewLeader() throws IOException {
         ClusterClient worker = controls.client(Role.WORKER);
         var poll = new Request.Poll("w", "w", "", 1, 1, 1, List.of(), Map.of(), null);
-        controls.answer = _ -> new Reply.Assigned(List.of(), List.of(), 100_000);
+        controls.answer = _ -> new Reply.Assigned(List.of(), List.of(), List.of(), 100_000);
         worker.call(poll);
         controls.cables.getFirst().close();
         controls.leader = 1;

@@ -6,14 +6,19 @@ import static shardproof.control.runtime.Environment.TICKS_PER_SECOND;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import shardproof.api.Request;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
 import shardproof.control.schedule.Scheduler;
+import shardproof.input.database.ConnectionLease;
 import shardproof.input.database.DatabaseTable;
 import shardproof.input.database.KeySlice;
 import shardproof.input.database.RowSelection;
@@ -25,6 +30,7 @@ import shardproof.task.DatabaseResult;
 import shardproof.task.DatabaseTask;
 import shardproof.task.JobContext;
 import shardproof.task.Report;
+import shardproof.task.Result;
 import shardproof.task.ServerLoad;
 
 /** A database server's limits, as workers see them through the scheduler. */
@@ -33,6 +39,9 @@ class ServerLimitsTest {
     private static final RowSelection NOTES =
             new RowSelection(new DatabaseTable(Engine.POSTGRESQL, "public", "notes", List.of(), List.of()), null);
 
+    private static final int TERM_SECONDS = (int) ConnectionLease.TERM.toSeconds();
+
+    private final Map<String, CompletableFuture<Result>> results = new HashMap<>();
     private final Queue<Runnable> loop = new ArrayDeque<>();
     private final Scheduler scheduler = new Scheduler(loop::add);
     private final SetMultimap<String, String> running = HashMultimap.create();
@@ -60,9 +69,13 @@ class ServerLimitsTest {
         workers.removeAll(running.keySet());
         running.clear();
         pass(7);
+        assertThat(running.values()).as("the lost worker may only be cut off").isEmpty();
+        pass(TERM_SECONDS);
         assertThat(running.values()).containsExactly("a");
 
         scheduler.cancel("a");
+        pass(1);
+        assertThat(running.values()).as("its worker has yet to end it").containsExactly("a");
         running.clear();
         pass(1);
         assertThat(running.values()).containsExactly("b");
@@ -96,26 +109,75 @@ class ServerLimitsTest {
         assertThat(running.values()).containsExactly("b");
     }
 
+    @Test
+    void aNewLeaderOutwaitsTheConnectionsOfWorkersThatItHasNotHeard() {
+        scheduler.awaitEarlierConnections();
+        submit("a", "one/app", 1, null);
+        pass(TERM_SECONDS - 1);
+        assertThat(running.values()).isEmpty();
+        pass(2);
+        assertThat(running.values()).containsExactly("a");
+    }
+
+    @Test
+    void aServerThatHasAnsweredIsWaitedForButNotForEver() {
+        List.of("a", "b", "c").forEach(id -> submit(id, "one/app", 1, null));
+        pass(1);
+        finish("a", 100);
+
+        failFor(500, "b");
+        assertThat(scheduler.stall()).isEqualTo("connection refused");
+        pass(2);
+        finish("b", 100);
+        assertThat(results.get("b")).isCompleted();
+
+        failFor(500, "c");
+        assertThat(results.get("c")).isNotDone();
+        failFor(110, "c");
+        assertThat(results.get("c")).isCompletedExceptionally();
+    }
+
+    @Test
+    void aServerThatHasNeverAnsweredIsSoonRefusedAndEachCommandWaitsAnew() {
+        for (String id : List.of("a", "b")) {
+            submit(id, "mistyped/app", 1, null);
+            failFor(10, id);
+            assertThat(results.get(id)).isNotDone();
+            failFor(10, id);
+            assertThat(results.get(id)).isCompletedExceptionally();
+        }
+    }
+
     /** Each slice belongs to a job of its own. */
     private void submit(String id, String place, int connections, Long rowsPerSecond) {
         var database = new SourceDatabase("postgresql://reader@" + place, "notes", connections, rowsPerSecond);
-        var _ = scheduler.submit(new Assignment(
+        results.put(
                 id,
-                id,
-                "revision",
-                new DatabaseTask.ReadSlice(database, 0, NOTES, KeySlice.ALL, 100),
-                false,
-                false,
-                null,
-                new ServerLoad(database, 100)));
+                scheduler.submit(new Assignment(
+                        id,
+                        id,
+                        "revision",
+                        new DatabaseTask.ReadSlice(database, 0, NOTES, KeySlice.ALL, 100),
+                        false,
+                        false,
+                        null,
+                        new ServerLoad(database, 100))));
     }
 
     private void finish(String id, long rows) {
+        report(id, new DatabaseResult.SliceRead(rows, "", Digest.EMPTY));
+    }
+
+    private void failFor(int seconds, String id) {
+        for (int second = 0; second < seconds; second++) {
+            report(id, Result.Refused.of(new Refusal(Code.STORE_UNAVAILABLE, "connection refused")));
+        }
+    }
+
+    private void report(String id, Result result) {
         for (String worker : workers) {
             if (running.remove(worker, id)) {
-                scheduler.finish(
-                        worker,
-                        new Report(id, id, "revision", new DatabaseResult.SliceRead(rows, "", Digest.EMPTY), 0, 0, 0));
+                scheduler.finish(worker, new Report(id, id, "revision", result, 0, 0, 0));
             }
         }
         pass(1);

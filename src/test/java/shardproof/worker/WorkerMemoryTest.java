@@ -216,7 +216,7 @@ class WorkerMemoryTest {
                 case Request.Poll _ -> {
                     Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
                     Assignment next = waiting.poll();
-                    yield new Reply.Assigned(next == null ? List.of() : List.of(next), List.of(), 1);
+                    yield new Reply.Assigned(next == null ? List.of() : List.of(next), List.of(), List.of(), 1);
                 }
                 case Request.Context asked -> context(asked.name());
                 case Request.Finish finish -> {

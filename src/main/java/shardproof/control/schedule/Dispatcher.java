@@ -36,12 +36,17 @@ final class Dispatcher {
     /** The worker that is left to run empty for a task that must run alone. Other jobs would otherwise keep all busy. */
     private @Nullable KnownWorker draining;
 
-    Dispatcher(Executor loop, LongSupplier ticks, WorkerFaults faults, Supplier<Stream<KnownWorker>> workers) {
+    Dispatcher(
+            Executor loop,
+            LongSupplier ticks,
+            WorkerFaults faults,
+            ServerLimits servers,
+            Supplier<Stream<KnownWorker>> workers) {
         this.workers = workers;
         this.faults = faults;
         this.loop = loop;
         this.ticks = ticks;
-        servers = new ServerLimits(ticks);
+        this.servers = servers;
     }
 
     void open(OpenTask task) {

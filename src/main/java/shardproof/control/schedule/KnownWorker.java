@@ -102,6 +102,7 @@ final class KnownWorker {
 
     void lease(OpenTask task, long tick) {
         task.since = tick;
+        task.reporter = null;
         task.holders.add(this);
         leases.add(task);
         revoked.remove(task.id());
@@ -115,7 +116,11 @@ final class KnownWorker {
 
     void answer() {
         if (!reply.isDone()) {
-            reply.complete(new Reply.Assigned(List.copyOf(granted), List.copyOf(revoked), fleet));
+            List<String> connected = leases.stream()
+                    .filter(ServerLimits::applyTo)
+                    .map(OpenTask::id)
+                    .toList();
+            reply.complete(new Reply.Assigned(List.copyOf(granted), List.copyOf(revoked), connected, fleet));
             granted.clear();
             grantedShares = 0;
         }

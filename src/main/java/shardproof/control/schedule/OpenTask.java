@@ -37,6 +37,10 @@ final class OpenTask {
 
     int losses;
 
+    /** The worker that has reported on it since it was last leased. Any other holder may still be running it. */
+    @Nullable
+    KnownWorker reporter;
+
     /** How often the work store, or the disk of its worker, has refused it. */
     int refusedWrites;
 

@@ -48,6 +48,7 @@ public final class Scheduler {
     private static final int REFUSED_WRITES_TO_GIVE_UP = 30;
 
     private final Dispatcher dispatcher;
+    private final ServerLimits servers;
     private final Map<String, OpenTask> tasks = new LinkedHashMap<>();
     private final Set<OpenTask> stalled = new LinkedHashSet<>();
     private final Set<OpenTask> choosy = new LinkedHashSet<>();
@@ -76,7 +77,13 @@ public final class Scheduler {
     /** Under {@code --state} nobody makes room while the command holds the folder, so it does not wait for that. */
     public Scheduler(Executor loop, boolean waitsForRoom) {
         this.waitsForRoom = waitsForRoom;
-        dispatcher = new Dispatcher(loop, () -> ticks, faults, this::present);
+        servers = new ServerLimits(() -> ticks);
+        dispatcher = new Dispatcher(loop, () -> ticks, faults, servers, this::present);
+    }
+
+    /** Starts no read of a database until the connections that an earlier leader may have granted have ended. */
+    public void awaitEarlierConnections() {
+        servers.awaitEarlierLeases();
     }
 
     /** The future fails with {@link TaskFailedException}, or is cancelled. */
@@ -182,7 +189,8 @@ public final class Scheduler {
             return new KnownWorker(poll, ticks);
         });
         if (poll.sequence() < worker.poll.sequence()) {
-            return CompletableFuture.completedFuture(new Reply.Assigned(List.of(), List.of(), workers.size()));
+            return CompletableFuture.completedFuture(
+                    new Reply.Assigned(List.of(), List.of(), List.of(), workers.size()));
         }
         dispatcher.answer(worker);
         forgetUnasked(worker);
@@ -244,6 +252,7 @@ public final class Scheduler {
         if (worker != null && task.addressee == null && faults.isExcluded(worker, task.job())) {
             return true;
         }
+        task.reporter = worker;
         if (report.result() instanceof Result.Trouble trouble) {
             // Trouble may be a woken worker's own, or long past, so only a holder's counts.
             if (worker != null && task.holders.contains(worker)) {
@@ -260,6 +269,7 @@ public final class Scheduler {
         task.unserved.forEach((id, cause) ->
                 Stream.ofNullable(workers.get(id)).forEach(other -> faults.setAside(other, task.job(), cause, ticks)));
         dispatcher.time(task, workerId);
+        servers.answered(task);
         remove(task);
         task.future.complete(report.result());
         return true;
@@ -426,6 +436,12 @@ public final class Scheduler {
             }
             case Result.Refused refused
             when passOn(task, worker, refused.refusals().getFirst()) -> {}
+            case Result.Refused refused
+            when servers.awaitsReturn(task, refused.refusals().getFirst()) ->
+                postpone(
+                        task,
+                        worker,
+                        new Result.Stalled(refused.refusals().getFirst().reason()));
             case Result.Refused _, Result.Lost _ -> fail(task, trouble);
         }
     }
@@ -473,6 +489,10 @@ public final class Scheduler {
                 return;
             }
         }
+        postpone(task, worker, stall);
+    }
+
+    private void postpone(OpenTask task, KnownWorker worker, Result.Stalled stall) {
         String id = worker.poll.worker();
         boolean alone = !hasWorkerBesides(task.job(), Set.of(id));
         stalls.note(task, id, alone, stall, ticks);
@@ -503,6 +523,7 @@ public final class Scheduler {
 
     private void requeue(OpenTask task, KnownWorker worker) {
         if (worker.release(task)) {
+            servers.takeBack(task, worker);
             dispatcher.enqueue(task);
         }
     }

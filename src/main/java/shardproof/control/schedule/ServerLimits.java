@@ -1,6 +1,7 @@
 package shardproof.control.schedule;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static shardproof.control.runtime.Environment.TICKS_PER_SECOND;
 
 import java.util.ArrayList;
@@ -13,6 +14,10 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
+import shardproof.input.database.ConnectionLease;
 import shardproof.job.SourceDatabase;
 import shardproof.task.DatabaseResult;
 import shardproof.task.ServerLoad;
@@ -20,15 +25,41 @@ import shardproof.task.ServerLoad;
 /**
  * Holds back the tasks of all jobs that read one database server, so that they keep to its limits on connections and rows.
  * The pauses lie between slices, since a pause within one would keep its snapshot open, which delays vacuuming.
+ *
+ * <p>A connection counts until its worker says that the task has ended, or else until its {@link ConnectionLease} must have.
  */
 final class ServerLimits {
 
+    private static final long LEASE_TICKS = ConnectionLease.TERM.toSeconds() * TICKS_PER_SECOND;
+
+    /** A server is waited for about as long as a store is. One that has never answered may be mistyped. */
+    private static final long OUTAGE_TICKS = 600 * TICKS_PER_SECOND;
+
+    private static final long UNKNOWN_OUTAGE_TICKS = 15 * TICKS_PER_SECOND;
+
     private final Map<String, Server> servers = new LinkedHashMap<>();
     private final LongSupplier ticks;
+    private long admitsFrom;
+
+    /** The connection of a task that was taken from a worker after its poll with this sequence number. */
+    private record Lingering(KnownWorker worker, String task, long sequence, long until) {
+        boolean hasEnded(long now) {
+            return now >= until
+                    || worker.hasLeft()
+                    || (worker.poll.sequence() > sequence
+                            && !worker.poll.running().contains(task));
+        }
+    }
 
     private static final class Server {
         final SequencedSet<OpenTask> waiting = new LinkedHashSet<>();
         final Set<OpenTask> admitted = new HashSet<>();
+        final List<Lingering> lingering = new ArrayList<>();
+        final Set<String> answeredUrls = new HashSet<>();
+
+        /** The tick since which its open tasks have only failed. */
+        @Nullable
+        Long downSince;
 
         /** The tick at which the rows so far are paid for. Idle time earns no credit. */
         double paidAt;
@@ -40,6 +71,39 @@ final class ServerLimits {
 
     static boolean applyTo(OpenTask task) {
         return task.assignment.load() != null;
+    }
+
+    void awaitEarlierLeases() {
+        admitsFrom = ticks.getAsLong() + LEASE_TICKS;
+    }
+
+    void answered(OpenTask task) {
+        if (applyTo(task)) {
+            serverOf(task).answeredUrls.add(databaseOf(task).url());
+            serverOf(task).downSince = null;
+        }
+    }
+
+    /** Takes a refusal that no other worker is left to disprove, and returns whether it is an outage to wait out. */
+    boolean awaitsReturn(OpenTask task, Refusal refusal) {
+        if (!applyTo(task) || refusal.code() != Code.STORE_UNAVAILABLE) {
+            return false;
+        }
+        // The fault was not those workers' own.
+        task.unserved.clear();
+        Server server = serverOf(task);
+        long since = requireNonNullElse(server.downSince, ticks.getAsLong());
+        server.downSince = since;
+        boolean known = server.answeredUrls.contains(databaseOf(task).url());
+        return ticks.getAsLong() - since < (known ? OUTAGE_TICKS : UNKNOWN_OUTAGE_TICKS);
+    }
+
+    /** A task that its worker may still be running keeps its turn, but needs another connection. */
+    void takeBack(OpenTask task, KnownWorker worker) {
+        if (applyTo(task) && linger(task, worker)) {
+            serverOf(task).admitted.remove(task);
+            serverOf(task).waiting.addFirst(task);
+        }
     }
 
     /** Returns whether the task must wait until {@link #admit} names it. */
@@ -64,6 +128,7 @@ final class ServerLimits {
     List<OpenTask> admit() {
         List<OpenTask> started = new ArrayList<>();
         for (Server server : servers.values()) {
+            server.lingering.removeIf(connection -> connection.hasEnded(ticks.getAsLong()));
             while (!server.waiting.isEmpty() && hasRoom(server, server.waiting.getFirst())) {
                 started.add(server.waiting.getFirst());
                 start(server, started.getLast());
@@ -74,18 +139,31 @@ final class ServerLimits {
 
     void close(OpenTask task) {
         if (applyTo(task)) {
-            serverOf(task).waiting.remove(task);
-            serverOf(task).admitted.remove(task);
+            Server server = serverOf(task);
+            server.waiting.remove(task);
+            server.admitted.remove(task);
+            task.holders.forEach(worker -> linger(task, worker));
+            if (server.waiting.isEmpty() && server.admitted.isEmpty()) {
+                server.downSince = null;
+            }
         }
+    }
+
+    private boolean linger(OpenTask task, KnownWorker worker) {
+        return !worker.equals(task.reporter)
+                && serverOf(task)
+                        .lingering
+                        .add(new Lingering(worker, task.id(), worker.poll.sequence(), ticks.getAsLong() + LEASE_TICKS));
     }
 
     /** Where jobs give one server different limits, the least of those under way holds. */
     private boolean hasRoom(Server server, OpenTask next) {
         boolean paid = loadOf(next).rows() == 0 || server.paidAt <= (double) ticks.getAsLong();
+        int open = server.admitted.size() + server.lingering.size();
         return paid
+                && ticks.getAsLong() >= admitsFrom
                 && Stream.concat(Stream.of(next), server.admitted.stream())
-                        .allMatch(task ->
-                                server.admitted.size() < databaseOf(task).connections());
+                        .allMatch(task -> open < databaseOf(task).connections());
     }
 
     private void start(Server server, OpenTask task) {

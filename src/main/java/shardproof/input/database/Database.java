@@ -1,5 +1,6 @@
 package shardproof.input.database;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -26,12 +27,14 @@ import shardproof.job.SourceDatabase;
 public final class Database implements AutoCloseable {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(20);
     private static final Duration COUNT_TIMEOUT = Duration.ofDays(1);
+    private static final Duration LEASE_CHECK = Duration.ofMillis(100);
     private static final int MAX_MESSAGE_CHARACTERS = 300;
 
     private final DatabaseUrl url;
     private final Map<String, String> environment;
     private final ReadLimits limits;
     private final Dialect dialect;
+    private @Nullable ConnectionLease lease;
     private @Nullable Connection connection;
     private boolean hasPassword;
 
@@ -49,6 +52,15 @@ public final class Database implements AutoCloseable {
 
     public static Database of(SourceDatabase source) {
         return new Database(source.address(), System.getenv(), ReadLimits.DEFAULT);
+    }
+
+    /**
+     * Once the lease ends, so does the connection, and every step is cancelled. A process that is paused can end nothing, so
+     * the server is told to drop it after a silence of the same term.
+     */
+    public Database under(ConnectionLease granted) {
+        lease = granted;
+        return this;
     }
 
     /** Takes the name as SQL spells it, and refuses a table whose rows cannot all be read. */
@@ -207,6 +219,9 @@ public final class Database implements AutoCloseable {
                             Runnable::run,
                             Math.toIntExact(timeout.plus(CONNECT_TIMEOUT).toMillis()));
             dialect.begin(sql, limits.lockTimeout(), timeout);
+            if (lease != null) {
+                dialect.limitSilence(sql, ConnectionLease.TERM);
+            }
             T result = step.run(sql);
             sql.execute("COMMIT");
             finished = true;
@@ -216,18 +231,45 @@ public final class Database implements AutoCloseable {
         } finally {
             if (!finished) {
                 disconnect(true);
+                requireLease();
             }
         }
     }
 
     private Connection connect() throws SQLException, InputException {
+        requireLease();
         if (connection == null) {
             String password = PasswordFile.find(url, environment);
             hasPassword = password != null;
             // Given none at all, a driver would look in places of its own.
             connection = dialect.connect(url, Objects.requireNonNullElse(password, ""), CONNECT_TIMEOUT);
+            if (lease != null) {
+                abortAtEndOf(lease, connection);
+            }
         }
         return connection;
+    }
+
+    private void requireLease() {
+        if (lease != null) {
+            lease.require();
+        }
+    }
+
+    /** A result that this cuts short cannot pass for a whole one, since its COMMIT then fails. */
+    private static void abortAtEndOf(ConnectionLease lease, Connection open) {
+        Thread.ofPlatform().daemon().name("connection-lease").start(() -> {
+            try {
+                while (!open.isClosed() && lease.holds()) {
+                    Uninterruptibles.sleepUninterruptibly(LEASE_CHECK);
+                }
+                if (!open.isClosed()) {
+                    open.abort(Runnable::run);
+                }
+            } catch (SQLException _) {
+                // The connection is broken already.
+            }
+        });
     }
 
     /** An orderly close in the middle of a result would first read all the rest of it. */

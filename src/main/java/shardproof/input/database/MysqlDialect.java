@@ -39,6 +39,10 @@ final class MysqlDialect extends Dialect {
     private static final int LAST_YEAR = 9_999;
     private static final int FETCH_ROWS = 64;
 
+    /** The manual's guarded DROP computes the same. A restored copy may share the ids. MariaDB skips the comment. */
+    private static final String IDENTIFIER =
+            "CONCAT_WS(' ', @@hostname, @@port, @@server_id /*!50700 , @@server_uuid */)";
+
     /** The server spells these, since drivers turn a zero date into NULL and move times between zones. */
     private static final Set<String> SPELLED =
             Set.of("decimal", "date", "datetime", "timestamp", "time", "uuid", "inet4", "inet6");
@@ -100,6 +104,11 @@ final class MysqlDialect extends Dialect {
     }
 
     @Override
+    void limitSilence(Sql sql, Duration silence) throws SQLException {
+        sql.execute("SET SESSION net_write_timeout = %1$s, wait_timeout = %1$s".formatted(silence.toSeconds()));
+    }
+
+    @Override
     DatabaseTable find(Sql sql, String name) throws SQLException, InputException {
         Matcher parts = TABLE_NAME.matcher(name);
         if (!parts.matches()) {
@@ -121,9 +130,9 @@ final class MysqlDialect extends Dialect {
 
     @Override
     ServerPosition position(Sql sql) throws SQLException {
-        String own =
-                version(sql).isMariaDBServer() ? "@@server_id, @@gtid_current_pos" : "@@server_uuid, @@gtid_executed";
-        List<String> row = sql.rows("SELECT @@version, IF(@@read_only OR @@innodb_read_only, 'true', 'false'), " + own)
+        String log = version(sql).isMariaDBServer() ? "@@gtid_current_pos" : "@@gtid_executed";
+        List<String> row = sql.rows("SELECT @@version, IF(@@read_only OR @@innodb_read_only, 'true', 'false'), "
+                        + IDENTIFIER + ", " + log)
                 .getFirst();
         return new ServerPosition(row.get(0), row.get(2), Boolean.parseBoolean(row.get(1)), row.get(3));
     }

@@ -63,6 +63,18 @@ final class PostgresDialect extends Dialect {
     }
 
     @Override
+    void limitSilence(Sql sql, Duration silence) throws SQLException {
+        // A count sends nothing until it ends, so only the last setting shows it a closed socket. Not all servers have
+        // that.
+        sql.execute("""
+                SET LOCAL tcp_user_timeout = %1$s; SET LOCAL idle_in_transaction_session_timeout = %1$s;
+                SELECT pg_catalog.set_config('client_connection_check_interval', '1s', true)
+                WHERE pg_catalog.current_setting('client_connection_check_interval', true) IS NOT NULL
+                  AND pg_catalog.version() OPERATOR(pg_catalog.~) 'linux'
+                """.formatted(silence.toMillis()));
+    }
+
+    @Override
     DatabaseTable find(Sql sql, String name) throws SQLException, InputException {
         // The role's own search path still holds here, as it would for the operator's SQL.
         List<List<String>> found = sql.rows("""

@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -294,10 +296,7 @@ abstract class DatabaseContract extends OnDatabase {
 
     @Test
     void aReadThatTheServerEndsMidwayCountsForNothing() throws Exception {
-        admin.execute("CREATE TABLE large (id int PRIMARY KEY, body text)");
-        admin.execute("INSERT INTO large SELECT a.d * 100 + b.d * 10 + c.d, repeat('x', 60000) FROM " + digits("a")
-                + ", " + digits("b") + ", " + digits("c"));
-        var selection = new RowSelection(database.inspect("large"), null);
+        RowSelection selection = selectLarge();
         int[] seen = {0};
 
         assertRefused(
@@ -310,6 +309,39 @@ abstract class DatabaseContract extends OnDatabase {
 
         assertThat(seen[0]).isBetween(1, 999);
         assertThat(database.checksum(selection, KeySlice.ALL).rows()).isEqualTo(1000);
+    }
+
+    @Test
+    void aConnectionEndsWithItsLeaseAndItsRowsCountForNothing() throws Exception {
+        RowSelection selection = selectLarge();
+        database.close();
+        var lease = new ConnectionLease(System.nanoTime());
+        var ended = new FutureTask<>(() -> {
+            lease.end();
+            return awaitNoReader();
+        });
+
+        assertThatThrownBy(() -> database.under(lease).read(selection, KeySlice.ALL, List.of(), _ -> ended.run()))
+                .isInstanceOf(CancellationException.class);
+
+        ended.get();
+        lease.renew(System.nanoTime());
+        assertThatThrownBy(database::position).isInstanceOf(CancellationException.class);
+    }
+
+    @Test
+    void theServerDropsAReaderThatIsPaused() throws Exception {
+        RowSelection selection = selectLarge();
+        database.close();
+        var outlasting =
+                new ConnectionLease(System.nanoTime() + Duration.ofHours(1).toNanos());
+        var paused = new FutureTask<>(this::awaitNoReader);
+
+        assertRefused(
+                Code.STORE_UNAVAILABLE,
+                () -> database.under(outlasting).read(selection, KeySlice.ALL, List.of(), _ -> paused.run()));
+
+        paused.get();
     }
 
     @Test
@@ -357,6 +389,21 @@ abstract class DatabaseContract extends OnDatabase {
         try (Database other = open(url, password, LIMITS)) {
             return other.inspect("notes");
         }
+    }
+
+    private RowSelection selectLarge() throws SQLException, IOException {
+        admin.execute("CREATE TABLE large (id int PRIMARY KEY, body text)");
+        admin.execute("INSERT INTO large SELECT a.d * 100 + b.d * 10 + c.d, repeat('x', 60000) FROM " + digits("a")
+                + ", " + digits("b") + ", " + digits("c"));
+        return new RowSelection(database.inspect("large"), null);
+    }
+
+    private Void awaitNoReader() throws Exception {
+        String sessions = postgres()
+                ? "pg_stat_activity WHERE usename = 'reader' AND datname"
+                : "information_schema.processlist WHERE user = 'reader' AND db";
+        await(admin, "SELECT count(*) FROM " + sessions + " = '" + name + "' HAVING count(*) = 0");
+        return null;
     }
 
     private void cancelTheReader() {

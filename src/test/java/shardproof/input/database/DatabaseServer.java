@@ -85,13 +85,13 @@ public final class DatabaseServer implements AutoCloseable {
     }
 
     /** A MySQL or MariaDB server of the caller's own. */
-    static DatabaseServer ownMysql(Product product) throws Exception {
+    public static DatabaseServer ownMysql(Product product, String... options) throws Exception {
         var server = new DatabaseServer(shared(product).product);
-        server.createMysql();
+        server.createMysql(options);
         return server;
     }
 
-    void restartMysql() throws Exception {
+    public void restartMysql() throws Exception {
         try (Connection admin = admin("")) {
             new Sql(admin).execute("SHUTDOWN");
         }
@@ -160,7 +160,7 @@ public final class DatabaseServer implements AutoCloseable {
                 "postgres");
     }
 
-    private void createMysql() throws Exception {
+    private void createMysql(String... options) throws Exception {
         Path home = TOOLS.resolve(product == Product.MYSQL ? "mysql" : "mariadb/usr");
         List<String> server = new ArrayList<>();
         if (product == Product.MARIADB) {
@@ -202,6 +202,7 @@ public final class DatabaseServer implements AutoCloseable {
                 "--init-file=" + folder.resolve("users.sql"),
                 "--ssl-cert=" + certificate(),
                 "--ssl-key=" + folder.resolve("key.pem")));
+        server.addAll(List.of(options));
         start(server, "");
     }
 
