@@ -18,6 +18,7 @@ import record
 from api import Access
 from nemesis import Nemesis
 from nodes import Cluster, Stuck
+from servers import Servers
 from stores import FolderStore, open_store
 from workload import Workload, wipe
 
@@ -30,12 +31,14 @@ def run(options: argparse.Namespace) -> int:
     os.environ.setdefault("SHARDPROOF_JAVA_OPTS", LIGHT_JVM)
     launcher, recorder = prepare(options)
     cluster = Cluster(launcher, options.dir, options.controls, recorder)
-    workload = Workload(cluster.access, FolderStore(options.dir / "inputs"), recorder, options.dir, options.seed)
-    nemesis = Nemesis(cluster, workload, recorder, options.dir, options.seed)
-    kinds = nemesis.choose(options.kinds)
-    with ExitStack() as mounts:
+    with ExitStack() as ends:
+        servers = Servers(options.dir, ends) if options.servers else None
+        inputs = servers.store.bucket if servers else FolderStore(options.dir / "inputs")
+        workload = Workload(cluster.access, inputs, recorder, options.dir, options.seed, servers)
+        nemesis = Nemesis(cluster, workload, recorder, options.dir, options.seed, servers.all if servers else [])
+        kinds = nemesis.choose(options.kinds)
         try:
-            nemesis.equip(kinds, mounts)
+            nemesis.equip(kinds, ends)
             cluster.recover()
             workload.start(options.operators)
             with recorder.operation("load"):
@@ -121,6 +124,7 @@ def main() -> int:
         metavar="KIND[,KIND...]",
         help="such as 'pause leader,fill *' (default: the quick ones that need nothing of the machine)",
     )
+    here.add_argument("--servers", action="store_true", help="keep the inputs in S3, tables and a database")
     here.set_defaults(do=run)
     remote = commands.add_parser(
         "load", parents=[common, seeded], help="load a cluster that you harm yourself, and check"

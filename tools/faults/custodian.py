@@ -13,7 +13,6 @@ from api import NoAnswer
 from clients import HttpClient
 from dataset import SHARDS, Row, Table, sound_files
 from record import Json, Recorder
-from stores import Store
 
 REDACTED = "removed"
 # Longer than any fault.
@@ -25,17 +24,17 @@ class Refused(Exception):
 
 
 class Custodian:
-    def __init__(self, name: str, client: HttpClient, store: Store, recorder: Recorder) -> None:
-        self._table = Table(name, store)
-        self._job = self._table.job(live=False)
+    def __init__(self, table: Table, client: HttpClient, recorder: Recorder) -> None:
+        self._table = table
         self._client = client
         self._recorder = recorder
-        self._dice = random.Random(name)
+        self._dice = random.Random(table.name)
         self._files = sound_files()
         self._acts: list[tuple[str, Json, str]] = []
-        with recorder.operation("custodian", table=name, files=dict(self._files)):
+        with recorder.operation("custodian", table=table.name, files=dict(self._files)):
             for path, rows in self._files.items():
                 self._table.put(path, rows)
+        self._job = table.job(live=False)
 
     def story(self) -> Iterator[bool]:
         """Yields after each step. Every step has a workspace of its own, so they may come in any order."""
@@ -125,6 +124,7 @@ class Custodian:
 
     def _audit(self) -> None:
         audit = self._call("audit", {"job": self._job}, uuid.uuid4().hex)
+        self._table.compact(self._dice.choice([path for path in self._files if path.startswith("archive/")]))
         self._finished(audit["job"]["name"], audit["run"])
         signed = base64.b64decode(self._call("audit-record", {"name": audit["job"]["name"]})["bytes"]).decode()
         self._recorder.note("custodian findings", table=self._table.name, output={"signed": signed})

@@ -68,6 +68,9 @@ class Table:
         else:
             self._store.put(f"{self.name}/{path}", self.encode(content))
 
+    def compact(self, path: str) -> None:
+        """Gives an archive file another name in one step, which only a table format can do."""
+
     def encode(self, content: list[Row] | str) -> bytes:
         return content.encode() if isinstance(content, str) else parquet.encode(list(self.columns), content)
 

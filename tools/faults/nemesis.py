@@ -14,6 +14,7 @@ from hardships import Hardships
 from machines import HUNG_S, Clock, Throttle, small_disk
 from nodes import Cluster, Node
 from record import Recorder
+from servers import Server
 from stores import FolderStore
 from workload import Workload, damage, wipe
 
@@ -48,7 +49,10 @@ NO_MAJORITY = (
 
 
 class Nemesis:
-    def __init__(self, cluster: Cluster, workload: Workload, recorder: Recorder, folder: Path, seed: int) -> None:
+    def __init__(
+        self, cluster: Cluster, workload: Workload, recorder: Recorder, folder: Path, seed: int, servers: list[Server]
+    ) -> None:
+        self._servers = servers
         self._cluster = cluster
         self._workload = workload
         self._recorder = recorder
@@ -92,6 +96,7 @@ class Nemesis:
         for _ in range(count):
             deck = deck or self._dice.sample(last, len(last)) + self._dice.sample(first, len(first))
             kind = deck.pop()
+            self._workload.await_step()
             self._wait(0.5, 2)
             self._leader = self._cluster.recover()
             self._followers = [node for node in self._cluster.controls if node is not self._leader]
@@ -107,6 +112,8 @@ class Nemesis:
                     faults[kind]()
                     with self._recorder.operation("outage") if kind in OUTAGES else nullcontext():
                         self._wait(0.2, 3.5)
+                    for server in self._servers:
+                        server.start()
                 self._cluster.heal(lose_held_bytes=self._dice.random() < 0.5)
                 self._cluster.end_faults()
                 self._cluster.await_listening(self._cluster.controls)
@@ -188,6 +195,8 @@ class Nemesis:
             trials.append((f"fill work store beside {verb} {{}}", unmarked, ["followers"]))
         for title, hardship, targets in trials:
             faults |= {title.format(group): partial(inflict, hardship, group) for group in targets}
+        for server in self._servers:
+            faults |= {f"kill {server.name}": server.kill, f"pause {server.name}": server.pause}
         return faults | {
             "split with a worker on each side": self._split,
             "cut leader from followers only": lambda: cluster.separate(

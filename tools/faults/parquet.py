@@ -46,11 +46,11 @@ def _page(values: tuple[int | str, ...]) -> bytes:
 def _thrift(value: Value) -> tuple[int, bytes]:
     """The compact protocol's type code and bytes, for numbers from 0 and lists of 1 to 14."""
     if isinstance(value, int):
-        return 5, _varint(2 * value)
+        return 5, varint(2 * value)
     if isinstance(value, tuple):
-        return 6, _varint(2 * value[0])
+        return 6, varint(2 * value[0])
     if isinstance(value, str):
-        return 8, _varint(len(value)) + value.encode("ascii")
+        return 8, varint(len(value)) + value.encode("ascii")
     if isinstance(value, list):
         items = [_thrift(item) for item in value]
         return 9, bytes([len(items) << 4 | items[0][0]]) + b"".join(content for _, content in items)
@@ -61,5 +61,5 @@ def _thrift(value: Value) -> tuple[int, bytes]:
     return 12, fields + b"\0"
 
 
-def _varint(number: int) -> bytes:
-    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + _varint(number >> 7)
+def varint(number: int) -> bytes:
+    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)

@@ -14,21 +14,27 @@ from api import Access
 from careless import Careless
 from clients import CommandClient, HttpClient
 from custodian import Custodian
-from dataset import RELEASED_SHARDS, REWRITTEN_SHARD, SHARDS, Dataset
+from dataset import RELEASED_SHARDS, REWRITTEN_SHARD, SHARDS, Dataset, Table
 from machines import flip_byte
 from obligations import OPEN
 from record import Json, Recorder
+from served import ARCHIVES, SOURCES, ServedTable
+from servers import Servers
 from stores import FolderStore, Store
 
 NEW_JOB_EVERY_S = 25
 NEW_TABLE_EVERY_STEPS = 10
 PATIENCE_S = 120
+LONGEST_CALM_S = 20
 # Whether a job's archive is live, and whether it has a range.
 SETTINGS = ((False, False), (True, True), (True, False), (False, True))
 
 
 class Workload:
-    def __init__(self, access: Access, inputs: Store, recorder: Recorder, folder: Path, seed: int) -> None:
+    def __init__(
+        self, access: Access, inputs: Store, recorder: Recorder, folder: Path, seed: int, servers: Servers | None = None
+    ) -> None:
+        self._servers = servers
         self._access = access
         self._inputs = inputs
         self._recorder = recorder
@@ -37,6 +43,7 @@ class Workload:
         self._jobs: list[Dataset] = []
         self._stop = threading.Event()
         self._ended = threading.Event()
+        self._stepped = threading.Event()
         self._only_reading = False
         self._threads: list[threading.Thread] = []
         self._client = self._http("main")
@@ -55,6 +62,8 @@ class Workload:
         for number in range(operators):
             self._repeat(f"careless-{number}", 0.2, self._careless_steps(number))
             self._repeat(f"custodian-{number}", 0.5, self._custodian_steps(number))
+        for archive in ARCHIVES if self._servers else ():
+            self._repeat(f"custodian-{archive}", 0.5, partial(self._whole_story, self._served_tables(archive)))
         # A live archive must come to its verdicts under the writer, so that one goes on to the very end.
         self._writer = self._start("writer", 0.4, self._append, self._ended)
         for name in ("verifier-0", "verifier-1"):
@@ -89,6 +98,12 @@ class Workload:
             yield
         finally:
             self._only_reading = False
+
+    def await_step(self) -> None:
+        """Spreads the faults over the stories on servers, which on a busy machine would otherwise end long after them."""
+        if self._servers:
+            self._stepped.wait(LONGEST_CALM_S)
+            self._stepped.clear()
 
     def stop(self) -> None:
         self._stop.set()
@@ -193,11 +208,24 @@ class Workload:
 
         return act
 
+    def _whole_story(self, tables: Iterator[Table], _: random.Random) -> None:
+        table = next(tables)
+        for _step in Custodian(table, self._http(table.name), self._recorder).story():
+            self._stepped.set()
+            while self._only_reading:
+                time.sleep(0.1)
+
+    def _served_tables(self, archive: str) -> Iterator[Table]:
+        assert self._servers
+        for number in itertools.count(self._seed + ARCHIVES.index(archive)):
+            source = SOURCES[number % len(SOURCES)]
+            yield ServedTable(f"{source.replace(' ', '-')}-to-{archive}-{number}", self._servers, source, archive)
+
     def _custodian_steps(self, number: int) -> Callable[[random.Random], object]:
         names = (f"custodian-{self._seed}-{number}-{table}" for table in itertools.count())
-        stories = (Custodian(name, self._http(name), self._inputs, self._recorder).story() for name in names)
+        stories = (Custodian(Table(name, self._inputs), self._http(name), self._recorder).story() for name in names)
         # Even the shortest record has one whole story.
-        if number == 0:
+        if number == 0 and not self._servers:
             all(next(stories))
         steps = itertools.chain.from_iterable(itertools.chain(story, [False]) for story in stories)
         return lambda _: next(steps)
