@@ -56,11 +56,39 @@ An erasure first applied to whatever lay at its path. After a move, the next arc
 | Name the archive by its folder's inode, or by its files' checksums | S3 has no inode, and carrying an erasure out rewrites the files. |
 | Reach any archive in which an obligation of the erasure is proved | It would reach a second archive of the same export, such as one under a legal hold. |
 | The same, but elsewhere only once the rows are not proved at their home (`303c1163`) | A tester unmounted the home, or lost one row in it, or erased all of it. Each time the second archive got remainders for good, and its audit passed a loss. |
-| **Reach only the recorded home, while the rows are proved there** | Chosen, as `ErasureReach`. Only the operator can tell a move from a second copy beside a failed mount, and does so by verifying the job at its new path. A job whose source is the home is reached at its gate. |
+| **Reach only the recorded home, while the rows are proved there** | Chosen, as `ErasureReach`. Only the operator can tell a move from a second copy beside a failed mount, and does so by verifying the job at its new path. |
 
 A job keeps an erasure from its first remainder on, and proofs use only the erasures that their job keeps. A new job that spells out another folder of the home was reached at first, and so was one whose source only had its top folder above the home. A tester made each an unrelated table, whose audit then passed a loss.
 
-Closing used to end an erasure for all jobs, which would have left a half-erased copy without its selector. It now spares the jobs whose rows lie elsewhere.
+### No exception for copies
+
+For a while a second rule stood beside that one: a job whose *source* was the home was reached at its gate. Nothing but paths could say whether a source is an archive, and each guess failed in turn.
+
+| Guess | What a tester then did |
+|---|---|
+| The two top folders overlap | Exported another table beside the archive, below a common folder. |
+| A shard's own source folder overlaps the archive's top folder, and is not skipped | Put another table beside a spelled-out `table=a` folder. |
+| The same, unless the pattern spells out a folder (`74c7fc02`) | Exported another table into a new folder below the archive's top. |
+
+Each time the other table's audit passed the loss of the selected tenant. A fourth guess, matching the source against the archive's pattern, was not built, and the rule was deleted instead.
+A release already moves a home when the owed rows are *proved* in the new archive. The gate now only counts the moves that it is about to record, so the one rule covers a migration, and only digests carry an erasure.
+Writing the test for that showed that a home also moved to a second archive whose export merely lay beside it. It now moves only if the released files' own paths may lie in it.
+
+The price is that a copy of only some rows, or one that has only a certificate, owes the selected rows until `erase` is repeated there. That is what the design says, and it errs toward an alarm.
+The random operator's model had the same exception, and has lost it too.
+
+### One state for all jobs
+
+Closing at first ended an erasure for all jobs on one job's look, which left a half-erased `month=` folder without its selector. Then each job closed by itself (`74c7fc02`). A tester finished one month and withdrew the erasure: that exited with 0, and the month went on passing without its rows.
+
+| Option | Why it lost or won |
+|---|---|
+| Refuse the withdrawal once any job has closed | A mistaken erasure that is half carried out is just the one that must be withdrawn, or the other half stays unprotected. |
+| Say which jobs the withdrawal missed | A warning, and those jobs would call the restored rows surplus. |
+| Look at all other jobs whenever one is done | It needs no stored field, but lists their folders on every run, and takes one job's turn from within another's. |
+| **Each job notes that it has finished, and the last closes it for all** | Chosen, in ledger format 9. A job whose rows come back takes its note back. |
+
+A finished job's audit shows the erasure with `rowsLeft: 0` until then. A job that is never looked at again holds it open, until it is audited or forgotten; every `erase` looks at all jobs of its archive, so daily erasures do not pile up.
 
 ## Rows that come back
 

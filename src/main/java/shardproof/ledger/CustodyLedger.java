@@ -210,6 +210,10 @@ final class CustodyLedger {
             case ErasureCommand.Subtract command -> {
                 return command.obligations() == fence.obligations() ? subtract(command) : Outcome.UNMET;
             }
+            case ErasureCommand.FinishErasures command ->
+                jobs.lasting()
+                        .filter(job -> command.jobs().contains(job.job().name()))
+                        .forEach(job -> job.custody.owed = job.owed().finishing(command.finished()));
             case ErasureCommand.CloseErasures command ->
                 command.ids().forEach(id -> changeAllBut(command.spared(), custody -> custody.closing(id)));
             case ErasureCommand.KeepTallies command -> changeAll(custody -> custody.counting(command.tallies()));

@@ -35,10 +35,14 @@ public sealed interface ErasureCommand extends CustodyCommand {
             Stamp stamp)
             implements ErasureCommand {}
 
+    /** Notes, by id, whether these jobs have finished their open erasures. */
+    @JsonTypeName("FinishErasures")
+    record FinishErasures(List<String> jobs, Map<String, Boolean> finished) implements ErasureCommand {}
+
     /**
      * Closes those of these erasures that are open.
      *
-     * @param spared the names of the jobs for which they stay open, since those have rows in another archive
+     * @param spared only in format 8: the names of the jobs for which they stay open
      */
     @JsonTypeName("CloseErasures")
     record CloseErasures(

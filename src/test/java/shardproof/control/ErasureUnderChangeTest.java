@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.Reply;
 import shardproof.api.Request;
+import shardproof.certificate.ActRecord;
 import shardproof.common.Parallel;
 import shardproof.format.TestColumn;
 import shardproof.format.TestFile;
@@ -155,14 +156,39 @@ class ErasureUnderChangeTest extends OnErasures {
 
         site.delete("moved/workspace=3");
 
+        passes(0);
+        site.write("job.yaml", moved);
         passes();
     }
 
     @ParameterizedTest
-    @CsvSource({"3, title", "2, title", "3, headline"})
-    void anErasureFollowsItsRowsIntoACopy(int copiedIds, String title) throws Exception {
+    @ValueSource(strings = {"title", "headline"})
+    void anErasureFollowsItsRowsToTheirNewHome(String title) throws Exception {
         releaseAll();
         erase(matching("title", "title 1"));
+        releaseCopy(3, title);
+
+        writeCopy(title, 2, 3);
+
+        passes();
+    }
+
+    @Test
+    void aCopyOfSomeRowsOwesThemUntilTheErasureIsRepeatedThere() throws Exception {
+        releaseAll();
+        erase(matching("title", "title 1"));
+        releaseCopy(2, "title");
+
+        writeCopy("title", 2, 2);
+        assertThat(new Auditor(site).findings()).containsExactly("0 released-rows-differ");
+
+        writeCopy("title", 1, 2);
+        erase(matching("title", "title 1"));
+        writeCopy("title", 2, 2);
+        passes();
+    }
+
+    private void releaseCopy(int copiedIds, String title) throws IOException {
         writeCopy(title, 1, copiedIds);
         releaseShard("""
         name: copy
@@ -173,34 +199,30 @@ class ErasureUnderChangeTest extends OnErasures {
         source: {path: archive/}
         archive: {path: copy/, names: {title: %s}}
         """.formatted(copiedIds + 1, title));
-
-        writeCopy(title, 2, copiedIds);
-
-        passes();
     }
 
     @Test
-    void anErasureThatIsDoneInOneArchiveStaysOpenInItsCopy() throws Exception {
-        releaseAll();
-        erase(idsBefore(3));
-        writeCopy("title", 1, 3);
-        site.verifyAs(Site.JOB
-                .replace("notes", "copy")
-                .replace("count: 3", "count: 1")
-                .replace("archive/workspace={workspace}/", "copy/")
-                .replace("source/shard={shard}/", "archive/"));
-        site.certificate(0);
-        String copy = Files.readString(site.path("job.yaml"));
-        for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
-            site.write(archive(workspace), Row.range(workspace, 3, 3));
-        }
-        site.write("job.yaml", Site.JOB);
+    void anErasureThatIsDoneInOneArchiveStaysOpenForAJobThatHasMoved() throws Exception {
+        String early = Site.JOB + "range: {column: id, before: 7}\n";
+        releaseShard(early);
+        site.write("export/shard=0/part.parquet", Row.range(3, 7, 9));
+        site.write("archive/workspace=3/later.parquet", Row.range(3, 7, 9));
+        String later = another("archive/") + "range: {column: id, from: 7}\n";
+        releaseShard(later);
+        erase(tenants(3));
+        site.write("moved/workspace=3/later.parquet", Row.range(3, 7, 9));
+        String moved = later.replace("archive/", "moved/");
+        site.verifyAs(moved);
+
+        site.delete("archive/workspace=3");
+        site.write("job.yaml", early);
+        passes(0);
+
+        site.write("moved/workspace=3/later.parquet", Row.range(3, 7, 8));
+        site.write("job.yaml", moved);
+        passes(2);
+        site.write("moved/workspace=3/later.parquet", List.<Row>of());
         passes();
-
-        writeCopy("title", 2, 3);
-
-        site.write("job.yaml", copy);
-        passes(6);
     }
 
     @ParameterizedTest
@@ -226,20 +248,61 @@ class ErasureUnderChangeTest extends OnErasures {
         assertThat(new Auditor(site).findings()).containsExactly("0 released-rows-differ");
     }
 
-    @Test
-    void aSourceBesideTheArchiveIsNoCopyOfIt() throws Exception {
+    /** Its rows are another table's if {@code firstId} is 7, and otherwise those of the erasing job. */
+    @ParameterizedTest
+    @CsvSource({"data/, 7", "data/, 1", "data/archive/invoices/, 7", "data/archive/workspace=3/invoices/, 7"})
+    void aSourceBesideOrWithinTheArchiveIsNoCopyOfIt(String folder, int firstId) throws Exception {
         releaseAll();
         Files.createDirectories(site.path("data"));
         site.move("archive", "data/archive");
         site.verifyAs(Site.JOB.replace("archive/", "data/archive/"));
         erase(tenants(3));
-        site.write("data/shard=0/part.parquet", Row.range(3, 7, 9));
-        site.write("second/workspace=3/part.parquet", Row.range(3, 7, 9));
-        releaseShard(another("second/").replace("export/", "data/"));
 
+        for (int workspace : List.of(0, 3)) {
+            List<Row> rows = Row.range(workspace, firstId, firstId + 2);
+            site.write(folder + "shard=0/" + workspace + ".parquet", rows);
+            site.write("second/workspace=" + workspace + "/part.parquet", rows.reversed());
+        }
+        releaseShard(another("second/").replace("export/", folder));
         site.delete("second/workspace=3");
 
         assertThat(new Auditor(site).findings()).containsExactly("0 released-rows-differ");
+    }
+
+    @Test
+    void aWithdrawalIsOfTheMonthsThatHaveFinishedToo() throws Exception {
+        String one = month(1);
+        releaseShard(month(2));
+        releaseShard(one);
+        ActRecord erasure = erase(matching("id", 1, 4));
+        site.write("archive/workspace=3/month=1/part.parquet", Row.range(3, 2, 3));
+        passes(0);
+
+        recorded(withdraw(erasure));
+
+        assertThat(new Auditor(site).findings()).containsExactly("0 released-rows-differ");
+        site.write("archive/workspace=3/month=1/part.parquet", Row.range(3, 1, 3));
+        passes();
+    }
+
+    @Test
+    void aMonthWhoseRowsComeBackHasNotFinished() throws Exception {
+        String one = month(1);
+        String two = month(2);
+        releaseShard(two);
+        releaseShard(one);
+        erase(matching("id", 1, 4));
+        site.write("archive/workspace=3/month=1/part.parquet", Row.range(3, 2, 3));
+        passes(0);
+        site.write("archive/workspace=3/month=1/part.parquet", Row.range(3, 1, 3));
+        passes(1);
+
+        site.write("archive/workspace=3/month=2/part.parquet", Row.range(3, 5, 6));
+        site.write("job.yaml", two);
+        passes(0);
+
+        site.write("job.yaml", one);
+        passes(1);
     }
 
     /** The first month has selected rows only if {@code firstId} is 1. */
@@ -266,7 +329,7 @@ class ErasureUnderChangeTest extends OnErasures {
 
         site.write("archive/workspace=3/month=1/part.parquet", Row.range(3, firstId == 1 ? 2 : 1, 3));
         site.write("job.yaml", one);
-        passes();
+        passes(0);
 
         site.write("job.yaml", two);
         passes(2);

@@ -30,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 import shardproof.api.ShardStatus;
 import shardproof.control.RandomOperatorFiles.File;
 import shardproof.control.RandomOperatorFiles.Row;
-import shardproof.job.Locations;
 import shardproof.reconcile.Offender;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.custody.Obligation.Kind;
@@ -414,11 +413,7 @@ final class RandomOperatorModel {
         erased.spread(
                 job,
                 Stream.concat(open(job.name()).stream(), Stream.of(promise)).toList(),
-                erasure -> hasArchiveOf(job, erasure)
-                        || foldersOf(erasure)
-                                .anyMatch(folder -> job.job().shards().stream()
-                                        .flatMap(each -> Stream.ofNullable(job.sourceFolder(each)))
-                                        .anyMatch(own -> Locations.overlap(own, folder))));
+                erasure -> hasArchiveOf(job, erasure));
         advised(job, () -> promises.add(promise));
         return promise;
     }

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Lists;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -89,12 +88,11 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
     /** Those that stay unproved if this selector stands in for a lost one, whose rows may be half gone. */
     private CompletableFuture<List<Obligation>> evenIfAnnouncedAgain(Custody custody, List<Obligation> unproved) {
         JobState job = scanned.job();
-        var again = new Erasure(
+        var again = Erasure.announced(
                 stored,
                 job.job().name(),
                 job.home(null),
-                !selector.selection().set().isEmpty(),
-                Map.of());
+                !selector.selection().set().isEmpty());
         var erasures = new OpenErasures(
                 Stream.concat(scanned.open().all().stream(), Stream.of(again)).toList(), custody);
         return scanned.search()

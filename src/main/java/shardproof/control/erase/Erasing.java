@@ -214,7 +214,7 @@ public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns
                 act,
                 stored == null || !total.anyLeft
                         ? null
-                        : new Erasure(stored, job, session.state().home(null), !redacted.isEmpty(), Map.of()),
+                        : Erasure.announced(stored, job, session.state().home(null), !redacted.isEmpty()),
                 List.copyOf(Sets.union(Set.of(job), total.sharers)),
                 total.remainders,
                 stamp);

@@ -2,11 +2,16 @@ package shardproof.control.erase;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import shardproof.common.Json;
 import shardproof.control.runtime.Appender;
 import shardproof.control.runtime.Environment;
@@ -50,7 +55,29 @@ record ErasureLog(Session session) {
         return tallies.isEmpty() ? Futures.done() : append(new ErasureCommand.KeepTallies(tallies));
     }
 
-    CompletableFuture<Void> close(List<String> erasures, List<String> spared) {
+    /**
+     * Records whether some jobs have finished these erasures. An erasure closes for all of its jobs at once, when the last has
+     * finished it, so that a withdrawal is of all its rows or none.
+     */
+    CompletableFuture<Void> finish(List<String> jobs, Map<String, Boolean> finished) {
+        boolean news = copiesOf(jobs::contains)
+                .anyMatch(each -> each.finished() != finished.getOrDefault(each.id(), each.finished()));
+        CompletableFuture<?> noted = news ? append(new ErasureCommand.FinishErasures(jobs, finished)) : Futures.done();
+        return noted.thenCompose(done -> {
+            Set<String> closing =
+                    new TreeSet<>(Maps.filterValues(finished, is -> is).keySet());
+            copiesOf(_ -> true).filter(each -> !each.finished()).forEach(each -> closing.remove(each.id()));
+            return close(List.copyOf(closing));
+        });
+    }
+
+    private Stream<Erasure> copiesOf(Predicate<String> jobs) {
+        return session.ledger.states().stream()
+                .filter(state -> !state.temporary() && jobs.test(state.job().name()))
+                .flatMap(state -> state.custody().erasures().stream());
+    }
+
+    private CompletableFuture<Void> close(List<String> erasures) {
         List<String> folders = session.ledger.custodies().stream()
                 .flatMap(custody -> custody.erasures().stream())
                 .filter(erasure -> erasures.contains(erasure.id()))
@@ -58,7 +85,7 @@ record ErasureLog(Session session) {
                 .toList();
         return folders.isEmpty()
                 ? Futures.done()
-                : append(new ErasureCommand.CloseErasures(erasures, spared))
+                : append(new ErasureCommand.CloseErasures(erasures, List.of()))
                         .thenCompose(closed -> Futures.inTurn(folders, this::sweep));
     }
 

@@ -2,7 +2,10 @@ package shardproof.control.erase;
 
 import com.google.common.collect.Lists;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import shardproof.control.listing.Housekeeping;
 import shardproof.control.listing.ListingSnapshot;
 import shardproof.control.proof.ErasedRows;
@@ -41,11 +44,9 @@ public record ErasureUpkeep(ScannedArchive scanned, String caller) {
         var log = new ErasureLog(scanned.session());
         return rows.find(scanned.open().custody().open())
                 .thenCompose(found -> rows.pending().thenCompose(pending -> {
-                    List<String> done = scanned.open().all().stream()
-                            .filter(erasure -> isDone(erasure, found, pending))
-                            .map(Erasure::id)
-                            .toList();
-                    return record(rows.made(), log).thenCompose(recorded -> log.close(done, elsewhere(found)));
+                    Map<String, Boolean> finished = new TreeMap<>();
+                    scanned.open().all().forEach(each -> finished.put(each.id(), isDone(each, found, pending)));
+                    return record(rows.made(), log).thenCompose(recorded -> log.finish(seenWhole(found), finished));
                 }));
     }
 
@@ -65,29 +66,29 @@ public record ErasureUpkeep(ScannedArchive scanned, String caller) {
                 .thenCompose(tallies -> log.subtract(command, tallies));
     }
 
-    /** The other jobs that keep erasures for rows in another archive, of which this one shows nothing. */
-    private List<String> elsewhere(ErasedRows.Found found) {
+    /** The scanned job, and the others that have no rows but in the files that it has seen. */
+    private List<String> seenWhole(ErasedRows.Found found) {
         // Only rows show that the archive at this path is still the one that the jobs shared.
         boolean proved = found.hasRows() || scanned.open().custody().erasures().isEmpty();
-        Home here = scanned.job().home(null);
-        return scanned.session().ledger.others(scanned.job().job().name()).stream()
-                .filter(other -> !other.custody().erasures().isEmpty())
-                .filter(other -> Layout.seesOtherFiles(scanned.job().job(), other.job())
-                        || (other.custody().open().isEmpty()
-                                ? !here.hasFolderOf(other.home(null))
-                                : !proved
-                                        || !other.custody().open().stream()
-                                                .allMatch(owed -> here.hasFolderOf(owed.home()))))
-                .map(other -> other.job().name())
+        JobState own = scanned.job();
+        Home here = own.home(null);
+        Stream<JobState> others = scanned.session().ledger.others(own.job().name()).stream()
+                .filter(other -> !Layout.seesOtherFiles(own.job(), other.job()))
+                .filter(other -> other.custody().open().isEmpty()
+                        ? here.hasFolderOf(other.home(null))
+                        : proved && other.custody().open().stream().allMatch(owed -> here.hasFolderOf(owed.home())));
+        return Stream.concat(Stream.of(own), others)
+                .map(each -> each.job().name())
                 .toList();
     }
 
-    /** The job that announced an erasure may have closed it, be forgotten, or be absent after the restore of another's bundle. */
+    /** The job that announced an erasure may have finished it, be forgotten, or be absent after the restore of another's bundle. */
     private boolean answersFor(Erasure erasure) {
         JobState announcer = scanned.session().ledger.find(erasure.job());
         return erasure.job().equals(scanned.job().job().name())
                 || announcer == null
-                || announcer.custody().erasure(erasure.id()) == null;
+                || announcer.custody().erasures().stream()
+                        .noneMatch(each -> each.id().equals(erasure.id()) && !each.finished());
     }
 
     /** Where the selector is lost, only the digests can show that the rows are gone. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import shardproof.control.listing.ListingSnapshot;
 import shardproof.control.runtime.TaskFailedException;
@@ -19,6 +20,7 @@ import shardproof.reconcile.Digest;
 import shardproof.rules.Judge;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Heir;
+import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.OpenErasures;
 import shardproof.task.Result;
@@ -46,12 +48,12 @@ public record ScannedArchive(ScanStage sides, ScanStage.Archive archive, OpenEra
         });
     }
 
-    /** What the open erasures leave of obligations that are about to be recorded on this listing. */
+    /** What the open erasures leave of obligations that are about to be recorded on this listing, with these moves of homes. */
     public static CompletableFuture<List<Heir>> remaindersOf(
-            Session session, ListingSnapshot listing, List<Obligation> added) {
+            Session session, ListingSnapshot listing, List<Obligation> added, Map<String, Home> moving) {
         return !session.ledger.hasOpenErasures()
                 ? completedFuture(List.of())
-                : scan(session, listing).thenCompose(own -> own.reached(true)).thenCompose(scanned -> {
+                : scan(session, listing).thenCompose(own -> own.reached(moving)).thenCompose(scanned -> {
                     if (scanned.open.all().isEmpty()) {
                         return completedFuture(List.of());
                     }
@@ -70,12 +72,12 @@ public record ScannedArchive(ScanStage sides, ScanStage.Archive archive, OpenEra
 
     /** With the erasures that are open now, and also those of other jobs that apply here. */
     public CompletableFuture<ScannedArchive> withAllErasures() {
-        return reached(false);
+        return reached(Map.of());
     }
 
-    private CompletableFuture<ScannedArchive> reached(boolean atGate) {
+    private CompletableFuture<ScannedArchive> reached(Map<String, Home> moving) {
         ScannedArchive now = of(sides, archive);
-        return watch(new ErasureReach(sides, archive, atGate).beside(now.open))
+        return watch(new ErasureReach(sides, archive, moving).beside(now.open))
                 .thenApply(all -> new ScannedArchive(sides, archive, all, now.fence));
     }
 

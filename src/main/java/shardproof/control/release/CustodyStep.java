@@ -149,7 +149,8 @@ final class CustodyStep {
             List<Integer> shards = Lists.transform(added, Obligation::shard);
             CompletableFuture<Map<String, Home>> moved = TaskFailures.ignore(moves(shards), Map.of());
             CompletableFuture<List<String>> cautions = lists.inCopies(added);
-            CompletableFuture<List<Heir>> remainders = ScannedArchive.remaindersOf(session, listing, added);
+            CompletableFuture<List<Heir>> remainders =
+                    moved.thenCompose(homes -> ScannedArchive.remaindersOf(session, listing, added, homes));
             return CompletableFuture.allOf(moved, cautions, remainders)
                     .thenCompose(known -> lists.find(added))
                     .thenCompose(voids -> passing.get().equals(claims)

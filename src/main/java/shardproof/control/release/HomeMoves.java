@@ -3,6 +3,7 @@ package shardproof.control.release;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -14,7 +15,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import shardproof.control.runtime.Futures;
 import shardproof.control.tasks.Session;
+import shardproof.job.Job;
 import shardproof.job.Locations;
+import shardproof.manifest.Page;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.LastCopyRule;
 import shardproof.rules.custody.LastCopyRule.Owed;
@@ -48,21 +51,31 @@ final class HomeMoves {
                         .anyMatch(session.state().custody()::isWaived);
         return Futures.each(
                         shards.stream().map(candidates::export).distinct().toList(),
-                        export -> Owing.overlapping(
-                                        session, Locations.topFolder(requireNonNull(export.path())), open.values())
-                                .thenCompose(folders -> {
-                                    LastCopyRule rule = LastCopyRule.of(session.job, export.settings());
-                                    List<Owed> owed = open.keySet().stream()
-                                            .filter(each ->
-                                                    folders.contains(each.home().folder()))
-                                            .map(each ->
-                                                    new Owed(each, List.of(each.home()), true, owing.lifetime(each)))
-                                            .filter(each -> waived || rule.keepsLongEnough(each))
-                                            .toList();
-                                    owed.forEach(each -> leaving.addAll(owing.lineage(each.obligation())));
-                                    return find(owing, rule, owed);
-                                }))
+                        export -> overlapped(export, shards, open.values()).thenCompose(folders -> {
+                            LastCopyRule rule = LastCopyRule.of(session.job, export.settings());
+                            List<Owed> owed = open.keySet().stream()
+                                    .filter(each -> folders.contains(each.home().folder()))
+                                    .map(each -> new Owed(each, List.of(each.home()), true, owing.lifetime(each)))
+                                    .filter(each -> waived || rule.keepsLongEnough(each))
+                                    .toList();
+                            owed.forEach(each -> leaving.addAll(owing.lineage(each.obligation())));
+                            return find(owing, rule, owed);
+                        }))
                 .thenApply(done -> Maps.filterKeys(found, leaving::contains));
+    }
+
+    /** The homes' top folders that these shards' files may lie in. One that only lies beside their folders stays a home. */
+    private CompletableFuture<Set<String>> overlapped(
+            Job.Source export, Collection<Integer> shards, Collection<List<Home>> homes) {
+        String top = Locations.topFolder(requireNonNull(export.path()));
+        List<Page> pages = shards.stream()
+                .flatMap(shard -> candidates.basis(shard).source().pages().stream())
+                .toList();
+        return Owing.overlapping(session, top, homes)
+                .thenApply(folders -> Set.copyOf(Sets.filter(
+                        folders,
+                        home -> !Locations.overlap(top, home)
+                                || pages.stream().anyMatch(page -> page.span().mayHoldFilesOf(home)))));
     }
 
     /** Looks for obligations in the job's archive, and completes with the homes of all that have been found there. */

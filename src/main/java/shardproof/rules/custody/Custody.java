@@ -8,6 +8,7 @@ import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
@@ -344,6 +345,12 @@ public final class Custody {
     /** Keeps an open erasure, with its act. */
     public Custody opening(Erasure erasure, Act act) {
         return union(new Custody(NONE.stored.withActs(List.of(act), List.of()).withErasures(List.of(erasure))));
+    }
+
+    /** Notes, by id, whether the job has finished its open erasures. */
+    public Custody finishing(Map<String, Boolean> finished) {
+        return new Custody(stored.withErasures(Lists.transform(
+                stored.erasures, each -> each.withFinished(finished.getOrDefault(each.id(), each.finished())))));
     }
 
     /** The erasure's remainders stand for good, and those that they supersede go. */

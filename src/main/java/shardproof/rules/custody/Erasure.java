@@ -1,5 +1,6 @@
 package shardproof.rules.custody;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.ImmutableSortedMap;
 import java.util.Map;
 import shardproof.task.StoredSelector;
@@ -11,11 +12,21 @@ import shardproof.task.StoredSelector;
  * @param archive where it was announced
  * @param redacts false if its rows will be deleted
  * @param verifiedBefore by shard of the job that keeps this copy, the generation of a VERIFIED that did not need the erasure
+ * @param finished whether the job that keeps this copy had nothing left to erase when it last looked
  */
 public record Erasure(
-        StoredSelector selector, String job, Home archive, boolean redacts, Map<Integer, Long> verifiedBefore) {
+        StoredSelector selector,
+        String job,
+        Home archive,
+        boolean redacts,
+        Map<Integer, Long> verifiedBefore,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean finished) {
     public Erasure {
         verifiedBefore = ImmutableSortedMap.copyOf(verifiedBefore);
+    }
+
+    public static Erasure announced(StoredSelector selector, String job, Home archive, boolean redacts) {
+        return new Erasure(selector, job, archive, redacts, Map.of(), false);
     }
 
     /** That of its act. */
@@ -23,7 +34,12 @@ public record Erasure(
         return selector.erasure();
     }
 
+    /** The copy that a further job keeps. */
     public Erasure with(Map<Integer, Long> verified) {
-        return new Erasure(selector, job, archive, redacts, verified);
+        return new Erasure(selector, job, archive, redacts, verified, false);
+    }
+
+    Erasure withFinished(boolean now) {
+        return new Erasure(selector, job, archive, redacts, verifiedBefore, now);
     }
 }

@@ -1,21 +1,17 @@
 package shardproof.rules.custody;
 
-import com.google.common.base.Splitter;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.job.Job;
-import shardproof.job.Layout;
 import shardproof.job.RangeBounds;
 import shardproof.job.Selection;
 import shardproof.job.Selector;
 import shardproof.job.ShardRule;
-import shardproof.job.SkipGlobs;
 import shardproof.reconcile.Digest;
 import shardproof.row.Column;
 import shardproof.row.Values;
@@ -83,27 +79,6 @@ public final class ErasureRule {
     public static boolean hasRows(Provable record) {
         Digest rows = record.digest();
         return rows != null && rows.count() > 0;
-    }
-
-    /** Whether the job reads some of this archive as a source. A folder that the archive skips is no part of it. */
-    public static boolean isSourceOf(Job job, Home archive) {
-        String folder = archive.folder();
-        var skipped = new SkipGlobs(archive.settings().skip());
-        // Beside a spelled-out folder, another table may lie below the same top folder.
-        boolean whole = Splitter.on('/')
-                .splitToStream(archive.path())
-                .dropWhile(name -> !name.contains("{"))
-                .noneMatch(name -> name.contains("=") && !name.contains("{"));
-        var layout = new Layout(job);
-        return job.shards().stream()
-                .flatMap(shard -> Stream.ofNullable(layout.sourceFolder(shard)))
-                .anyMatch(source -> folder.startsWith(source)
-                        || (whole
-                                && source.startsWith(folder)
-                                && Splitter.on('/')
-                                        .omitEmptyStrings()
-                                        .splitToStream(source.substring(folder.length()))
-                                        .noneMatch(skipped::matches)));
     }
 
     /** Subtracting from rows that are not there would accept their loss. */
