@@ -26,7 +26,7 @@ count, the deleted positions, and the claims about each field. That is the [spli
 | We match Iceberg's deletes ourselves. | The library's `DeleteFileIndex` is not public, and its scans do not show a manifest's counts. |
 | The library gets bytes that were fetched already. | Whatever it throws is then the file's fault, and never an outage. |
 | Versions come from listings that skip ahead. | `Store` has no request for one file. A listing starts just before the next wanted file, and starts again after 1,000 unwanted ones. |
-| Spark is the only oracle for Delta. | Spark runs anyway to write the tables, and Kernel's default engine would add 50 MB of Hadoop to the tests. |
+| Kernel, the second oracle for Delta, runs in Spark's JVM. | As a dependency of the tests, its default engine would add 50 MB of Hadoop. Spark runs anyway to write the tables, and its Delta connector brings Kernel's jars. |
 
 ## Figures
 

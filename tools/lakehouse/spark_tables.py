@@ -1,7 +1,7 @@
 """Has Spark write Iceberg and Delta tables, and then its own reading of each as plain Parquet.
 
 Usage: spark_tables.py FOLDER. A table NAME lies in FOLDER/tables/NAME, and Spark's answer in FOLDER/answers/NAME.
-The tables that lie there already are only read.
+Delta Kernel's answer lies in FOLDER/kernel/NAME. The tables that lie there already are only read.
 """
 
 import sys
@@ -179,6 +179,24 @@ def session(folder: Path) -> SparkSession:
     return spark
 
 
+def write_kernels_answer(spark: SparkSession, path: str, answer: str) -> None:
+    kernel = spark._jvm.io.delta.kernel
+    engine = kernel.defaults.engine.DefaultEngine.create(spark._jsc.hadoopConfiguration())
+    parquet = engine.getParquetHandler()
+    scan = kernel.Table.forPath(engine, path).getLatestSnapshot(engine).getScanBuilder().build()
+    state = scan.getScanState(engine)
+    schema = kernel.internal.data.ScanStateRow.getPhysicalDataReadSchema(state)
+    files = kernel.internal.util.Utils.intoRows(scan.getScanFiles(engine))
+    while files.hasNext():
+        file = files.next()
+        status = kernel.internal.InternalScanFileUtils.getAddFileStatus(file)
+        one = kernel.internal.util.Utils.singletonCloseableIterator
+        batches = parquet.readParquetFiles(one(status), schema, spark._jvm.java.util.Optional.empty())
+        while batches.hasNext():
+            live = kernel.Scan.transformPhysicalData(engine, state, file, one(batches.next().getData()))
+            parquet.writeParquetFiles(answer, live, []).toInMemoryList()
+
+
 def write(spark: SparkSession, folder: Path, name: str) -> None:
     kind = name.partition("_")[0]
     path = f"{folder}/tables/{name}"
@@ -189,6 +207,8 @@ def write(spark: SparkSession, folder: Path, name: str) -> None:
         else:
             spark.sql(statement.format(t=table, f=kind, p=path))
     spark.sql(f"SELECT * FROM {table}").coalesce(1).write.parquet(f"{folder}/answers/{name}")
+    if kind == "delta":
+        write_kernels_answer(spark, path, f"{folder}/kernel/{name}")
 
 
 def main() -> None:

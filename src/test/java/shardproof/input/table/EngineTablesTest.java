@@ -30,7 +30,7 @@ import shardproof.job.Layout;
 import shardproof.job.ShardRule;
 import shardproof.scan.RowScanner;
 
-/** Tables that Spark and deltalake write now, each held to Spark's own reading of it. Spark starts once for all. */
+/** Tables that Spark and deltalake write now, each held to Spark's own reading of it, and Delta's to Kernel's. Spark starts once for all. */
 @Tag("slow")
 @Tag("tools")
 class EngineTablesTest {
@@ -50,7 +50,20 @@ class EngineTablesTest {
     @ParameterizedTest
     @MethodSource("tables")
     void readsAsSparkDoes(String name) throws Exception {
-        Job answer = answer(name);
+        assertReadsAs(answer("answers", name), name);
+    }
+
+    static Stream<String> deltaTables() throws IOException {
+        return tables().stream().filter(name -> name.startsWith("delta"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("deltaTables")
+    void readsAsDeltaKernelDoes(String name) throws Exception {
+        assertReadsAs(answer("kernel", name), name);
+    }
+
+    private static void assertReadsAs(Job answer, String name) throws Exception {
         Job job = Inputs.job(folder.resolve("tables").resolve(name).toString(), answer.columns());
         Input<?> plain = new FolderInput(new Layout(answer), Inputs.LOCAL::listing);
         assertThat(new Inputs(job, Inputs.LOCAL)
@@ -97,9 +110,9 @@ class EngineTablesTest {
                 : new DeltaInput(TableProjection.of(job), Inputs.LOCAL, 10_000);
     }
 
-    /** A job for Spark's answer, with the types that its file declares. */
-    private static Job answer(String name) throws Exception {
-        Path answer = folder.resolve("answers").resolve(name);
+    /** A job for an oracle's answer, with the types that its file declares. */
+    private static Job answer(String oracle, String name) throws Exception {
+        Path answer = folder.resolve(oracle).resolve(name);
         String file = names(answer).stream()
                 .filter(each -> each.endsWith(".parquet"))
                 .findFirst()
