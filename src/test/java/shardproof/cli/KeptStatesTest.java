@@ -1,6 +1,7 @@
 package shardproof.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.collect.ObjectArrays;
 import com.google.common.io.MoreFiles;
@@ -22,10 +23,11 @@ import tools.jackson.databind.JsonNode;
 /**
  * A state and a bundle as the launcher of each format really wrote them, with their archive, which has moved since. Shards 0
  * and 1 are released, and shard 2 has a withdrawn and an open certificate. From format 7 on, workspace 3 has been erased, and
- * an open erasure has taken workspace 4, but not yet 5.
+ * an open erasure has taken workspace 4, but not yet 5. From format 8 on, workspace 1 has been topped up, and the loss of
+ * workspace 7 has been accepted.
  */
 @ParameterizedClass
-@ValueSource(ints = {6, 7})
+@ValueSource(ints = {6, 7, 8})
 class KeptStatesTest {
     @Parameter
     private int format;
@@ -48,7 +50,7 @@ class KeptStatesTest {
 
     @Test
     void theStateOwesWhatItOwed() throws IOException {
-        auditsWith("--state", root.resolve("state"), "--shards", "0-2");
+        auditsWith(state());
     }
 
     @Test
@@ -56,20 +58,53 @@ class KeptStatesTest {
         auditsWith("--bundle", root.resolve("bundle.zip"), "--passphrase-file", root.resolve("passphrase"));
     }
 
+    @Test
+    void theOpenErasureClosesOnceItsRowsAreGone() throws IOException {
+        assumeTrue(format >= 7);
+        Files.delete(Site.dataFiles(root.resolve("archive/workspace=5")).getFirst());
+
+        // An audit of a moved archive changes nothing. A verify closes the erasure, although it misses the source.
+        Result.run("verify", root.resolve("job.yaml"), "--state", root.resolve("state")).expect(3);
+
+        assertThat(audit(state()).expect(0).json().required("erasures")).isEmpty();
+    }
+
+    @Test
+    void withdrawingTheOpenErasureLeavesTheOtherActsStanding() throws IOException {
+        assumeTrue(format >= 8);
+        String id = audit(state()).expect(0).json().requiredAt("/erasures/0/id").asString();
+
+        Result.run("withdraw", "--id", id, "--reason", "a mistake", "--state", root.resolve("state"))
+                .expect(0);
+
+        assertThat(audit(state()).expect(1).json().required("shards").findValuesAsString("verdict"))
+                .containsExactly("VERIFIED", "MISMATCH", "VERIFIED");
+        Files.move(root.resolve("taken/workspace=4"), root.resolve("archive/workspace=4"));
+        audit(state()).expect(0);
+    }
+
     private void auditsWith(Object... where) throws IOException {
-        Object[] audit =
-                ObjectArrays.concat(new Object[] {"audit", root.resolve("job.yaml"), "--json"}, where, Object.class);
-        JsonNode whole = Result.run(audit).expect(0).json();
+        JsonNode whole = audit(where).expect(0).json();
         assertThat(whole.required("shards")).hasSize(3);
-        assertThat(whole.required("erasures")).hasSize(format - 6);
+        assertThat(whole.required("erasures")).hasSize(format == 6 ? 0 : 1);
 
         Files.delete(Site.dataFiles(root.resolve("archive/workspace=6")).getFirst());
+        if (format >= 8) {
+            Files.delete(root.resolve("archive/workspace=1/late.parquet"));
+        }
 
-        assertThat(Result.run(audit)
-                        .expect(1)
-                        .json()
-                        .requiredAt("/shards/0/damaged")
-                        .findValuesAsString("value"))
+        JsonNode damaged = audit(where).expect(1).json();
+        assertThat(damaged.requiredAt("/shards/0/damaged").findValuesAsString("value"))
                 .isEqualTo(format == 6 ? List.of() : List.of("6"));
+        assertThat(damaged.requiredAt("/shards/1/verdict").asString()).isEqualTo(format >= 8 ? "MISMATCH" : "VERIFIED");
+    }
+
+    private Result audit(Object... where) {
+        return Result.run(
+                ObjectArrays.concat(new Object[] {"audit", root.resolve("job.yaml"), "--json"}, where, Object.class));
+    }
+
+    private Object[] state() {
+        return new Object[] {"--state", root.resolve("state"), "--shards", "0-2"};
     }
 }
