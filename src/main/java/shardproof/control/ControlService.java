@@ -23,6 +23,7 @@ import shardproof.store.Store;
 /** A {@link Coordinator} on real threads and a real clock, for one term of leadership. */
 public final class ControlService implements Service, AutoCloseable {
     private static final long TICK_MILLIS = 1000 / Environment.TICKS_PER_SECOND;
+    private static final int STORE_THREADS = 32;
 
     private final ScheduledThreadPoolExecutor loop = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().daemon().name("coordinator").factory(), new ThreadPoolExecutor.DiscardPolicy());
@@ -45,6 +46,7 @@ public final class ControlService implements Service, AutoCloseable {
         Environment environment = new Environment(
                 loop,
                 Thread::startVirtualThread,
+STORE_THREADS,
                 InstantSource.system(),
                 new SecureRandom(),
                 store,

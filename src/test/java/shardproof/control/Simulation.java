@@ -96,7 +96,8 @@ final class Simulation {
                             released(ledger.state(observe.job())),
                             observe.live(),
                             observe.strays(),
-                            observe.stamp()));
+                            observe.stamp(),
+observe.shards()));
                 default -> entry;
             };
         }

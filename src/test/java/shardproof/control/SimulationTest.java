@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import com.google.common.base.Throwables;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,6 +20,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import shardproof.cli.Result;
 import shardproof.control.Simulation.Bug;
 
 /** {@code -Dsimulation.seeds=N} and {@code -Dsimulation.first=N} choose other seeds. */
@@ -87,6 +90,29 @@ class SimulationTest {
         assertThat(traces(LongStream.range(-10, 30).parallel()))
                 .isEqualTo(traces)
                 .doesNotHaveDuplicates();
+    }
+
+    /** Each JVM has its own order for {@code Set.of} and for identity hashes, so only a second one shows a use of either. */
+    @Test
+    void soDoesAJvmOfAnotherSize() throws IOException, InterruptedException {
+        Result other = Result.of(Result.process(
+                Path.of("").toAbsolutePath(),
+                Path.of(System.getProperty("java.home"), "bin/java"),
+                "@src/main/jvm.options",
+                "-XX:ActiveProcessorCount=3",
+                "-Xmx1g",
+                "--class-path=" + System.getProperty("java.class.path"),
+                SimulationTest.class.getName()));
+
+        assertThat(other.expect(0).out().lines()).containsExactlyElementsOf(comparedTraces());
+    }
+
+    public static void main(String[] arguments) {
+        comparedTraces().forEach(System.out::println);
+    }
+
+    private static List<String> comparedTraces() {
+        return traces(LongStream.range(-110, 40).parallel());
     }
 
     @ParameterizedTest

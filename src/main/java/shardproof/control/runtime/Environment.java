@@ -15,6 +15,7 @@ import shardproof.workstore.EvidenceStore;
  *
  * @param loop runs one thing at a time; all decisions are made on it
  * @param readers runs what may block or must not wait for the loop
+ * @param storeThreads the most threads that one step of the readers may start for its requests
  * @param random makes keys
  * @param relistTicks the ticks between listings that nobody asked for, or 0
  * @param oneProcess whether the only worker and the only client run in this process
@@ -22,6 +23,7 @@ import shardproof.workstore.EvidenceStore;
 public record Environment(
         Executor loop,
         Executor readers,
+        int storeThreads,
         InstantSource clock,
         RandomGenerator random,
         Store store,
@@ -35,7 +37,7 @@ public record Environment(
 
     private static final int ID_BYTES = 16;
 
-    /** For a leader without followers. */
+    /** For a leader without followers, whose requests to the store come in a fixed order. */
     public Environment(
             Executor loop,
             Executor readers,
@@ -44,7 +46,7 @@ public record Environment(
             Store store,
             String workFolder,
             long relistTicks) {
-        this(loop, readers, clock, random, store, workFolder, relistTicks, false, Followers.NONE);
+        this(loop, readers, 1, clock, random, store, workFolder, relistTicks, false, Followers.NONE);
     }
 
     /**

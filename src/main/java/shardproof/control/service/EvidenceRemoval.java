@@ -55,7 +55,7 @@ public final class EvidenceRemoval {
     /** The ledger is confirmed once for so many objects. */
     private static final int BATCH = 512;
 
-    private static final int THREADS = 32;
+    private static final int AT_ONCE = 32;
     private static final int NODES_PER_THREAD = 64;
     private static final int LARGE_BYTES = 1 << 20;
 
@@ -246,10 +246,10 @@ public final class EvidenceRemoval {
                     .filter(archiveNodes::add)
                     .ifPresent(visitor);
         };
-        readEach(names.roots(), THREADS, reader, visitNode, done);
+        readEach(names.roots(), AT_ONCE, reader, visitNode, done);
         // A sealed root counts as both. An archive's nodes are large unless it is live, and only then are they many.
         List<String> nodes = List.copyOf(Sets.difference(archiveNodes, names.roots()));
-        readEach(nodes, Math.clamp(nodes.size() / NODES_PER_THREAD, 1, THREADS / 4), reader, visitNode, done);
+        readEach(nodes, Math.clamp(nodes.size() / NODES_PER_THREAD, 1, AT_ONCE / 4), reader, visitNode, done);
     }
 
     private void readEach(
@@ -290,7 +290,7 @@ public final class EvidenceRemoval {
     /** On a local disk, many writes at once share their syncs. */
     private <T, R> List<R> inParallel(List<T> items, Parallel.Step<T, R> step) throws IOException {
         return Parallel.map(
-                items, Stores.isRemote(environment.workFolder()) || items.size() > THREADS ? THREADS : 1, step);
+                items, Stores.isRemote(environment.workFolder()) || items.size() > AT_ONCE ? environment.storeThreads() : 1, step);
     }
 
     private <T> CompletableFuture<T> offLoop(Session.Access<T> access) {

@@ -154,7 +154,7 @@ public final class TaskCache {
         early.clear();
         return results.settle()
                 .thenCompose(settled -> session.commit(
-                        new ArrayList<>(lost), part -> new TaskCommand.Forget(session.job.name(), List.of(), part)));
+                        lost.stream().sorted().toList(), part -> new TaskCommand.Forget(session.job.name(), List.of(), part)));
     }
 
     void account(Report report, boolean awaited) {
