@@ -46,7 +46,7 @@ public final class ControlService implements Service, AutoCloseable {
         Environment environment = new Environment(
                 loop,
                 Thread::startVirtualThread,
-STORE_THREADS,
+                STORE_THREADS,
                 InstantSource.system(),
                 new SecureRandom(),
                 store,

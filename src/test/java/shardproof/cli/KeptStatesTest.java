@@ -64,7 +64,8 @@ class KeptStatesTest {
         Files.delete(Site.dataFiles(root.resolve("archive/workspace=5")).getFirst());
 
         // An audit of a moved archive changes nothing. A verify closes the erasure, although it misses the source.
-        Result.run("verify", root.resolve("job.yaml"), "--state", root.resolve("state")).expect(3);
+        Result.run("verify", root.resolve("job.yaml"), "--state", root.resolve("state"))
+                .expect(3);
 
         assertThat(audit(state()).expect(0).json().required("erasures")).isEmpty();
     }

@@ -1,7 +1,6 @@
 package shardproof.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.URI;
@@ -13,7 +12,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -76,7 +74,8 @@ class DescriptorShortageTest {
     }
 
     /** Shows that the shortage has begun. A waiting {@code accept} has reserved its descriptor, so a call may still pass. */
-    private Future<?> unansweredCall(ClusterFile.Node node, Supplier<ControlTransport> fresh) throws InterruptedException {
+    private Future<?> unansweredCall(ClusterFile.Node node, Supplier<ControlTransport> fresh)
+            throws InterruptedException {
         for (int call = 0; call < 10; call++) {
             Future<?> answer = callers.submit(() -> awaitAnswer(node, fresh.get()));
             Thread.sleep(3000);

@@ -28,7 +28,6 @@ import shardproof.cluster.ClusterFile.Node;
 /** What operators do to real processes. */
 @Tag("slow")
 @Timeout(300)
-@Execution(ExecutionMode.CONCURRENT)
 class OperationsTest {
     private static final Request.Overview OVERVIEW = new Request.Overview();
 
@@ -36,6 +35,7 @@ class OperationsTest {
     Path temporary;
 
     @Test
+    @Execution(ExecutionMode.CONCURRENT)
     void aWorkerLeavesOnSigtermAndTwoControlNodesOfThreeRestartWithoutTheThird() throws Exception {
         try (var cluster = TestCluster.start(temporary.resolve("cluster"), Map.of(), "--workers=1")) {
             Node leader = cluster.leader();
@@ -87,6 +87,7 @@ class OperationsTest {
 
     /** The cluster's own addresses are of no use to this client: it is told only of the forwarded port. */
     @Test
+    @Execution(ExecutionMode.CONCURRENT)
     void aCommandWorksThroughAPortThatIsForwardedToAFollower() throws Exception {
         try (var controls = new FakeControls(temporary.resolve("credentials"));
                 var forwarded = new Cable(URI.create(controls.url(2)).getPort())) {
@@ -104,6 +105,7 @@ class OperationsTest {
     }
 
     @Test
+    @Execution(ExecutionMode.CONCURRENT)
     void aWorkStoreThatTakesNoWriteStopsTheStart() throws Exception {
         Path work = Files.createFile(temporary.resolve("a file")).resolve("work");
         Result result = Result.of(Result.process(

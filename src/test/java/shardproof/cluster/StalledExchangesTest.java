@@ -37,7 +37,6 @@ import shardproof.cluster.http.Exchange;
 /** Exchanges with a healthy leader that stall, and the other callers meanwhile. */
 @Tag("slow")
 @Timeout(280)
-@Execution(CONCURRENT)
 class StalledExchangesTest {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
     private static final int READS = 8;
@@ -47,6 +46,7 @@ class StalledExchangesTest {
     private static final int SENT_BYTES = 48 << 20;
 
     @Test
+    @Execution(CONCURRENT)
     void aWorkerReportsBesideStalledUploads(@TempDir Path folder) throws Exception {
         try (var controls = new FakeControls(folder);
                 Closer sockets = Closer.create()) {
@@ -65,6 +65,7 @@ class StalledExchangesTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void aReadIsAnsweredBesideAbandonedReadsOfManifests(@TempDir Path folder) throws Exception {
         var hanging = new CompletableFuture<Reply.Content>();
         try (var controls = new FakeControls(folder)) {
@@ -91,6 +92,7 @@ class StalledExchangesTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void aRequestIsRepeatedOnceItsConnectionIsSilent(@TempDir Path folder) throws Exception {
         try (var controls = new FakeControls(folder)) {
             controls.cables.getFirst().silenceEachConnectionAfter(1 << 20);
@@ -110,6 +112,7 @@ class StalledExchangesTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void anUploadThatStallsMakesRoomForItsRepeat(@TempDir Path folder) throws Exception {
         try (var controls = new FakeControls(folder);
                 Closer sockets = Closer.create()) {
@@ -124,6 +127,7 @@ class StalledExchangesTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void anUploadThatTricklesKeepsNoOtherOut(@TempDir Path folder) throws Exception {
         try (var controls = new FakeControls(folder);
                 Closer sockets = Closer.create()) {
@@ -155,6 +159,7 @@ class StalledExchangesTest {
 
     /** Node 0 leads, and node 1 passes the request on. */
     @ParameterizedTest
+    @Execution(CONCURRENT)
     @ValueSource(ints = {0, 1})
     @SuppressWarnings("FutureReturnValueIgnored") // The fake answers with the future.
     void theLeaderLearnsThatACallerHasHungUp(int node, @TempDir Path folder) throws Exception {
@@ -178,6 +183,7 @@ class StalledExchangesTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     @SuppressWarnings("FutureReturnValueIgnored") // The fake answers with the future.
     void aNodeHoldsASlowRequestUntilItHasAnswered(@TempDir Path folder) throws Exception {
         try (var controls = new FakeControls(folder)) {

@@ -97,7 +97,7 @@ final class Simulation {
                             observe.live(),
                             observe.strays(),
                             observe.stamp(),
-observe.shards()));
+                            observe.shards()));
                 default -> entry;
             };
         }

@@ -290,7 +290,9 @@ public final class EvidenceRemoval {
     /** On a local disk, many writes at once share their syncs. */
     private <T, R> List<R> inParallel(List<T> items, Parallel.Step<T, R> step) throws IOException {
         return Parallel.map(
-                items, Stores.isRemote(environment.workFolder()) || items.size() > AT_ONCE ? environment.storeThreads() : 1, step);
+                items,
+                Stores.isRemote(environment.workFolder()) || items.size() > AT_ONCE ? environment.storeThreads() : 1,
+                step);
     }
 
     private <T> CompletableFuture<T> offLoop(Session.Access<T> access) {

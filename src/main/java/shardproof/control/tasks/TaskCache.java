@@ -1,6 +1,5 @@
 package shardproof.control.tasks;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -154,7 +153,8 @@ public final class TaskCache {
         early.clear();
         return results.settle()
                 .thenCompose(settled -> session.commit(
-                        lost.stream().sorted().toList(), part -> new TaskCommand.Forget(session.job.name(), List.of(), part)));
+                        lost.stream().sorted().toList(),
+                        part -> new TaskCommand.Forget(session.job.name(), List.of(), part)));
     }
 
     void account(Report report, boolean awaited) {

@@ -67,7 +67,6 @@ import shardproof.log.raft.replica.Hooks;
 import shardproof.log.raft.replica.TestCluster;
 
 /** One follower with no fence, whose peers the test plays. Sleeps only give a fault time to show. */
-@Execution(CONCURRENT)
 @Tag("slow")
 class RatisServerTest {
     private static final long PATIENCE_SECONDS = 60;
@@ -100,6 +99,7 @@ class RatisServerTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void aLongerCopyOfARequestThatWaitsForTheDiskIsStoredBeforeItIsAcknowledged() throws Exception {
         CountDownLatch disk = startWithEntryZeroUnwritten();
         var longer = send(append(1, 0, 3));
@@ -112,6 +112,7 @@ class RatisServerTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void aFollowerNeverBothAcknowledgesAnEntryAndVotesForALogWithoutIt() throws Exception {
         CountDownLatch disk = startWithEntryZeroUnwritten();
         var second = send(append(1, 1, 1));
@@ -125,6 +126,7 @@ class RatisServerTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void aHeartbeatRepeatsWhatIsOnDiskToTheSameLeaderOnly() throws Exception {
         CountDownLatch disk = startWithEntryZeroUnwritten();
         assertThat(await(send(append(1, 1, 0))).getMatchIndex()).isEqualTo(-1);
@@ -136,6 +138,7 @@ class RatisServerTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void anEntryThatTheDiskRefusedIsNotAcknowledgedWhenItComesAgain() throws Exception {
         start(UnaryOperator.identity());
         Files.createDirectories(root.resolve("ratis/" + config.group() + "/current/log_inprogress_0/obstacle"));
@@ -146,6 +149,7 @@ class RatisServerTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void anAppendThatFailsEndsTheRunUnlessItIsOfAnotherEpoch() throws Exception {
         start(UnaryOperator.identity());
         var foreign = append(1, 0, 1).setServerRequest(from("control-1", UUID.randomUUID()));
@@ -160,6 +164,7 @@ class RatisServerTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void aSnapshotThatArrivesWhileTheLastIsBeingLoadedIsLoadedToo() throws Exception {
         start(UnaryOperator.identity());
         synchronized (machine) {
@@ -170,6 +175,7 @@ class RatisServerTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void entriesThatGaveWayToASnapshotStillCountBeforeItIsLoaded() throws Exception {
         start(UnaryOperator.identity());
         synchronized (machine) {
@@ -185,6 +191,7 @@ class RatisServerTest {
 
     /** Setting up the first connection takes a cold JVM a good part of a second. */
     @Test
+    @Execution(CONCURRENT)
     void itClosesWhileAConnectionIsBeingSetUp() throws Exception {
         var accepted = new CountDownLatch(1);
         var told = new CountDownLatch(1);

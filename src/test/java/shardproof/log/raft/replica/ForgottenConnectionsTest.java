@@ -14,9 +14,9 @@ import shardproof.log.raft.replica.TestCluster.Node;
 
 /** A firewall forgets the connections of the log to a node, but not the one that asks for its state. New ones work. */
 @Tag("slow")
-@Execution(CONCURRENT)
 class ForgottenConnectionsTest {
     @Test
+    @Execution(CONCURRENT)
     void theFollowerIsFedAgain(@TempDir Path root) throws IOException {
         try (var cluster = new TestCluster(root, 3)) {
             cutOffAFollower(cluster);
@@ -27,6 +27,7 @@ class ForgottenConnectionsTest {
 
     /** Only the log of the former leader can win. */
     @Test
+    @Execution(CONCURRENT)
     void theTwoElectALeaderOnceTheThirdHasCrashed(@TempDir Path root) throws IOException {
         try (var cluster = new TestCluster(root, 3)) {
             cutOffAFollower(cluster).stop();
@@ -39,6 +40,7 @@ class ForgottenConnectionsTest {
 
     /** The followers' connections to each other carry nothing between elections. */
     @Test
+    @Execution(CONCURRENT)
     void followersElectALeaderThoughTheirIdleConnectionsAreGone(@TempDir Path root) throws IOException {
         try (var cluster = new TestCluster(root, 3)) {
             cluster.start().agreed();

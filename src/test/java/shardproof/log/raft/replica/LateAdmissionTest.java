@@ -14,7 +14,6 @@ import shardproof.log.raft.replica.TestCluster.Node;
 
 /** A new lone node, which needs no vote, cannot read the marks until many election timeouts have passed. */
 @Tag("slow")
-@Execution(CONCURRENT)
 class LateAdmissionTest {
     private final CountDownLatch readable = new CountDownLatch(1);
 
@@ -22,6 +21,7 @@ class LateAdmissionTest {
     Path root;
 
     @Test
+    @Execution(CONCURRENT)
     void aNodeWithoutAFloorCallsNoElection() throws IOException {
         try (var cluster = new TestCluster(root, 1)) {
             Node node = startWithoutMarks(cluster);
@@ -34,6 +34,7 @@ class LateAdmissionTest {
 
     /** Releases up to 0.5.0 let it, and may have left such a disk. */
     @Test
+    @Execution(CONCURRENT)
     void aLoneNodeThatHasElectedItselfMeanwhileNeedsNoRecovery() throws IOException {
         try (var cluster = new TestCluster(root, 1)) {
             Replica replica = startWithoutMarks(cluster).awaitLoaded();

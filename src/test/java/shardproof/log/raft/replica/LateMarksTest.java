@@ -15,11 +15,11 @@ import shardproof.log.raft.replica.TestCluster.Node;
 
 /** The marks are deleted, and then every early write lands again that a store's client may have repeated. */
 @Tag("slow")
-@Execution(CONCURRENT)
 class LateMarksTest {
     private final List<Callable<Object>> repeatable = new CopyOnWriteArrayList<>();
 
     @Test
+    @Execution(CONCURRENT)
     void aMajorityThatLacksTheReleaseDoesNotOpen(@TempDir Path root) throws Exception {
         try (var cluster = new TestCluster(root, 3)) {
             Node away = cluster.nodes.get(1);

@@ -20,7 +20,6 @@ import shardproof.log.raft.replica.TestCluster.Node;
 
 /** One node of three is down, and the leader cannot write to the work store. */
 @Tag("slow")
-@Execution(CONCURRENT)
 class LeaderWithoutStoreTest {
     /** A busy machine may cause an election, which cures one round. It does not cure them all. */
     private static final int ROUNDS = 8;
@@ -33,6 +32,7 @@ class LeaderWithoutStoreTest {
     Path root;
 
     @Test
+    @Execution(CONCURRENT)
     void theLeaderMakesWayForAFollowerThatCan() throws IOException {
         try (var cluster = started()) {
             cluster.besides(cluster.write()).getFirst().stop();
@@ -60,6 +60,7 @@ class LeaderWithoutStoreTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void aNewLeaderShowsWhatItsPredecessorHadSettledAndNothingLater() throws IOException {
         try (var cluster = started()) {
             Node dead = cluster.write("void");
@@ -90,6 +91,7 @@ class LeaderWithoutStoreTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void aNewLeaderShowsNothingWhileItsLastEntryMayBeUnsettled() throws IOException {
         try (var cluster = started()) {
             Node dead = leaveAnUnsettledEntry(cluster);

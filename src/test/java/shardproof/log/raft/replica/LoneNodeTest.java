@@ -16,12 +16,12 @@ import shardproof.log.raft.replica.TestCluster.Node;
 
 /** No voter checks a cluster of one node, and each term that it wins adds an entry which could pass for a lost one. */
 @Tag("slow")
-@Execution(CONCURRENT)
 class LoneNodeTest {
     @TempDir
     Path root;
 
     @Test
+    @Execution(CONCURRENT)
     void restartsDoNotLetAnOldDiskOutgrowItsMark() throws IOException {
         try (var cluster = new TestCluster(root, 1).start()) {
             Node node = writeAVoidAfterABackup(cluster);
@@ -38,6 +38,7 @@ class LoneNodeTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void aDiskThatGoesBackUnderARunningNodeDoesNotOutgrowItsFloor() throws IOException {
         try (var cluster = new TestCluster(root, 1).start()) {
             Node node = writeAVoidAfterABackup(cluster);
@@ -52,6 +53,7 @@ class LoneNodeTest {
 
     /** A link to a folder stands for a file whose reads fail. */
     @Test
+    @Execution(CONCURRENT)
     void aSegmentThatCannotBeReadIsNotDeleted() throws IOException {
         try (var cluster = new TestCluster(root, 1).start()) {
             Node node = writeAVoidAfterABackup(cluster);

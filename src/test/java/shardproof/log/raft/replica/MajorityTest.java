@@ -23,7 +23,6 @@ import shardproof.log.raft.replica.TestCluster.Node;
 
 /** A majority that runs, and reaches the work store, answers while the other nodes stay away. */
 @Tag("slow")
-@Execution(CONCURRENT)
 class MajorityTest {
     @TempDir
     Path root;
@@ -35,6 +34,7 @@ class MajorityTest {
     }
 
     @ParameterizedTest
+    @Execution(CONCURRENT)
     @EnumSource
     void oneOfThreeRestartsWhileAnotherIsDead(Disk disk) throws IOException {
         try (var cluster = started(3)) {
@@ -51,6 +51,7 @@ class MajorityTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void fourOfFiveRestartAndOneHasAnEmptyDisk() throws IOException {
         try (var cluster = started(5)) {
             cluster.write("void");
@@ -64,6 +65,7 @@ class MajorityTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void twoNodesThatLackAVoidLearnOfItFromTheMarksAndWait() throws IOException {
         try (var cluster = started(3)) {
             Node holder = cluster.write();
@@ -92,6 +94,7 @@ class MajorityTest {
 
     /** Ratis has committed the entry, and yet a restart can lose it, since its mark comes too late. */
     @Test
+    @Execution(CONCURRENT)
     void anEntryIsNeitherAnsweredNorShownBeforeItsMarkAndItsLeaderRejoinsWithoutIt() throws IOException {
         try (var cluster = started(3)) {
             Node leader = cluster.write();
@@ -122,6 +125,7 @@ class MajorityTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void anEntryThatASnapshotTakesInIsNotShownBeforeItsMark() throws IOException {
         try (var cluster = started(3)) {
             Node leader = cluster.write();
@@ -140,6 +144,7 @@ class MajorityTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void aLeaderWhoseSnapshotHoldsALostEntryRejoinsWithoutIt() throws IOException {
         try (var cluster = started(3)) {
             Node leader = cluster.write();
@@ -165,6 +170,7 @@ class MajorityTest {
     }
 
     @ParameterizedTest
+    @Execution(CONCURRENT)
     @ValueSource(ints = {3, 5})
     void readsGoOnWhileANodeIsDownAndTheWorkStoreTakesNoWrites(int size) throws IOException {
         try (var cluster = started(size)) {
@@ -191,6 +197,7 @@ class MajorityTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void aLeaderThatIsCutOffFromTheWorkStoreGivesWayToAMajorityThatIsNot() throws IOException {
         try (var cluster = started(5)) {
             Node leader = cluster.write();
@@ -202,6 +209,7 @@ class MajorityTest {
 
     /** Marks that were on their way at the wipe land without their anchors. */
     @ParameterizedTest
+    @Execution(CONCURRENT)
     @ValueSource(booleans = {false, true})
     void aWipedWorkStoreGetsItsMarksBack(boolean marksLand) throws IOException {
         try (var cluster = started(3)) {
@@ -222,6 +230,7 @@ class MajorityTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void aRevokedLeaderStopsAndTheOthersGoOn() throws IOException {
         try (var cluster = started(3)) {
             Node revoked = cluster.write();

@@ -18,12 +18,12 @@ import shardproof.log.raft.replica.TestCluster.Node;
 
 /** A sound majority that stays silent, and an old one that does not. journal/marks-that-cannot-mislead.md says why. */
 @Tag("slow")
-@Execution(CONCURRENT)
 class OpenSilencesTest {
     @TempDir
     Path root;
 
     @Test
+    @Execution(CONCURRENT)
     @KnownBug("no answers if the leader dies during a write while the work store takes none")
     void aMajorityAnswersAlthoughTheLastEntryMayBeUnsettled() throws IOException {
         try (var cluster = started()) {
@@ -33,6 +33,7 @@ class OpenSilencesTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     @KnownBug("a restart waits for an absent node whose mark was deleted")
     void aMajorityRestartsWithoutTheMarkOfAnAbsentNode() throws IOException {
         try (var cluster = started()) {
@@ -46,6 +47,7 @@ class OpenSilencesTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     @KnownBug("a restart waits for an absent node whose mark was deleted, though the others have written theirs again")
     void soDoesOneThatHasNoticedTheDeletion() throws IOException {
         try (var cluster = started()) {
@@ -65,6 +67,7 @@ class OpenSilencesTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     @KnownBug("an old majority that cannot read the work store answers reads after a recovery")
     void anOldMajorityStopsAlthoughItCannotReadTheWorkStore() throws IOException {
         try (var cluster = started()) {

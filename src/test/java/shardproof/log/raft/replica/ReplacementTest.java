@@ -14,13 +14,13 @@ import shardproof.log.raft.replica.TestCluster.Node;
 
 /** Lost nodes come back empty at new addresses, which the running nodes were not started with. */
 @Tag("slow")
-@Execution(CONCURRENT)
 class ReplacementTest {
     @TempDir
     Path root;
 
     /** The node with the new addresses lacks an entry, one with the old ones has no floor, and the third has two votes. */
     @Test
+    @Execution(CONCURRENT)
     void theOnlyNodeThatCanLeadHasTheOldAddresses() throws IOException {
         try (var cluster = new TestCluster(root, 5).start()) {
             cluster.agreed();
@@ -48,6 +48,7 @@ class ReplacementTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void aReplacementCatchesUpAndVotesWithNoOtherNodeRestarted() throws IOException {
         try (var cluster = new TestCluster(root, 3).start()) {
             cluster.agreed();
@@ -65,6 +66,7 @@ class ReplacementTest {
 
     /** It may be the machine that was replaced, and two nodes under one name could form two majorities. */
     @Test
+    @Execution(CONCURRENT)
     void aNodeThatHasBeenAMemberIsNotFollowedToAnotherAddress() throws IOException {
         try (var cluster = new TestCluster(root, 3).start()) {
             cluster.agreed();

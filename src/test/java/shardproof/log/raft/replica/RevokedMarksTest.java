@@ -14,12 +14,12 @@ import shardproof.log.raft.replica.TestCluster.Node;
 
 /** A revoked node cannot be replaced, so the others must do without a mark of its own once the work store is wiped. */
 @Tag("slow")
-@Execution(CONCURRENT)
 class RevokedMarksTest {
     @TempDir
     Path root;
 
     @Test
+    @Execution(CONCURRENT)
     void theOthersRestartAfterAWipeEvenIfOneHasLostItsDisk() throws IOException {
         try (var cluster = new TestCluster(root, 3)) {
             Node revoked = revokeTheLeader(cluster);
@@ -38,6 +38,7 @@ class RevokedMarksTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void aWipeThatNobodyHasSeenTakesOneRecoveryAndNoMore() throws IOException {
         try (var cluster = new TestCluster(root, 3)) {
             Node revoked = revokeTheLeader(cluster);
@@ -70,6 +71,7 @@ class RevokedMarksTest {
 
     /** It may be voting elsewhere, in terms that only its own mark would cover. */
     @Test
+    @Execution(CONCURRENT)
     void aNodeThatIsOnlyAbsentIsGivenNoMark() throws IOException {
         try (var cluster = new TestCluster(root, 5)) {
             Node revoked = revokeTheLeader(cluster);

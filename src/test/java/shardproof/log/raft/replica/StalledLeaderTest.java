@@ -16,13 +16,13 @@ import shardproof.log.ListMachine;
 import shardproof.log.raft.replica.TestCluster.Node;
 
 /** In each of these the leader's heartbeats go on, so Ratis by itself never holds an election. */
-@Execution(CONCURRENT)
 @Tag("slow")
 class StalledLeaderTest {
     @TempDir
     Path root;
 
     @Test
+    @Execution(CONCURRENT)
     void theAcknowledgementOfItsFirstEntryIsLost() throws IOException {
         try (var cluster = new TestCluster(root, 3).start()) {
             cluster.agreed();
@@ -45,6 +45,7 @@ class StalledLeaderTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void itsConnectionForEntriesStalls() throws IOException {
         try (var cluster = new TestCluster(root, 3).start()) {
             cluster.agreed();
@@ -65,6 +66,7 @@ class StalledLeaderTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void itsThreadThatCommitsAndStepsDownHasDied() throws IOException {
         try (var cluster = new TestCluster(root, 3).start()) {
             cluster.agreed();

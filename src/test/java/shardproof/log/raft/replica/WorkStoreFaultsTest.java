@@ -27,7 +27,6 @@ import shardproof.log.raft.replica.TestCluster.Node;
 
 /** The work store is slow, refuses reads, carries requests out late, or is not the same for every node. */
 @Tag("slow")
-@Execution(CONCURRENT)
 class WorkStoreFaultsTest {
     private static final String LATER_ENTRY = "The work store records a later log entry";
 
@@ -35,6 +34,7 @@ class WorkStoreFaultsTest {
     Path root;
 
     @Test
+    @Execution(CONCURRENT)
     void aWriteThatLandsLateLowersNoMark() throws Exception {
         try (var cluster = started(3)) {
             Node leader = cluster.write();
@@ -67,6 +67,7 @@ class WorkStoreFaultsTest {
 
     /** The late mark is then the only one of its node, and the only sound copy of the release is on that node. */
     @Test
+    @Execution(CONCURRENT)
     void aWriteThatLandsAfterAWipeHidesNoRelease() throws Exception {
         try (var cluster = started(3)) {
             Node leader = cluster.write();
@@ -113,6 +114,7 @@ class WorkStoreFaultsTest {
     }
 
     @ParameterizedTest
+    @Execution(CONCURRENT)
     @ValueSource(strings = {"listing", "read"})
     void oldDisksWaitWhileTheMarksAreDenied(String denied) throws IOException {
         try (var cluster = withOldDisks()) {
@@ -131,6 +133,7 @@ class WorkStoreFaultsTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void oldDisksWaitWhileTheMarksAreUnread() throws IOException {
         var answer = new CountDownLatch(1);
         try (var cluster = withOldDisks()) {
@@ -149,6 +152,7 @@ class WorkStoreFaultsTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void disksThatNoMarkVouchesForAreDoubtedOnce() throws IOException {
         try (var cluster = withOldDisks()) {
             cluster.wipeWork();
@@ -164,6 +168,7 @@ class WorkStoreFaultsTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void aMajorityRestartsOnASlowStore() throws IOException {
         try (var cluster = started(3)) {
             cluster.stop();
@@ -179,6 +184,7 @@ class WorkStoreFaultsTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void aNodeWithAnotherWorkStoreIsTurnedAway() throws IOException {
         try (var cluster = started(3)) {
             Node stray = emptied(cluster);
@@ -190,6 +196,7 @@ class WorkStoreFaultsTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void aNodeThatLacksTheMountIsTurnedAway() throws IOException {
         try (var cluster = started(3)) {
             Node stray = emptied(cluster);
@@ -199,6 +206,7 @@ class WorkStoreFaultsTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void aNodeOfAnotherReleaseIsTurnedAway() throws IOException {
         try (var cluster = started(3)) {
             Node stray = emptied(cluster);
@@ -208,6 +216,7 @@ class WorkStoreFaultsTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void aReplacedMachineThatReturnsEmptyIsTurnedAway() throws IOException {
         try (var cluster = started(3)) {
             Node node = emptied(cluster);
@@ -221,6 +230,7 @@ class WorkStoreFaultsTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void aLeaderThatHasLostTheMountReportsNothingOnItsOwnMark() throws IOException {
         try (var cluster = started(3)) {
             Node leader = cluster.write();
@@ -235,6 +245,7 @@ class WorkStoreFaultsTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void aNewLeaderThatWaitsForAWriteSaysSo() throws IOException {
         var answer = new CountDownLatch(1);
         try (var cluster = started(3)) {
@@ -261,6 +272,7 @@ class WorkStoreFaultsTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void outdatedMarksAreRemoved() throws IOException {
         try (var cluster = started(3)) {
             cluster.besides(cluster.write()).getFirst().stop();
