@@ -35,6 +35,9 @@ def certify_and_release(machine: Machine, job: Path, estate: Estate) -> Iterator
             raise RunError(f"the certificate of shard {shard['shard']} states other rows")
     yield f"{len(expected)} certificates in {seconds:.1f} s"
 
+    _, seconds = run("check", str(evidence / "shard-1.certificate.json"), "--shard", "1", "--job", str(job), *server)
+    yield f"checked one shard in {seconds:.1f} s"
+
     printed, seconds = run("release", str(evidence), "--job", str(job), *shards)
     files = sorted(printed.read_text().splitlines())
     if files != estate.source_paths():

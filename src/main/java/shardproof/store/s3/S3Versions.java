@@ -22,7 +22,10 @@ final class S3Versions {
         this.client = client;
     }
 
-    /** False if the bucket says that it never kept versions. A store that does not know the request may answer with a listing. */
+    /**
+     * False if the bucket says that it never kept versions. A store that does not know the request may say so, answer with a
+     * listing, or look for an object without a name.
+     */
     boolean mayBeKept(S3Path folder) throws IOException {
         var request = new S3Request("GET", new S3Path(folder.bucket(), ""), Map.of("versioning", ""), Map.of(), null);
         try {
@@ -34,7 +37,7 @@ final class S3Versions {
         } catch (S3Error.Rejected e) {
             return !e.isNotImplemented();
         } catch (NoSuchFileException e) {
-            return true;
+            return false;
         }
     }
 

@@ -13,6 +13,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import shardproof.store.BlindSpot;
 import shardproof.store.FaultyProxy;
 import shardproof.store.FaultyProxy.Answer;
@@ -87,6 +89,24 @@ class NamelessServerTest {
                 assertThat(list(store, bucket)).hasSize(1).isEqualTo(list(store, bucket));
                 assertThat(proxy.downloads()).isEqualTo(rule.equals(REPLACES_ERRORS_TOO) ? 1 : 0);
             }
+        }
+    }
+
+    /** A bare 404 is a proxy's, and like a denial it says nothing about the store behind it. */
+    @ParameterizedTest
+    @CsvSource({"404, NoSuchKey, 0", "501, NotImplemented, 0", "404, '', 3", "403, AccessDenied, 3"})
+    void eachFileIsAskedForOnlyIfTheStoreMayKeepVersions(int status, String code, int expected) throws IOException {
+        String bucket = bucketWith(minio, "a", "b", "c");
+        AtomicInteger heads = new AtomicInteger();
+        try (var proxy = new FaultyProxy(minio.environment());
+                Store store = Stores.open(proxy.environment())) {
+            proxy.apply((request, server) -> {
+                heads.addAndGet(request.method().equals("HEAD") ? 1 : 0);
+                return request.target().contains("version") ? Answer.error(status, code) : server.ask(request);
+            });
+
+            assertThat(list(store, bucket)).hasSize(3);
+            assertThat(heads).hasValue(expected);
         }
     }
 
