@@ -34,7 +34,7 @@ Only the last was built.
 | Temporary files of each node | 1.3 GB |
 | Snapshot, before those releases and after | 1.0 and 1.9 GB |
 
-The leader changed nine times without being asked to, and each successor carried on. The run was stopped before its last step, the restart of all nodes, which only the small run in CI has taken.
+The leader changed nine times without being asked to, [because of its collector](leader-heap.md#many-jobs-do-not-suit-a-generational-collector), and each successor carried on. The run was stopped before its last step, the restart of all nodes, which only the small run in CI has taken.
 
 ## What went wrong first
 
@@ -48,3 +48,15 @@ The leader changed nine times without being asked to, and each successor carried
 - One job must fit while it runs, at about 3.5 MB for a million files. A single live archive of 200 million files therefore needs more than 2 GB.
 - Rosters make the snapshot large while released files are not yet deleted.
 - Evidence that has really become unused is removed only after every job's manifests have been walked.
+
+## Why two forecasts stay
+
+We had hoped to delete all forecasts of memory. That of an idle job's chunks is gone. We went through the rest, and each still prevents a leader that dies, and whose successors die of the same job.
+
+| Forecast | What it bounds | Why taking turns cannot replace it |
+|---|---|---|
+| `HeapBudget` | The shards, which every node holds | [Eight wide jobs once killed a node](bugs/k29-jobs-fill-heap.md) while none of them ran. |
+| `ListingMemory`, alone | One job's chunks | [One wrong path can list more than a heap holds](bugs/listing-fills-heap.md), and no waiting makes room for that. |
+| `ListingMemory`, beside others | The listings that have begun | The eldest must go on while the others wait with their chunks, or none would end. |
+
+Only two copies of one refusal could be merged. The first forecast can go once shards leave the heap too, which would change every reader of the ledger.

@@ -86,3 +86,10 @@ the opposite of the truth, the certificate records that, and the manual says wha
 
 Of 42 earlier reproductions that use S3, 39 hold with all three assumptions. One builds its job through the API, and holds once it has them too. One is a gateway, which holds without
 `separate-copy` and loses its rows with it. One hides an archive file on MinIO without a sign, which is the known issue that remains.
+
+## An idle cluster that sent 10,000 HEADs
+
+With a timer of 4 s, three idle jobs over 3,000 files sent up to 10,000 HEADs in 14 s to a tester's mock. We suspected the timer of asking about expiry. Counting by key showed one HEAD for each file and listing instead, which is
+the search for deleted keys above. The mock took `GET ?versioning` for a request for an object, and answered `NoSuchKey`. We had read that as "may keep versions", and since it could not list versions either, each file was asked for.
+
+SeaweedFS knows that request, so `NoSuchKey` now counts like `NotImplemented`. A bare 404 or a denial may come from a proxy, and still costs a HEAD for each file, as the manual says. `NamelessServerTest` has all four answers.

@@ -53,3 +53,17 @@ second run, with that log, it had degenerated collections of 166 and 310 ms at t
 We suspected the [map of tasks under way](early-scans.md). But a histogram had 567 MB live, about 8 MB of them that map and its futures, and
 `1098d63` had as much in use after young collections on the same host: 690 to 890 MB, against 720 to 940. It had no such pause in its one
 run. One future for each task was removed. The heap was left at 1,300 MB, so a leader that is starved of cores can still lose a term there.
+
+## Many jobs do not suit a generational collector
+
+A run of [a hundred jobs](a-hundred-jobs.md) changed its leader nine times, and kept no log of the collector. Its last change came with the load's own heap histogram. In most of the others the old leader noticed its loss late, by up to 2 s, as a paused process does.
+
+With that log, the same run lost its leader after six minutes, to a full collection of 1.4 s that took the heap from 2,002 to 662 MB. So the jobs did fit. But a job's chunks live for minutes, which is long enough to be promoted,
+and then die together. On a machine that was short of cores, young collections ran back to back, and each marking of the old generation got a tenth of a second between two of them. The old garbage stayed, and an array of 7 MB found no room.
+
+| Shenandoah, 2 GB, at a load of 70 to 110 on 14 cores | Longest pause | Changes of leader |
+|---|---|---|
+| Generational, two concurrent threads | 1,379 ms | One in seven minutes, after which we stopped it |
+| **One generation, four concurrent threads** | 41 ms | None until all hundred jobs were verified, in eight minutes |
+
+That is one run of each, and we did not try the two flags apart. We left the election timeout alone, since a longer one would delay every real fail-over.

@@ -63,13 +63,13 @@ public final class HeapBudget {
         long growth = growth(job);
         return kept != null && isSlight(growth, bytes(kept))
                 ? null
-                : shortage(job, usedBytes() + pendingBytes + growth);
+                : shortage(job, usedBytes() + pendingBytes + growth, HEAP_BYTES / 2);
     }
 
     /** Why a cluster cannot take this job in any way, even from a bundle or as a copy, beside those that need {@code pendingBytes}. */
     public @Nullable String ceilingRefusal(Job job, long pendingBytes) {
         long growth = growth(job);
-        return growth <= 0 ? null : beyondCeiling(job, usedBytes() + pendingBytes + growth);
+        return growth <= 0 ? null : shortage(job, usedBytes() + pendingBytes + growth, CEILING_BYTES);
     }
 
     /** Why a leader cannot export a job with such a map. Its reply holds the map in Base64 of Base64, and is copied once. */
@@ -90,21 +90,12 @@ public final class HeapBudget {
         return growthBytes <= heldBytes / SLACK_FRACTION + SLACK_BYTES;
     }
 
-    private @Nullable String shortage(Job job, long neededBytes) {
-        if (neededBytes <= HEAP_BYTES / 2) {
-            return null;
-        }
-        return ("there is no memory for the job %s: with it, all jobs need a heap of %d MiB, and the service has %d MiB."
-                        + " Forget a job, or raise -Xmx in SHARDPROOF_JAVA_OPTS, in a cluster on every control node")
-                .formatted(job.name(), Math.ceilDiv(2 * neededBytes, 1 << 20), HEAP_BYTES >> 20);
-    }
-
-    private static @Nullable String beyondCeiling(Job job, long neededBytes) {
-        return neededBytes <= CEILING_BYTES
+    private static @Nullable String shortage(Job job, long neededBytes, long mostBytes) {
+        return neededBytes <= mostBytes
                 ? null
-                : ("there is no memory for the job %s: with it, all jobs need a heap of %d MiB, and the"
-                                + " service has %d MiB. Wait for other audits, forget a job, or raise -Xmx in"
-                                + " SHARDPROOF_JAVA_OPTS on every control node")
+                : ("there is no memory for the job %s: with it, all jobs need a heap of %d MiB, and the service has %d MiB."
+                                + " Forget a job, wait for audits of copies, or raise -Xmx in SHARDPROOF_JAVA_OPTS, in a"
+                                + " cluster on every control node")
                         .formatted(job.name(), Math.ceilDiv(2 * neededBytes, 1 << 20), HEAP_BYTES >> 20);
     }
 
