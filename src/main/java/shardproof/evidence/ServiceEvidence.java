@@ -13,7 +13,6 @@ import shardproof.certificate.BadEvidenceException;
 import shardproof.certificate.Certificate;
 import shardproof.certificate.Envelope;
 import shardproof.certificate.Receipt;
-import shardproof.manifest.FileEntry;
 import shardproof.manifest.Manifest;
 
 /** The manifests and certificates that a service keeps. */
@@ -51,11 +50,11 @@ public final class ServiceEvidence implements Manifest.Nodes {
     /** The data files that a release lets go: not markers that were only passed over. */
     public List<String> deletableFiles(Reply.Outcome release) throws IOException {
         List<String> files = new ArrayList<>();
-        for (String sha256 : Objects.requireNonNull(release.deletable(), "a release names its pages")) {
-            FileEntry.parsePage(readChecked(sha256)).stream()
-                    .filter(entry -> entry.sha256() != null)
-                    .forEach(entry -> files.add(entry.path()));
-        }
+        Manifest.forEachFile(Objects.requireNonNull(release.deletable(), "a release names its pages"), this, entry -> {
+            if (entry.sha256() != null) {
+                files.add(entry.path());
+            }
+        });
         return files;
     }
 

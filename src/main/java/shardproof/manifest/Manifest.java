@@ -1,19 +1,27 @@
 package shardproof.manifest;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import shardproof.common.Parallel;
 import shardproof.common.Sha256;
 
-/** Walks a shard's manifest from its root, a page at a time, and checks each node against the hash that names it. */
+/** Walks a shard's manifest from its root, a few pages at a time, and checks each node against the hash that names it. */
 public final class Manifest {
     /** How a root is written in verdicts. */
     public static final String PREFIX = "sha256:";
 
+    /** As many as a control node serves to one credential. */
+    public static final int READS_AT_ONCE = 8;
+
+    private static final int PAGES_IN_MEMORY = 4 * READS_AT_ONCE;
+
     private final Nodes nodes;
     private final Node root;
 
-    /** Where nodes are kept. It need not be trusted. */
+    /** Where nodes are kept. It need not be trusted, and several threads read it at once. */
     public interface Nodes {
         byte[] read(String sha256) throws IOException;
 
@@ -47,8 +55,14 @@ public final class Manifest {
     }
 
     private void forEachFile(Node node, Consumer<FileEntry> action) throws IOException {
-        for (Page page : node.pages()) {
-            FileEntry.parsePage(nodes.readChecked(page.sha256())).forEach(action);
+        forEachFile(Lists.transform(node.pages(), Page::sha256), nodes, action);
+    }
+
+    /** Visits the files of these pages in order, on the calling thread. */
+    public static void forEachFile(List<String> pages, Nodes nodes, Consumer<FileEntry> action) throws IOException {
+        for (List<String> batch : Lists.partition(pages, PAGES_IN_MEMORY)) {
+            Parallel.map(batch, READS_AT_ONCE, page -> FileEntry.parsePage(nodes.readChecked(page)))
+                    .forEach(files -> files.forEach(action));
         }
     }
 }

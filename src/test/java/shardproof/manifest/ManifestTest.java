@@ -6,13 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.entry;
 
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +83,26 @@ class ManifestTest {
             assertThatThrownBy(() -> walk(root)).hasMessageContaining("another SHA-256");
             node[node.length - 2] ^= 1;
         }
+    }
+
+    @Test
+    void aWalkReadsSeveralPagesAtOnceAndKeepsTheirOrder() throws IOException {
+        List<String> paths = IntStream.range(0, 10 * Manifest.READS_AT_ONCE)
+                .mapToObj(number -> "/" + number)
+                .toList();
+        List<String> pages = paths.stream().map(path -> page(path).sha256()).toList();
+        var together = new CountDownLatch(Manifest.READS_AT_ONCE);
+        Manifest.Nodes waiting = name -> {
+            together.countDown();
+            assertThat(Uninterruptibles.awaitUninterruptibly(together, Duration.ofMinutes(1)))
+                    .isTrue();
+            return nodes.get(name);
+        };
+        List<String> visited = new ArrayList<>();
+
+        Manifest.forEachFile(pages, waiting, entry -> visited.add(entry.path()));
+
+        assertThat(visited).isEqualTo(paths);
     }
 
     @Test
