@@ -204,7 +204,7 @@ public final class Bundle implements AutoCloseable {
         if (!lacking.isEmpty()) {
             warnings.accept(
                     "The bundle lacks parts of the manifests of the shards " + ShardSet.format(List.copyOf(lacking))
-                            + ". Their digests are whole, so they can be audited. Keep any other bundle or export that has those manifests.");
+                            + ", which can still be audited. Keep any other bundle or export that has those manifests.");
         }
     }
 

@@ -188,7 +188,7 @@ public final class ListingCheck {
         for (String parent : unfinished) {
             refuseShards(
                     layout.sourceFolders().overlapping(parent),
-                    new Refusal(Code.EXPORT_UNFINISHED, parent + TEMPORARY + ": marks an export that never finished"));
+                    new Refusal(Code.EXPORT_UNFINISHED, parent + TEMPORARY + ": marks an export that never finished. Let it finish, or export again"));
         }
         for (StoredFile report : reports) {
             read(report, store);

@@ -43,7 +43,7 @@ record Restoration(Job job, SortedMap<Integer, List<Release>> releases) {
                 kept.context().hashKey().equals(context.hashKey()) && !command.temporary()
                         ? null
                         : "the job " + name
-                                + " has releases here under another hash key than the bundle's. Only its obligations were added. Keep the bundle and every row of the archive. Test the archive with audit --bundle, or restore into another state");
+                                + " has releases here under another hash key than the bundle's, so only the bundle's obligations were added. Keep the bundle and every row of the archive, and test the archive with audit --bundle or restore into another state");
         SortedMap<Integer, List<Release>> releases = merged(command, kept.shards(), version);
         // Whichever knows all releases has the job as it was at the last one.
         boolean bundleIsNewer =
@@ -104,8 +104,8 @@ record Restoration(Job job, SortedMap<Integer, List<Release>> releases) {
             if (all == null) {
                 throw new BadInputException("shard " + shard + " of the job "
                         + command.context().job().name()
-                        + " has been released here with other rows than in the bundle, and nothing shows that either"
-                        + " release holds the rows of the other. Only its obligations were added. Keep the bundle and every row of"
+                        + " has been released here with other rows than in the bundle, and neither release is known to hold"
+ + " the other's rows, so only the bundle's obligations were added. Keep the bundle and every row of"
                         + " the archive, and test the archive with audit --bundle");
             }
             merged.put(shard, all);

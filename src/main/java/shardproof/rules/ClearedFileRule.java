@@ -78,11 +78,11 @@ public record ClearedFileRule(Job job, List<Obligation> covering) {
         return new Refusal(
                 Code.RELEASED_FILE_IN_ARCHIVE,
                 path + ": may be deleted on " + grounds() + ", so it cannot count as an archive file."
-                        + " If it is meant to stay, put a copy under another name in its place, or give the archive another"
-                        + " folder: a list of files to delete may still name this path"
-                        + (first().kind() == Obligation.Kind.RELEASE || !first().isOpen()
-                                ? ""
-                                : ". Or, if nothing will be deleted on it, `withdraw` it"));
+                        + " Since a list of files to delete may still name this path, put a copy under another name in its place,"
+ + " or give the archive another folder"
+ + (first().kind() == Obligation.Kind.RELEASE || !first().isOpen()
+ ? ""
+ : ", or `withdraw` that obligation if nothing will be deleted on it"));
     }
 
     /**
@@ -124,7 +124,7 @@ public record ClearedFileRule(Job job, List<Obligation> covering) {
                         suspect + ": may be among the files that may be deleted on " + grounds()
                                 + ", whose manifest is lost."
                                 + " Copy the files of its manifest/, as `manifest --out` or a bundle saved them, into"
-                                + " the work store's evidence/. Or copy this archive to a new folder, and verify that");
+                                + " the work store's evidence/, or verify a copy of this archive in a new folder");
     }
 
     /** To move a file into its own archive is a repair, and a job that shares no column with it could not read it. */

@@ -192,11 +192,11 @@ public final class Judge {
      */
     public static @Nullable Refusal sourceFault(String folder, @Nullable Long counted, long dataFiles, long rows) {
         if (dataFiles == 0 && !Long.valueOf(0).equals(counted)) {
-            return new Refusal(Code.SOURCE_ABSENT, folder + ": the shard's folder is absent or holds no data file");
+            return new Refusal(Code.SOURCE_ABSENT, folder + ": the shard's folder is absent or holds no data file. Check source.path, and that the export is in place");
         }
         return counted == null || counted == rows
                 ? null
-                : new Refusal(Code.ROW_COUNT, folder + ": holds " + rows + " rows, but source.rows gives " + counted);
+                : new Refusal(Code.ROW_COUNT, folder + ": holds " + rows + " rows, but source.rows gives " + counted + ". Look for missing or extra files, and check that the database counted the same rows");
     }
 
     /** The first few faults, under the first one's code. */

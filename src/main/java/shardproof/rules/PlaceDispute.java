@@ -28,8 +28,8 @@ public record PlaceDispute(PlaceRule.Folder folder, ListMultimap<Place, String> 
         return new Refusal(
                 Code.PLACE_DIFFERS,
                 disputes.getFirst().describe() + "."
-                        + " Correct the endpoint or mount that is wrong, or give the job only the right name as `at`. Only if"
-                        + " these are names of one store, put this into the job file: " + few(lines, "; "));
+                        + " Correct the wrong endpoint or mount, or give the job only the right name as `at`, or, only if"
+ + " these are names of one store, put this into the job file: " + few(lines, "; "));
     }
 
     private String describe() {

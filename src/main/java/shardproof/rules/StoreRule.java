@@ -28,7 +28,7 @@ import shardproof.store.Stores;
  * files are two. So a store is believed only by its place, and any other needs a count or the operator's word.
  */
 public final class StoreRule {
-    private static final String THEN = " Then verify again, which reads no file anew";
+    private static final String THEN = ", and then verify again, which reads no file anew";
 
     private final Job job;
     private final IntFunction<List<Place>> places;
@@ -165,8 +165,8 @@ public final class StoreRule {
     public String advice(boolean twins) {
         List<String> steps = new ArrayList<>();
         if (anyLacksCount.get()) {
-            steps.add("Under source, add `rows: counts.csv` with the database's or the exporter's own counts, or"
-                    + " `assume: [" + COMPLETE_LISTING + "]` if the store's own tools show that it hides no file.");
+            steps.add("under source, add `rows: counts.csv` with the database's or the exporter's own counts, or"
+                    + " `assume: [" + COMPLETE_LISTING + "]` if the store's own tools show that it hides no file");
         }
         Set<Assumption> assumed = EnumSet.noneOf(Assumption.class);
         List<String> checks = new ArrayList<>();
@@ -181,11 +181,11 @@ public final class StoreRule {
         }
         if (!assumed.isEmpty()) {
             assumed.addAll(job.archiveSettings().assume());
-            steps.add("Under archive, write `assume: "
+            steps.add("under archive, write `assume: "
                     + assumed.stream().map(Assumption::toString).collect(Collectors.joining(", ", "[", "]"))
-                    + "` once you have checked that " + String.join(", and that ", checks) + ".");
+                    + "` once you have checked that " + String.join(", and that ", checks));
         }
-        return String.join(" ", steps);
+        return steps.isEmpty() ? "" : "In the job file, " + String.join("; ", steps);
     }
 
     private boolean assumes(int owner, Assumption assumption) {

@@ -105,14 +105,14 @@ public final class Planner {
             problems.add(
                     Code.COUNT_NEEDED,
                     "No shard would be VERIFIED, since the source's store is not known to list every file. "
-                            + rule.advice(twins));
+                            + rule.advice(twins) + ".");
         } else if (twins) {
             notes.add(
-                    "Some archive files have the size of a source file. A shard is refused if they have its bytes too,"
-                            + " since no request shows whether they are copies. " + rule.advice(true));
+                    "Some archive files have the size of a source file, and a shard is refused if they have its bytes too,"
+                            + " since no request shows whether they are copies. " + rule.advice(true) + ".");
         } else if (rule.lacksExpiry()) {
             notes.add("No shard would be released, since the archive's store is not known to show every lifetime. "
-                    + rule.advice(false));
+                    + rule.advice(false) + ".");
         }
         if (twinsMatter && !twins) {
             notes.add("If the archive holds byte copies of source files, it must also assume "

@@ -169,7 +169,7 @@ final class FileScans {
         return role.emptySegment()
                 ? new Refusal(
                         Code.READ_BACK,
-                        file.path() + ": has an empty segment in its path, which query engines cannot open")
+                        file.path() + ": has an empty segment in its path, which query engines cannot open. Move it to a path without //")
                 : null;
     }
 }

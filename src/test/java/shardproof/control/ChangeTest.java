@@ -1,5 +1,7 @@
 package shardproof.control;
 
+import static shardproof.control.Site.assertRefused;
+import shardproof.common.Code;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static shardproof.control.Site.archive;
@@ -93,14 +95,14 @@ class ChangeTest extends OnSite {
 
         change.apply(site, source(1));
 
-        assertThat(site.check(1, certificate).refusal()).contains("void", source(1), change.word);
+        assertRefused(site.check(1, certificate), Code.CERTIFICATE_VOID, source(1), change.word);
         JobStatus status = site.status();
         assertThat(verdicts(status)).containsExactly(VERIFIED, VOID, VERIFIED);
         assertThat(status.shards().get(1))
                 .returns(VERIFIED, ShardStatus::voided)
                 .returns(before.manifest(), ShardStatus::manifest);
         assertThat(verdicts(site.verify())).containsExactly(VERIFIED, change.next(), VERIFIED);
-        assertThat(site.check(1, certificate).refusal()).contains("void");
+        assertRefused(site.check(1, certificate), Code.CERTIFICATE_VOID);
     }
 
     @ParameterizedTest
@@ -111,7 +113,7 @@ class ChangeTest extends OnSite {
 
         change.apply(site, archive(1));
 
-        assertThat(site.check(0, certificate).refusal()).contains("void", archive(1), change.word);
+        assertRefused(site.check(0, certificate), Code.CERTIFICATE_VOID, archive(1), change.word);
         assertThat(verdicts(site.status())).containsOnly(VOID);
         assertThat(verdicts(site.verify())).containsExactly(VERIFIED, change.next(), VERIFIED);
         assertThat(site.check(0, certificate).refusal()).contains("newer one");
@@ -209,12 +211,12 @@ class ChangeTest extends OnSite {
         site.delete(late);
         site.close();
 
-        assertThat(site.check(1, certificate).refusal()).contains("void");
+        assertRefused(site.check(1, certificate), Code.CERTIFICATE_VOID);
         assertThat(site.verify().shards().get(1))
                 .returns(VERIFIED, ShardStatus::verdict)
                 .returns(manifest, ShardStatus::manifest);
-        assertThat(site.check(1, certificate).refusal()).contains("void");
-        assertThat(site.release(1, certificate).refusal()).contains("void");
+        assertRefused(site.check(1, certificate), Code.CERTIFICATE_VOID);
+        assertRefused(site.release(1, certificate), Code.CERTIFICATE_VOID);
         assertThat(site.history(1)).map(Event::what).containsExactly("VERIFIED", "VOID", "VERIFIED");
     }
 
@@ -292,7 +294,7 @@ class ChangeTest extends OnSite {
 
         site.write("job.yaml", Site.JOB);
         assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
-        assertThat(site.check(1, certificate).refusal()).contains("void");
+        assertRefused(site.check(1, certificate), Code.CERTIFICATE_VOID);
     }
 
     @Test

@@ -1,5 +1,7 @@
 package shardproof.control;
 
+import static shardproof.control.Site.assertRefused;
+import shardproof.common.Code;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static shardproof.control.Site.archive;
@@ -90,7 +92,7 @@ class DamagedStateTest extends OnSite {
         damage.apply(site.filesBelow(EVIDENCE));
 
         assertThat(site.status().shards()).isEqualTo(before.shards());
-        assertThat(site.check(0, certificate).refusal()).contains("verify rebuilds it");
+        assertRefused(site.check(0, certificate), Code.MANIFEST_LOST);
         assertThat(site.verify().shards()).isEqualTo(before.shards());
         assertThat(site.check(0, certificate).refusal()).isNull();
     }
@@ -231,7 +233,7 @@ class DamagedStateTest extends OnSite {
         JobStatus status = site.verify(1);
 
         assertThat(verdicts(status)).containsExactly(VOID, readable ? MISMATCH : REFUSED, PENDING);
-        assertThat(site.check(0, certificate).refusal()).contains("void");
+        assertRefused(site.check(0, certificate), Code.CERTIFICATE_VOID);
     }
 
     @ParameterizedTest
@@ -246,7 +248,7 @@ class DamagedStateTest extends OnSite {
         JobStatus status = site.verify(1);
 
         assertThat(verdicts(status)).containsExactly(VOID, readable ? VERIFIED : REFUSED, PENDING);
-        assertThat(site.check(0, certificate).refusal()).contains("void");
+        assertRefused(site.check(0, certificate), Code.CERTIFICATE_VOID);
     }
 
     @ParameterizedTest
@@ -313,7 +315,7 @@ class DamagedStateTest extends OnSite {
 
         assertThat(small.inputReader().readAllAsString()).contains("give the worker more memory");
         assertThat(small.waitFor()).isEqualTo(3);
-        assertThat(site.check(0, null).refusal()).contains("could not be read again");
+        assertRefused(site.check(0, null), Code.ARCHIVE_IN_DOUBT);
         assertThat(site.verify().shards()).isEqualTo(before.shards());
     }
 

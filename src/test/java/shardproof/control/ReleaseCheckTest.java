@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import static shardproof.control.Site.assertRefused;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -60,9 +61,9 @@ class ReleaseCheckTest extends OnSite {
     void aCertificateOfAnotherShardFails() {
         String certificate = site.certificate(0);
 
-        assertThat(site.release(1, certificate).refusal()).isEqualTo("the certificate is for shard 0");
-        assertThat(site.release(3, certificate).refusal()).isEqualTo("the job has no shard 3");
-        assertThat(site.release(-1, certificate).refusal()).isEqualTo("the job has no shard -1");
+        assertRefused(site.release(1, certificate), Code.OTHER_SHARD, "shard 0");
+        assertRefused(site.release(3, certificate), Code.NO_SUCH_SHARD, "3");
+        assertRefused(site.release(-1, certificate), Code.NO_SUCH_SHARD, "-1");
         assertThat(site.status().shards()).map(ShardStatus::released).containsOnlyNulls();
     }
 
@@ -75,7 +76,7 @@ class ReleaseCheckTest extends OnSite {
         site.write("job.yaml", Site.JOB.replace("notes", "production"));
         site.verify();
 
-        assertThat(site.check(0, certificate).refusal()).isEqualTo("the certificate is for the job notes");
+        assertRefused(site.check(0, certificate), Code.OTHER_JOB, "notes");
         assertThatThrownBy(() -> site.call(withoutJob)).hasMessageContaining("--job");
     }
 
@@ -86,8 +87,8 @@ class ReleaseCheckTest extends OnSite {
         site.delete("state");
         site.verify();
 
-        assertThat(site.check(0, certificate).refusal()).contains("not genuine");
-        assertThat(site.check(0, "{}").refusal()).contains("not genuine");
+        assertRefused(site.check(0, certificate), Code.CERTIFICATE_NOT_GENUINE);
+        assertRefused(site.check(0, "{}"), Code.CERTIFICATE_NOT_GENUINE);
     }
 
     @Test
@@ -115,8 +116,7 @@ class ReleaseCheckTest extends OnSite {
         site.write(archive(1), Row.altered(1));
         site.verify();
 
-        assertThat(site.release(0, certificate).refusal())
-                .isEqualTo("the certificate is void: the shard has a newer one");
+        assertRefused(site.release(0, certificate), Code.CERTIFICATE_VOID, "newer");
         assertThat(site.release(1, null).refusal()).isEqualTo("shard 1 is MISMATCH");
     }
 
@@ -185,7 +185,7 @@ class ReleaseCheckTest extends OnSite {
         for (Path node : nodes) {
             byte[] content = Files.readAllBytes(node);
             Files.write(node, Arrays.copyOf(content, content.length - 1));
-            assertThat(site.release(0, certificate).refusal()).contains("lost or damaged the manifest");
+            assertRefused(site.release(0, certificate), Code.MANIFEST_LOST);
             Files.write(node, content);
         }
         assertThat(site.history(0)).map(Event::what).containsExactly("VERIFIED");
@@ -210,8 +210,7 @@ class ReleaseCheckTest extends OnSite {
     void aReleaseNeedsTheDatabasesOwnCountToAgreeAndCanBeRepeated() throws Exception {
         String certificate = site.certificate(2);
 
-        assertThat(site.claim(new Request.Claim(2, certificate, 7L), true).refusal())
-                .isEqualTo("the database has 7 rows, but the export has 6");
+        assertRefused(site.claim(new Request.Claim(2, certificate, 7L), true), Code.ROW_COUNT, "database has 7", "export has 6");
         assertThat(site.status().shards().get(2).released()).isNull();
 
         Reply.Outcome released = site.claim(new Request.Claim(2, certificate, 6L), true);

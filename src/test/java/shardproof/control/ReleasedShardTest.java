@@ -82,7 +82,7 @@ class ReleasedShardTest extends OnSite {
     void aLateSourceFileStillVoids() throws IOException {
         site.write(LATE, List.of(Row.of(1, 4)));
 
-        assertThat(site.check(1, certificate).refusal()).contains("void", LATE + " was added");
+        Site.assertRefused(site.check(1, certificate), Code.CERTIFICATE_VOID, LATE + " was added");
         JobStatus status = site.verify();
         assertThat(verdicts(status)).containsExactly(VERIFIED, MISMATCH, VERIFIED);
         assertThat(offenders(status, 1)).containsExactly("missing 1/4");
@@ -95,14 +95,14 @@ class ReleasedShardTest extends OnSite {
         site.delete(deleted);
         site.write(LATE, List.of(Row.of(1, 4)));
 
-        assertThat(site.check(1, certificate).refusal()).contains("void", LATE + " was added");
+        Site.assertRefused(site.check(1, certificate), Code.CERTIFICATE_VOID, LATE + " was added");
         assertRefused("the 6 rows released", LATE + " was added");
 
         site.delete(LATE);
         assertThat(site.verify().shards())
                 .extracting(ShardStatus::verdict, ShardStatus::sourceRows)
                 .containsOnly(tuple(VERIFIED, 6L));
-        assertThat(site.check(1, certificate).refusal()).contains("void");
+        Site.assertRefused(site.check(1, certificate), Code.CERTIFICATE_VOID);
     }
 
     @Test
@@ -140,7 +140,7 @@ class ReleasedShardTest extends OnSite {
         site.delete(source(4));
         site.write(source(1), Row.altered(1));
 
-        assertThat(site.check(1, certificate).refusal()).contains("void", source(1) + " was changed");
+        Site.assertRefused(site.check(1, certificate), Code.CERTIFICATE_VOID, source(1) + " was changed");
         assertRefused(source(1) + " was changed");
     }
 
@@ -300,7 +300,7 @@ class ReleasedShardTest extends OnSite {
             site.delete(source(4));
         }
 
-        assertThat(site.check(1, certificate).refusal()).contains("lost or damaged the manifest");
+        Site.assertRefused(site.check(1, certificate), Code.MANIFEST_LOST);
         assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
         site.delete(source(1));
         assertThat(verdicts(site.verify())).containsOnly(VERIFIED);
@@ -328,7 +328,7 @@ class ReleasedShardTest extends OnSite {
 
         site.write(name, Row.all(1));
 
-        assertThat(site.check(1, certificate).refusal()).contains("void", name + " was added or changed");
+        Site.assertRefused(site.check(1, certificate), Code.CERTIFICATE_VOID, name + " was added or changed");
         assertRefused(name + " was added or changed");
     }
 
@@ -447,7 +447,7 @@ class ReleasedShardTest extends OnSite {
     }
 
     private void assertUnproved() {
-        assertRefusedWith("nothing shows that the archive still holds the released rows", "Put back the archive files");
+        assertRefusedWith("nothing shows that the archive still holds the released rows", "put back", "top-up", "retire --id");
     }
 
     private void assertRefused(String... causes) {
@@ -462,7 +462,7 @@ class ReleasedShardTest extends OnSite {
         assertThat(status.shards().get(1).offenders()).isNullOrEmpty();
         assertThat(status.shards().get(1)).returns(null, ShardStatus::released).returns(1, ShardStatus::releases);
         assertThat(site.check(1, null).refusal()).contains("REFUSED");
-        assertThat(site.release(1, certificate).refusal()).contains("void");
+        Site.assertRefused(site.release(1, certificate), Code.CERTIFICATE_VOID);
     }
 
     @Test
@@ -482,7 +482,7 @@ class ReleasedShardTest extends OnSite {
         site.delete("source");
         compact(1);
 
-        assertThat(site.check(1, certificate).refusal()).contains("void");
+        Site.assertRefused(site.check(1, certificate), Code.CERTIFICATE_VOID);
         assertThat(site.verify().shards())
                 .extracting(ShardStatus::verdict, ShardStatus::released, ShardStatus::sourceRows)
                 .containsOnly(tuple(VERIFIED, true, 6L));
@@ -551,7 +551,7 @@ class ReleasedShardTest extends OnSite {
 
         assertThat(verdicts(status)).containsExactly(VERIFIED, MISMATCH, VERIFIED);
         assertThat(reason(status, 1)).contains(archive(1) + " was changed");
-        assertThat(site.check(1, certificate).refusal()).contains("void");
+        Site.assertRefused(site.check(1, certificate), Code.CERTIFICATE_VOID);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import shardproof.common.ShortRefusals;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
@@ -104,7 +105,14 @@ final class Site implements AutoCloseable {
         return status.shards().get(shard).code();
     }
 
-    static void await(BooleanSupplier condition) {
+    /** {@code named} are the paths, numbers and the like that the reason must give. */
+ static void assertRefused(Reply.Outcome outcome, Code code, String... named) {
+ assertThat(outcome.code()).as("the code of %s", outcome).isEqualTo(code);
+ assertThat(outcome.refusal()).isNotBlank();
+ for (String each : named) { assertThat(outcome.refusal()).contains(each); }
+ }
+
+ static void await(BooleanSupplier condition) {
         long deadline = System.nanoTime() + PATIENCE.toNanos();
         while (!condition.getAsBoolean()) {
             assertThat(System.nanoTime() - deadline).as("the wait never ended").isNegative();
@@ -172,7 +180,14 @@ final class Site implements AutoCloseable {
     }
 
     <R> R call(Request<R> request) {
-        return (standIn != null ? standIn : service()).call(request);
+        R reply = (standIn != null ? standIn : service()).call(request);
+ switch (reply) {
+ case JobStatus status -> status.shards().forEach(shard -> ShortRefusals.check(shard.code(), shard.reason()));
+ case Reply.Checked checked -> checked.outcomes().forEach(outcome -> ShortRefusals.check(outcome.code(), outcome.refusal()));
+ case Reply.Acted acted -> ShortRefusals.check(acted.code(), acted.refusal());
+ default -> {}
+ }
+ return reply;
     }
 
     JobStatus verify() {

@@ -251,6 +251,6 @@ final class TopUpStage {
                 + (keys.isEmpty()
                         ? "the archive's other rows are not exactly the owed ones"
                         : String.join(", ", keys)
-                                + ". Add any missing row to the archive, but overwrite none, since a released row may have the same key");
+                                + ", so add any missing row to the archive, but overwrite none, since a released row may have the same key");
     }
 }

@@ -287,17 +287,17 @@ final class RowGroupReader implements RowReader.Batch {
         if (!Booleans.contains(agrees, false)) {
             return;
         }
-        String cause = "a folder in the file's path is named after it, and a row holds another value than that folder.";
+        String cause = "a folder in the file's path is named after it, and a row holds another value than that folder";
         if (!context.isArchive()) {
             throw FileFault.of(
                             Code.COLUMNS_DIFFER,
-                            "%s If nobody needs the folder's value, add its name and an equals sign, as in %s, to the"
+                            "%s. If nobody needs the folder's value, add its name and an equals sign, as in %s, to the"
                                     + " source's `uncompared`",
                             cause,
                             FileFault.quote(name + "="))
                     .inColumn(name);
         }
         context.deferReadBack(
-                name, cause + " Query engines take the column from the folder, so give the folder another name");
+                name, cause + ", from which query engines take the column, so give the folder another name");
     }
 }

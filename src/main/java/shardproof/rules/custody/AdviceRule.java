@@ -49,8 +49,8 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> ta
             "if this archive is a rewritten copy of that job's, an extra row may be one of them, so keep it";
 
     public static final String RESTORE_THE_SOURCE =
-            "Move any new or changed file out of the source, or export the whole shard again into a new folder."
-                    + " Delete no more of its files, not even from an earlier list, unless an audit has just passed";
+            "Move any new or changed file out of the source, or export the whole shard again into a new folder,"
+ + " and delete no more source files, not even from an earlier list, unless an audit has just passed";
 
     /** For a source that no status file names. */
     public AdviceRule(Job job, List<Near> near, Doubts doubts) {

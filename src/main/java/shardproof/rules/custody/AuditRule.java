@@ -38,7 +38,7 @@ public final class AuditRule {
                     + " Keep any source files that remain, and compare them with the archive under another job name");
 
     private static final String KEEP_LATER_ROWS =
-            ". An added row may be the only copy from a later release, which a bundle or a backup can lack, so keep it";
+            "; keep any added row, since it may be the only copy from a later release that a bundle or a backup lacks";
     private static final String NO_FILE_CHANGED =
             "no file has changed, so look for an edit of the job's archive settings";
 
@@ -133,10 +133,10 @@ public final class AuditRule {
         if (lost != null) {
             return new Refusal(
                     Code.RELEASED_ROWS_DIFFER,
-                    difference(rows) + ". If the rows are given up for good, run retire --id " + lost.id());
+                    difference(rows) + "; to give the rows up for good, run retire --id " + lost.id());
         }
         return rows.unproved().isEmpty()
-                ? new Refusal(absent.code(), absent.reason() + ". The archive holds all rows that it owes")
+                ? new Refusal(absent.code(), absent.reason() + " (the archive holds all rows that it owes)")
                 : unproved(rows.unproved());
     }
 
@@ -153,12 +153,11 @@ public final class AuditRule {
     public static Refusal withoutRelease(Obligation release) {
         return new Refusal(
                 Code.RELEASED_ROWS_AT_RISK,
-                "shard " + release.shard()
-                        + " was released, and nothing shows that the archive still holds the released"
-                        + " rows: it equals the source, but both have changed. It may hold their only copy, so keep every row in it."
-                        + " Put back the archive files that were removed or rewritten. If they were compacted with later rows, export only the later ones, as a top-up."
-                        + " If the rows are given up for good, run retire --id "
-                        + release.id());
+                "shard " + release.shard() + " was released, and its source and archive are equal but have both changed,"
+ + " so nothing shows that the archive still holds the released rows."
+ + " Keep every archive row, which may be the only copy, and either put back the files that were removed or rewritten,"
+ + " or export only the later rows as a top-up if they were compacted together, or give the rows up for good with retire --id "
+ + release.id());
     }
 
     /** The refusal for a shard of which the ledger may have lost an obligation, or never had its digest. */
@@ -168,7 +167,7 @@ public final class AuditRule {
                 (blank.cover() != null
                                 ? "an earlier version may have passed a check of the shard, and kept no digest of it"
                                 : "the ledger was restored, and may have forgotten a release of the shard")
-                        + ". Restore a newer bundle, or verify the shard. If nothing of it was deleted that its other obligations do not cover, run withdraw --id "
+                        + ". Restore a newer bundle or verify the shard, or, if its other obligations cover all that was deleted of it, run withdraw --id "
                         + blank.id());
     }
 
@@ -204,7 +203,7 @@ public final class AuditRule {
                         Code.ARCHIVE_EXPIRES,
                         first.path() + ": holds rows that are owed " + new Lifetime(keptUntil)
                                 + ", and the store will delete it on " + first.day()
-                                + "; accept that day with both archive.keptUntil and `retire --kept-until`, or copy the archive to a bucket without that lifecycle rule. Removing the rule does not save the files on every store: SeaweedFS keeps their lifetime");
+                                + ". Accept that day with both archive.keptUntil and `retire --kept-until`, or " + ReleaseRule.LEAVE_THE_LIFECYCLE);
     }
 
     private static Finding finding(OwedRows rows, Verdict verdict, @Nullable Refusal cause) {

@@ -41,8 +41,8 @@ public final class Admission {
     public static Optional<Wait> barred(PeerState own, List<PeerState> others, Marks marks) {
         if (marks.showsSuccessorOf(own.presence())) {
             return Optional.of(new Wait(
-                    own.name() + " has run under a newer credential, so this node counts as replaced. Stop it. If it is"
-                            + " the right machine after all, give it the newest credential.",
+                    own.name() + " has run under a newer credential, so this node counts as replaced. Stop it, or give"
+ + " it the newest credential if it is the right machine after all.",
                     false));
         }
         List<PeerState> sharing = others.stream().filter(PeerState::sharesStore).toList();
@@ -111,7 +111,7 @@ public final class Admission {
             return waitFor(
                     absent,
                     "A majority of the disks are empty (" + String.join(", ", blank)
-                            + "), so a void may have been lost.");
+                            + "), so a void may have been lost");
         }
         if (marks.unread() != null) {
             return unread(marks.unread());
@@ -120,7 +120,7 @@ public final class Admission {
             return waitFor(
                     absent,
                     "The work store records a later log entry than any running control node holds, so a void may have"
-                            + " been lost.");
+                            + " been lost");
         }
         if (absent.isEmpty()) {
             return new Admit(floor);
@@ -130,7 +130,7 @@ public final class Admission {
             return waitFor(
                     absent,
                     "The work store gives no high-water mark of " + String.join(", ", unmarked)
-                            + ", so it cannot show that this disk is current.");
+                            + ", so it cannot show that this disk is current");
         }
         long term = Math.max(floor.term(), marks.highestTerm(own.epoch())) + HighWaterMarkStore.TERM_MARGIN;
         return new AdmitByMarks(new Floor(term, floor.last()));
@@ -160,7 +160,7 @@ public final class Admission {
 
     /** Tells the operator why nothing can be answered while these nodes are away. */
     public static String withoutMajority(List<String> absent) {
-        return waitFor(absent, "Fewer than a majority of the control nodes are in touch.")
+        return waitFor(absent, "Fewer than a majority of the control nodes are in touch")
                 .reason();
     }
 
@@ -168,12 +168,12 @@ public final class Admission {
     private static Wait waitFor(List<String> absent, String cause) {
         if (absent.isEmpty()) {
             return new Wait(
-                    cause + " Put the control nodes' disks back. Only if they are gone for good, " + RECOVER, true);
+                    cause + ". Put the control nodes' disks back, or, only if they are gone for good, " + RECOVER, true);
         }
         return new Wait(
-                cause + " This node waits for " + String.join(", ", absent) + ". Bring the missing nodes back. If one"
-                        + " is lost, replace it: start it under its name with an empty folder. Only if that does not"
-                        + " open the cluster, " + RECOVER,
+                cause + ", and this node waits for " + String.join(", ", absent) + ". Bring the missing nodes back, or"
+ + " replace a lost one by starting it under its name with an empty folder; only if that does not"
+ + " open the cluster, " + RECOVER,
                 false);
     }
 
@@ -216,12 +216,12 @@ public final class Admission {
                 Stream.concat(silent.stream(), ahead.stream()).sorted().toList();
         if (!recovery.lost().containsAll(doubtful)) {
             return new Wait(
-                    "The recovery waits, since it could drop entries for good."
-                            + (silent.isEmpty() ? "" : " No answer comes from " + String.join(", ", silent) + ".")
-                            + (ahead.isEmpty()
-                                    ? ""
-                                    : " The marks show later entries on the disk of " + String.join(", ", ahead) + ".")
-                            + " Bring those nodes back with their disks. Only if they are gone for good, add --lost "
+                    "The recovery waits, since it could drop entries for good"
+ + (silent.isEmpty() ? "" : ": no answer comes from " + String.join(", ", silent))
+ + (ahead.isEmpty()
+ ? ""
+ : (silent.isEmpty() ? ":" : ", and") + " the marks show later entries on the disk of " + String.join(", ", ahead))
+ + ". Bring those nodes back with their disks, or, only if they are gone for good, add --lost "
                             + String.join(",", doubtful) + " to --recover.",
                     silent.isEmpty());
         }
