@@ -1,5 +1,7 @@
 package shardproof.api;
 
+import shardproof.job.Job;
+import shardproof.job.Locations;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,6 +24,8 @@ import shardproof.reconcile.Verdict;
  * @param code the kind of cause, wherever the shard is REFUSED
  * @param released true if a release covers all of the source's files, and else null
  * @param releases how often the shard has been released, if ever; unlike {@code released}, this never falls
+ * @param side {@code source} or {@code archive}, if {@code path} lies in one
+ * @param path the first file or folder that is at fault, if one is
  * @param releasedFilesLeft how many of the files that a release prints the last listing still showed, if that
  *     is known
  * @param sourceFiles how many data files the last listing showed in the source
@@ -45,7 +49,7 @@ public record ShardStatus(
         @Nullable Boolean totalsExact,
         @Nullable Map<String, Long> totalsByColumn,
         @Nullable Code code,
-        @Nullable String reason,
+        @Nullable String reason, @Nullable String side, @Nullable String path,
         @Nullable Boolean released,
         @Nullable Integer releases,
         @Nullable Long releasedFilesLeft,
@@ -78,7 +82,7 @@ public record ShardStatus(
     }
 
     public ShardStatus withObligations(List<Owed> owed) {
-        return copy(owed, damaged);
+        return copy(side, path, owed, damaged);
     }
 
     public ShardStatus withVerdict(
@@ -100,8 +104,7 @@ public record ShardStatus(
                 totalsExact,
                 totalsByColumn,
                 cause,
-                why,
-                released,
+                why, null, null, released,
                 releases,
                 releasedFilesLeft,
                 sourceFiles,
@@ -127,10 +130,7 @@ public record ShardStatus(
                 null,
                 null,
                 null,
-                null,
-                null,
-                null,
-                released,
+                null, null, null, null, null, released,
                 releases,
                 releasedFilesLeft,
                 sourceFiles,
@@ -152,10 +152,11 @@ public record ShardStatus(
     }
 
     public ShardStatus withDamaged(List<DamagedTenant> found) {
-        return copy(obligations, found);
-    }
+        return copy(side, path, obligations, found); }
 
-    private ShardStatus copy(List<Owed> obligations, @Nullable List<DamagedTenant> damaged) {
+ public ShardStatus withPath(@Nullable String atFault, Job job) { return atFault == null ? this : copy(Locations.sideOf(atFault, job, shard), atFault, obligations, damaged); }
+
+    private ShardStatus copy(@Nullable String side, @Nullable String path, List<Owed> obligations, @Nullable List<DamagedTenant> damaged) {
         return new ShardStatus(
                 shard,
                 verdict,
@@ -169,8 +170,7 @@ public record ShardStatus(
                 totalsExact,
                 totalsByColumn,
                 code,
-                reason,
-                released,
+                reason, side, path, released,
                 releases,
                 releasedFilesLeft,
                 sourceFiles,

@@ -214,12 +214,13 @@ public final class ClusterClient implements Api {
                 }
                 return reply;
             }
-            String error = response.parse(Problem.class).error();
+            Problem problem = response.parse(Problem.class);
+String error = problem.error();
             if (response.status() == Problem.NOT_LEADER) {
                 throw new IOException(error);
             }
             if (response.status() < HttpURLConnection.HTTP_INTERNAL_ERROR) {
-                throw new BadInputException(error);
+                throw new BadInputException(problem.code(), error);
             }
             throw new UnavailableException(error);
         }

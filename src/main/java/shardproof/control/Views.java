@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import shardproof.common.Code;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -308,7 +309,7 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
         byte[] content = nodeIfKept(sha256);
         if (content == null) {
             throw new BadInputException(
-                    Request.ManifestNode.LOST + sha256 + "; verify rebuilds it, unless it lists deleted files");
+                    Code.MANIFEST_LOST, "the work store has lost or damaged the evidence " + sha256 + "; verify rebuilds it, unless it lists deleted files");
         }
         return new Reply.Content(content);
     }

@@ -169,7 +169,7 @@ public final class EvidenceExport {
         try {
             return Optional.of(copyNode(sha256));
         } catch (BadInputException e) {
-            if (!String.valueOf(e.getMessage()).startsWith(Request.ManifestNode.LOST)) {
+            if (e.code() != Code.MANIFEST_LOST) {
                 throw e;
             }
             return Optional.empty();

@@ -6,8 +6,7 @@ package shardproof.format;
  */
 public final class ReaderVersion {
     /**
-     * Raise this whenever input that used to pass may now be refused. It was 0 up to 0.3.0, 1 in 0.4.0, 2 in 0.5.0, 3 in
-     * 0.6.0, and 4 in early builds of 0.7.0.
+     * Raise this whenever input that used to pass may now be refused.
      */
     public static final int CURRENT = 5;
 

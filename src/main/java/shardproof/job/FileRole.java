@@ -58,9 +58,7 @@ public sealed interface FileRole {
     record Skipped(int owner) implements FileRole {
         /** What to report if the file does hold rows. */
         public Refusal refusal(String path) {
-            return new Refusal(
-                    Code.SKIP_HOLDS_ROWS,
-                    path + ": matches skip, but holds Parquet rows, which can be skipped only in the archive and under"
+            return Refusal.at(Code.SKIP_HOLDS_ROWS, path, "matches skip, but holds Parquet rows, which can be skipped only in the archive and under"
                             + " a name that starts with _ or a dot");
         }
     }
@@ -68,7 +66,7 @@ public sealed interface FileRole {
     /** A file that allows its owner no verdict or, with {@link #NO_SHARD}, is only reported. */
     record Faulty(int owner, Code code, String cause) implements FileRole {
         public Refusal refusal(String path) {
-            return new Refusal(code, path + ": " + cause);
+            return Refusal.at(code, path, cause);
         }
     }
 }

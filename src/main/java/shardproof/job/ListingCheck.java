@@ -78,9 +78,9 @@ public final class ListingCheck {
             unfinished.add(asFolder.substring(0, at + 1));
         }
         if (!file.regular()) {
-            refuseShards(layout.shardsOf(file), new Refusal(Code.NOT_A_REGULAR_FILE, path + ": " + Layout.NOT_REGULAR));
+            refuseShards(layout.shardsOf(file), Refusal.at(Code.NOT_A_REGULAR_FILE, path, Layout.NOT_REGULAR));
         } else if (path.indexOf('\0') >= 0 && layout.classify(file) instanceof FileRole.Data) {
-            refuseShards(layout.shardsOf(file), new Refusal(Code.NOT_A_REGULAR_FILE, path + ": " + HOLDS_NUL));
+            refuseShards(layout.shardsOf(file), Refusal.at(Code.NOT_A_REGULAR_FILE, path, HOLDS_NUL));
         } else if (RdsReport.isOne(path)) {
             reports.add(file);
         } else if (!asFolder.endsWith("/")) {
@@ -104,7 +104,7 @@ public final class ListingCheck {
         filled = marker ? filled : folder;
         BitSet shards = layout.sourceFolders().holding(folder);
         if (shards.cardinality() > 1) {
-            refuseShards(shards, new Refusal(Code.PATH_UNMATCHED, folder + ": " + Layout.ambiguity(shards)));
+            refuseShards(shards, Refusal.at(Code.PATH_UNMATCHED, folder, Layout.ambiguity(shards)));
         }
         if (shards.cardinality() == 1) {
             sourceFolders.add(folder);
@@ -149,7 +149,7 @@ public final class ListingCheck {
         PathPattern archive = PathPattern.archive(layout.job());
         for (BlindSpot spot : listing.blindSpots(
                 topFolder, range, shown, folder -> !readersOf(folder, archive).isEmpty())) {
-            Refusal refusal = new Refusal(Code.PATH_HIDDEN, spot.folder() + ": " + spot.cause());
+            Refusal refusal = Refusal.at(Code.PATH_HIDDEN, spot.folder(), spot.cause());
             readersOf(spot.folder(), archive).forEach(owner -> found.refuse(owner, refusal));
         }
     }
@@ -188,7 +188,7 @@ public final class ListingCheck {
         for (String parent : unfinished) {
             refuseShards(
                     layout.sourceFolders().overlapping(parent),
-                    new Refusal(Code.EXPORT_UNFINISHED, parent + TEMPORARY + ": marks an export that never finished. Let it finish, or export again"));
+                    Refusal.at(Code.EXPORT_UNFINISHED, parent + TEMPORARY, "marks an export that never finished. Let it finish, or export again"));
         }
         for (StoredFile report : reports) {
             read(report, store);
@@ -221,7 +221,7 @@ public final class ListingCheck {
 
     private void refuseTable(String path, boolean archive) {
         TableFormat table = Objects.requireNonNull(TableFormat.of(path));
-        Refusal refusal = new Refusal(Code.TABLE_FORMAT, path + ": " + table.cause());
+        Refusal refusal = Refusal.at(Code.TABLE_FORMAT, path, table.cause());
         if (archive) {
             found.refuse(ARCHIVE, refusal);
         } else {
@@ -269,7 +269,7 @@ public final class ListingCheck {
                             .forEach(table ->
                                     shards.andNot(layout.sourceFolders().overlapping(table)));
                 }
-                refuseShards(shards, new Refusal(Code.EXPORT_UNFINISHED, report.path() + ": " + part.cause()));
+                refuseShards(shards, Refusal.at(Code.EXPORT_UNFINISHED, report.path(), part.cause()));
             }
             if (exportRoots.add(Layout.folderOf(report.path()))) {
                 refuseUnreported(Layout.folderOf(report.path()), from);
@@ -291,9 +291,7 @@ public final class ListingCheck {
                 .filter(shard -> !isCountedEmpty(shard))
                 .forEach(shard -> found.refuse(
                         shard,
-                        new Refusal(
-                                Code.EXPORT_UNFINISHED,
-                                root + ": has RDS's reports, but none on the whole export or on this table")));
+                        Refusal.at(Code.EXPORT_UNFINISHED, root, "has RDS's reports, but none on the whole export or on this table")));
     }
 
     private boolean isCountedEmpty(int shard) {

@@ -1,5 +1,6 @@
 package shardproof.job;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -57,7 +58,15 @@ public final class Locations {
         return PathPattern.rootOf(pattern);
     }
 
-    /** The columns whose values an archive's folder names hold. */
+    /** {@code archive} or {@code source}, by the top folder in which a path lies; null if it lies in neither of the shard's. */
+ public static @Nullable String sideOf(@Nullable String path, Job job, int shard) {
+ if (path == null) { return null; }
+ if ((path + "/").startsWith(topFolder(job.archivePath()))) { return "archive"; }
+ String source = shard >= 0 && shard < job.shardCount() ? job.sources().get(shard).path() : null;
+ return source != null && !job.sources().get(shard).readsDatabase() && (path + "/").startsWith(topFolder(source)) ? "source" : null;
+ }
+
+ /** The columns whose values an archive's folder names hold. */
     public static Set<String> columnsInFolders(String archivePattern, List<Column> columns) {
         return PathPattern.archive(
                         renamed(archivePattern, Maps.toMap(Column.names(columns), name -> name), true), columns)

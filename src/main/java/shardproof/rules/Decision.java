@@ -30,6 +30,7 @@ import tools.jackson.databind.annotation.JsonSerialize;
  * @param reader the last {@link #READER} whose rules the files have been held to
  * @param keepsRows whether the reason says to keep every archive row that the offences list
  * @param keptFor the id of the obligation that the reason gives for that, if it gives one
+ * @param path under REFUSED, the first file or folder that is at fault, if one is
  */
 public record Decision(
         int shard,
@@ -42,7 +43,7 @@ public record Decision(
         @Nullable String statement,
         int reader,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepsRows,
-        @Nullable String keptFor) {
+        @Nullable String keptFor, @Nullable String path) {
 
     public static final int READER = ReaderVersion.CURRENT;
 
@@ -61,12 +62,12 @@ public record Decision(
             @Nullable Offences offences,
             @Nullable String statement,
             int reader) {
-        this(shard, generation, verdict, code, reason, basis, offences, statement, reader, false, null);
+        this(shard, generation, verdict, code, reason, basis, offences, statement, reader, false, null, null);
     }
 
     public static Decision refused(int shard, long generation, Refusal refusal) {
         return new Decision(
-                shard, generation, Verdict.REFUSED, refusal.code(), refusal.reason(), null, null, null, READER);
+                shard, generation, Verdict.REFUSED, refusal.code(), refusal.reason(), null, null, null, READER, false, null, refusal.path());
     }
 
     public Decision withAdvice(String advice) {
@@ -100,7 +101,7 @@ public record Decision(
 
     private Decision copy(@Nullable Code code, @Nullable String reason, int reader) {
         return new Decision(
-                shard, generation, verdict, code, reason, basis, offences, statement, reader, keepsRows, keptFor);
+                shard, generation, verdict, code, reason, basis, offences, statement, reader, keepsRows, keptFor, path);
     }
 
     /** What stops the deletion of a released source whose shard is VERIFIED. Nothing does if there is no code. */

@@ -121,16 +121,16 @@ public final class Judge {
      * A verdict, with its reason.
      *
      * @param kept the kinds of keys for which the reason says to leave the archive as it is
-     * @param keptFor as in a {@link Decision}
+     * @param keptFor as in a {@link Decision}, like {@code path}
      */
     public record Ruling(
             Verdict verdict,
             @Nullable Code code,
             @Nullable String reason,
             Set<Offender.Kind> kept,
-            @Nullable String keptFor) {
+            @Nullable String keptFor, @Nullable String path) {
         public Ruling(Verdict verdict, @Nullable Code code, @Nullable String reason) {
-            this(verdict, code, reason, Set.of(), null);
+            this(verdict, code, reason, Set.of(), null, null);
         }
 
         /** As in a {@link Decision}. */
@@ -139,7 +139,7 @@ public final class Judge {
         }
 
         static Ruling of(Verdict verdict, @Nullable Refusal cause) {
-            return cause == null ? new Ruling(verdict, null, null) : new Ruling(verdict, cause.code(), cause.reason());
+            return cause == null ? new Ruling(verdict, null, null) : new Ruling(verdict, cause.code(), cause.reason(), Set.of(), null, verdict == Verdict.REFUSED ? cause.path() : null);
         }
     }
 
@@ -192,11 +192,11 @@ public final class Judge {
      */
     public static @Nullable Refusal sourceFault(String folder, @Nullable Long counted, long dataFiles, long rows) {
         if (dataFiles == 0 && !Long.valueOf(0).equals(counted)) {
-            return new Refusal(Code.SOURCE_ABSENT, folder + ": the shard's folder is absent or holds no data file. Check source.path, and that the export is in place");
+            return Refusal.at(Code.SOURCE_ABSENT, folder, "the shard's folder is absent or holds no data file. Check source.path, and that the export is in place");
         }
         return counted == null || counted == rows
                 ? null
-                : new Refusal(Code.ROW_COUNT, folder + ": holds " + rows + " rows, but source.rows gives " + counted + ". Look for missing or extra files, and check that the database counted the same rows");
+                : Refusal.at(Code.ROW_COUNT, folder, "holds " + rows + " rows, but source.rows gives " + counted + ". Look for missing or extra files, and check that the database counted the same rows");
     }
 
     /** The first few faults, under the first one's code. */
@@ -204,8 +204,7 @@ public final class Judge {
         int more = faults.size() - FAULTS_IN_REASON;
         String first =
                 faults.stream().limit(FAULTS_IN_REASON).map(Refusal::reason).collect(Collectors.joining("; "));
-        return new Refusal(
-                faults.getFirst().code(),
+        return faults.getFirst().withReason(
                 more <= 0 ? first : first + "; and " + more + " more, listed under the job's faults");
     }
 

@@ -111,7 +111,7 @@ public final class ReleaseRule {
     public static @Nullable Refusal ledgerRefusal(
             int shard, ShardState state, @Nullable String doubt, @Nullable Refusal unread) {
         if (state.verdict() != Verdict.VERIFIED) {
-            return new Refusal(Code.NOT_VERIFIED, describe(shard, state));
+            return new Refusal(Code.NOT_VERIFIED, describe(shard, state), state.refusedPath());
         }
         if (unread != null) {
             return unread;
@@ -153,7 +153,7 @@ public final class ReleaseRule {
                 return null;
             }
             String cause = state.verdict() == Verdict.VERIFIED ? "the shard has a newer one, which `certificate` prints" : describe(shard, state);
-            return new Refusal(Code.CERTIFICATE_VOID, "the certificate is void: " + cause);
+            return new Refusal(Code.CERTIFICATE_VOID, "the certificate is void: " + cause, state.refusedPath());
         } catch (BadEvidenceException e) {
             return new Refusal(Code.CERTIFICATE_NOT_GENUINE, "the certificate is not genuine: " + e.getMessage());
         }
@@ -198,9 +198,7 @@ public final class ReleaseRule {
                 expiring == null || (keptUntil != null && !expiring.day().isBefore(keptUntil));
         return accepted
                 ? null
-                : new Refusal(
-                        Code.ARCHIVE_EXPIRES,
-                        Objects.requireNonNull(expiring).path() + ": the store will delete it on " + expiring.day()
+                : Refusal.at(Code.ARCHIVE_EXPIRES, Objects.requireNonNull(expiring).path(), "the store will delete it on " + expiring.day()
                                 + ". Accept that day with archive.keptUntil, or " + LEAVE_THE_LIFECYCLE);
     }
 

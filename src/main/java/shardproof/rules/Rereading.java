@@ -42,10 +42,9 @@ public record Rereading(
     public @Nullable Refusal doubt() {
         String until = "no more released files are printed until they can be read again";
         if (fault != null) {
-            return new Refusal(
-                    fault.code(), until + ", so give this shard's source its former settings: " + fault.reason());
+            return fault.withReason( until + ", so give this shard's source its former settings: " + fault.reason());
         }
-        return unread == null ? null : new Refusal(unread.code(), until + ": " + unread.reason());
+        return unread == null ? null : unread.withReason( until + ": " + unread.reason());
     }
 
     /**

@@ -107,9 +107,7 @@ final class ArchiveListing {
                         (_, own) -> selected.addAll(own));
         if (!tableFiles.isEmpty()) {
             String path = tableFiles.getFirst();
-            throw new InputException(
-                    Code.TABLE_FORMAT,
-                    path + ": " + requireNonNull(TableFormat.of(path)).cause());
+            throw InputException.at(Code.TABLE_FORMAT, path, requireNonNull(TableFormat.of(path)).cause());
         }
         return selected;
     }

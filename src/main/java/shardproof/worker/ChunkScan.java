@@ -171,6 +171,6 @@ final class ChunkScan {
     }
 
     static Refusal refusal(StoredFile file, FileFault fault) {
-        return new Refusal(fault.code(), file.path() + ": " + fault.getMessage());
+        return Refusal.at(fault.code(), file.path(), fault.getMessage());
     }
 }

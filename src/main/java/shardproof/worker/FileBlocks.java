@@ -192,7 +192,7 @@ final class FileBlocks implements FileContent, AutoCloseable {
             } catch (StoreAccessException e) {
                 throw e;
             } catch (IOException e) {
-                throw new Failure(InputReader.unreadable(e));
+                throw new Failure(InputReader.unreadable(file.path(), e));
             }
             return checksums.match(offset, into);
         };

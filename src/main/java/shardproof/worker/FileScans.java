@@ -104,7 +104,7 @@ final class FileScans {
         } catch (StoreAccessException e) {
             throw e;
         } catch (IOException e) {
-            return InputReader.unreadable(e);
+            return InputReader.unreadable(file.path(), e);
         }
     }
 
@@ -167,9 +167,7 @@ final class FileScans {
             return ChunkScan.refusal(file, result.deferredFault());
         }
         return role.emptySegment()
-                ? new Refusal(
-                        Code.READ_BACK,
-                        file.path() + ": has an empty segment in its path, which query engines cannot open. Move it to a path without //")
+                ? Refusal.at(Code.READ_BACK, file.path(), "has an empty segment in its path, which query engines cannot open. Move it to a path without //")
                 : null;
     }
 }

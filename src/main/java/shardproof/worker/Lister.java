@@ -150,7 +150,7 @@ final class Lister {
                             ? Result.Refused.of(e.refusal())
                             : Result.Refused.finding(e.refusal()));
         } catch (FileChangedException e) {
-            throw new RefusalException(Result.Refused.of(InputReader.unreadable(e)));
+            throw new RefusalException(Result.Refused.of(InputReader.unreadable(null, e)));
         } catch (IOException e) {
             throw new RefusalException(
                     Result.Refused.of(new Refusal(Code.STORE_UNAVAILABLE, String.valueOf(e.getMessage()))));

@@ -452,7 +452,7 @@ class ReleasedShardTest extends OnSite {
 
     private void assertRefused(String... causes) {
         assertRefusedWith(ObjectArrays.concat(
-                causes, new String[] {"Delete no more of its files", "export the whole shard again"}, String.class));
+                causes, new String[] {"delete no more source files", "export the whole shard again"}, String.class));
     }
 
     private void assertRefusedWith(String... words) {

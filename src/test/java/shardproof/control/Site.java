@@ -112,6 +112,12 @@ final class Site implements AutoCloseable {
  for (String each : named) { assertThat(outcome.refusal()).contains(each); }
  }
 
+ /** {@code name} is that of the file or folder at fault, and begins with its side. */
+ void assertRefusedFor(JobStatus status, int shard, Code code, String name) {
+ assertThat(status.shards().get(shard)).extracting(ShardStatus::verdict, ShardStatus::code, ShardStatus::side, ShardStatus::path)
+ .containsExactly(Verdict.REFUSED, code, name.substring(0, name.indexOf('/')), root + "/" + name);
+ }
+
  static void await(BooleanSupplier condition) {
         long deadline = System.nanoTime() + PATIENCE.toNanos();
         while (!condition.getAsBoolean()) {

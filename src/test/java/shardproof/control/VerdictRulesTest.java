@@ -1,5 +1,6 @@
 package shardproof.control;
 
+import shardproof.common.Code;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
@@ -219,19 +220,20 @@ class VerdictRulesTest extends OnSite {
     }
 
     enum BadFile {
-        CUT_SHORT(Arrays.copyOf(Row.file(Row.range(1, 8, 9)).bytes(), 60), "cut short"),
-        EMPTY(new byte[0], "empty"),
-        UNLISTED_COLUMN(file(key(9L), text("title"), text("body"), text("secret")), "secret"),
-        LACKING_COLUMN(file(key(9L), text("title")), "body"),
-        COLUMN_TWICE(file(key(9L), text("title"), text("body"), text("body")), "body"),
-        NULL_KEY(file(key(null), text("title"), text("body")), "NULL");
+        CUT_SHORT(Arrays.copyOf(Row.file(Row.range(1, 8, 9)).bytes(), 60), Code.FILE_DAMAGED, "cut short"),
+        EMPTY(new byte[0], Code.FILE_DAMAGED, "empty"),
+        UNLISTED_COLUMN(file(key(9L), text("title"), text("body"), text("secret")), Code.COLUMNS_DIFFER, "secret"),
+        LACKING_COLUMN(file(key(9L), text("title")), Code.COLUMNS_DIFFER, "body"),
+        COLUMN_TWICE(file(key(9L), text("title"), text("body"), text("body")), Code.FILE_DAMAGED, "body"),
+        NULL_KEY(file(key(null), text("title"), text("body")), Code.NULL_KEY, "NULL");
 
         @SuppressWarnings("ImmutableEnumChecker")
         final byte[] content;
 
-        final String cause;
+        final Code code;
+final String cause;
 
-        BadFile(byte[] content, String cause) {
+        BadFile(byte[] content, Code code, String cause) { this.code = code;
             this.content = content;
             this.cause = cause;
         }
@@ -257,13 +259,15 @@ class VerdictRulesTest extends OnSite {
         site.write("source/shard=1/bad", bad.content);
         JobStatus status = site.verify();
         assertThat(verdicts(status)).containsExactly(VERIFIED, REFUSED, VERIFIED);
-        assertThat(reason(status, 1)).contains("source/shard=1/bad: ", bad.cause);
+        site.assertRefusedFor(status, 1, bad.code, "source/shard=1/bad");
+assertThat(reason(status, 1)).contains("source/shard=1/bad: ", bad.cause);
         assertThat(site.check(1, null).refusal()).contains("REFUSED", bad.cause);
 
         site.move("source/shard=1/bad", "archive/workspace=1/bad");
         status = site.verify();
         assertThat(verdicts(status)).containsOnly(REFUSED);
-        assertThat(reason(status, 2)).contains("archive/workspace=1/bad: ", bad.cause);
+        site.assertRefusedFor(status, 2, bad.code, "archive/workspace=1/bad");
+assertThat(reason(status, 2)).contains(bad.cause);
 
         site.delete("archive/workspace=1/bad");
         status = site.verify();
@@ -315,7 +319,7 @@ class VerdictRulesTest extends OnSite {
 
         assertThat(verdicts(status)).containsOnly(REFUSED);
         for (int shard = 0; shard < Site.SHARDS; shard++) {
-            assertThat(reason(status, shard)).contains("source/shard=" + shard + "/", "no data file");
+            site.assertRefusedFor(status, shard, Code.SOURCE_ABSENT, "source/shard=" + shard + "/");
         }
     }
 
@@ -338,7 +342,7 @@ class VerdictRulesTest extends OnSite {
         JobStatus status = site.verify();
 
         assertThat(verdicts(status)).containsOnly(REFUSED);
-        assertThat(reason(status, 2)).contains(site.path("archive") + "/: the archive's folder is absent");
+        site.assertRefusedFor(status, 2, Code.ARCHIVE_ABSENT, "archive/");
         assertThat(site.history(0).get(1).what()).isEqualTo("VOID");
     }
 
@@ -361,7 +365,8 @@ class VerdictRulesTest extends OnSite {
         JobStatus status = site.verify();
 
         assertThat(verdicts(status)).containsExactly(REFUSED, VERIFIED, REFUSED);
-        assertThat(reason(status, 0)).contains("source/shard=0/", "holds 6 rows", "gives 7");
+        site.assertRefusedFor(status, 0, Code.ROW_COUNT, "source/shard=0/");
+assertThat(reason(status, 0)).contains("holds 6 rows", "gives 7");
     }
 
     @Test
@@ -373,7 +378,7 @@ class VerdictRulesTest extends OnSite {
         JobStatus status = site.verify();
 
         assertThat(verdicts(status)).containsOnly(REFUSED);
-        assertThat(reason(status, 1)).contains(archive(6), "map");
+        site.assertRefusedFor(status, 1, Code.UNMAPPED_VALUE, archive(6));
     }
 
     @ParameterizedTest
@@ -426,7 +431,7 @@ class VerdictRulesTest extends OnSite {
         Files.createSymbolicLink(site.path(source(1)), site.path("elsewhere"));
         JobStatus status = site.verify();
         assertThat(verdicts(status)).containsExactly(VERIFIED, REFUSED, VERIFIED);
-        assertThat(reason(status, 1)).contains(source(1), "symbolic link");
+        site.assertRefusedFor(status, 1, Code.NOT_A_REGULAR_FILE, source(1));
 
         site.delete("archive/workspace=0");
         Files.createSymbolicLink(site.path("archive/workspace=0"), site.path("source/shard=0"));

@@ -403,7 +403,7 @@ class CustodyLedgerTest {
     }
 
     private void audit(String id, boolean own, boolean wholeJob, Verdict verdict) {
-        var shards = List.of(new AuditReport.Finding(0, verdict, null, null, 1L, 1L, List.of()));
+        var shards = List.of(new AuditReport.Finding(0, verdict, null, null, null, 1L, 1L, List.of()));
         var report = new AuditReport(
                 id,
                 "ann",

@@ -21,20 +21,20 @@ public record GateReport(List<Shard> shards) {
             int shard,
             boolean passed,
             @Nullable Code code,
-            @Nullable String reason,
+            @Nullable String reason, @Nullable String side, @Nullable String path,
             @Nullable GivenUp givenUp,
             @Nullable List<String> files,
             @Nullable ComparedTable database) {
         public static Shard refused(Reply.Outcome outcome) {
-            return new Shard(outcome.shard(), false, outcome.code(), outcome.refusal(), null, null, null);
+            return new Shard(outcome.shard(), false, outcome.code(), outcome.refusal(), outcome.side(), outcome.path(), null, null, null);
         }
 
         public static Shard passed(Certificate certificate, @Nullable List<String> files) {
-            return new Shard(certificate.shard(), true, null, null, certificate.givenUp(), files, null);
+            return new Shard(certificate.shard(), true, null, null, null, null, certificate.givenUp(), files, null);
         }
 
         public Shard withDatabase(@Nullable ComparedTable table) {
-            return new Shard(shard, passed, code, reason, givenUp, files, table);
+            return new Shard(shard, passed, code, reason, side, path, givenUp, files, table);
         }
     }
 }

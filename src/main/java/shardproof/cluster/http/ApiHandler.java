@@ -91,7 +91,7 @@ final class ApiHandler {
             route(exchange, exchange.path());
         } catch (RuntimeException e) {
             HttpFailure failure = failure(e);
-            send(exchange, failure.status(), Content.json(new Problem(String.valueOf(failure.getMessage()))));
+            send(exchange, failure.status(), Content.json(failure.problem()));
         }
     }
 
@@ -292,7 +292,7 @@ final class ApiHandler {
         return switch (thrown) {
             case HttpFailure failure -> failure;
             case CompletionException _ -> failure(Objects.requireNonNull(thrown.getCause()));
-            case BadInputException _ -> new HttpFailure(HTTP_BAD_REQUEST, message);
+            case BadInputException bad -> new HttpFailure(HTTP_BAD_REQUEST, bad.code(), message);
             case NotLeaderException _ -> new HttpFailure(Problem.NOT_LEADER, message);
             case UnavailableException _ -> new HttpFailure(HTTP_UNAVAILABLE, message);
             case TimeoutException _ -> new HttpFailure(HTTP_UNAVAILABLE, "the work store does not answer the leader");

@@ -1,5 +1,6 @@
 package shardproof.control.release;
 
+import shardproof.job.Locations;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -241,7 +242,7 @@ public final class ReleaseCheck {
         int shard = claim.shard();
         Refusal refusal = refusal(claim, now);
         if (refusal != null) {
-            return Reply.Outcome.refused(shard, refusal);
+            return Reply.Outcome.refused(shard, refusal, Locations.sideOf(refusal.path(), session.job, shard));
         }
         ShardState state = now.shard(shard);
         return isPrepared(claim) && custody.isRecorded(claim, now)

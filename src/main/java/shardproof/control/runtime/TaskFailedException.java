@@ -21,8 +21,8 @@ public final class TaskFailedException extends RuntimeException {
     }
 
     /** For a fault that was found in the input. */
-    public static TaskFailedException finding(Code code, String reason) {
-        return new TaskFailedException(Result.Refused.finding(new Refusal(code, reason)));
+    public static TaskFailedException finding(Refusal refusal) {
+        return new TaskFailedException(Result.Refused.finding(refusal));
     }
 
     /** The trouble behind a failed future. Any other failure is thrown on. */

@@ -46,7 +46,7 @@ public final class ShardViews {
                 state.verdict(),
                 state.reason(),
                 limit,
-                job.job().range() != null);
+                job.job().range() != null).withPath(state.refusedPath(), job.job());
     }
 
     /** A shard that the caller's job file defines otherwise than the ledger does. */
@@ -140,8 +140,7 @@ public final class ShardViews {
                 decision == null || verdict == Verdict.VOID ? null : decision.code(),
                 verdict == Verdict.VOID && offences != null && offences.listed().size() > 0
                         ? reason + OUTDATED_KEYS
-                        : reason,
-                released ? true : null,
+                        : reason, null, null, released ? true : null,
                 state.releases().isEmpty() ? null : state.releases().size(),
                 (released
                                 && !Objects.requireNonNull(state.release())

@@ -105,7 +105,7 @@ final class CompareStage {
             if (listing.digest(shard).equals(standIn.source().files())) {
                 return openSource(shard);
             }
-            throw TaskFailedException.finding(contradiction.code(), contradiction.reason());
+            throw TaskFailedException.finding(contradiction);
         });
     }
 
@@ -129,7 +129,7 @@ final class CompareStage {
             listed = AuditRule.RETIRED;
         }
         if (listed != null) {
-            throw TaskFailedException.finding(listed.code(), listed.reason());
+            throw TaskFailedException.finding(listed);
         }
         CompletableFuture<ScanStage.Source> source = sides.source(shard);
         return failures.all(List.of(source.thenRun(() -> {}), archive().thenRun(() -> {})))

@@ -124,16 +124,15 @@ final class ProofStage {
                         found.rows().open(),
                         sides.session().ledger.custodies());
         if (moved != null && !job.temporary()) {
-            throw TaskFailedException.finding(
-                    Code.ARCHIVE_ABSENT,
+            throw TaskFailedException.finding(new Refusal(Code.ARCHIVE_ABSENT,
                     "this archive was released as a source, and the shard's rows were proved in " + moved.path()
-                            + ". Give that as archive.path, or run audit, which follows them");
+                            + ". Give that as archive.path, or run audit, which follows them"));
         }
         whateverTheVerdict.put(found.rows().shard(), found.proofs());
         Refusal absent = absence(compared);
         if (absent != null) {
             Refusal refusal = AuditRule.withoutSource(found.rows(), absent);
-            throw TaskFailedException.finding(refusal.code(), refusal.reason());
+            throw TaskFailedException.finding(refusal);
         }
         ShardComparison released = compared.join().with(found.rows());
         // The certificate is to be about the source that the archive equals, which may be later than the released one.

@@ -84,7 +84,7 @@ record LogSegment(
             }
         }
         if (version < 0) {
-            throw new InputException(Code.ARCHIVE_ABSENT, folder + ": it holds no commit of a Delta table");
+            throw InputException.at(Code.ARCHIVE_ABSENT, folder, "it holds no commit of a Delta table");
         }
         checkpoints
                 .entrySet()

@@ -26,7 +26,7 @@ final class VersionHint {
         Long version =
                 hint == null || !hint.regular() ? null : Longs.tryParse(new String(table.read(hint), UTF_8).strip());
         if (hint == null && table.list(folder, PathRange.ALL).isEmpty()) {
-            throw new InputException(Code.ARCHIVE_ABSENT, folder + ": it holds no metadata of an Iceberg table");
+            throw InputException.at(Code.ARCHIVE_ABSENT, folder, "it holds no metadata of an Iceberg table");
         }
         if (version == null) {
             throw needsCatalog(folder, "it has no version-hint.text with a number");

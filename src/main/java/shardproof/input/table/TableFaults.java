@@ -8,12 +8,10 @@ public final class TableFaults {
     private TableFaults() {}
 
     public static InputException damaged(String path, String cause) {
-        return new InputException(
-                Code.TABLE_DAMAGED,
-                path + ": " + cause + ". Restore the table's files, or roll it back to a snapshot that is whole");
+        return InputException.at(Code.TABLE_DAMAGED, path, cause + ". Restore the table's files, or roll it back to a snapshot that is whole");
     }
 
     public static InputException unsupported(String path, String cause) {
-        return new InputException(Code.TABLE_UNSUPPORTED, path + ": " + cause);
+        return InputException.at(Code.TABLE_UNSUPPORTED, path, cause);
     }
 }

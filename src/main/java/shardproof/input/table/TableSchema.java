@@ -138,6 +138,6 @@ public abstract class TableSchema<F> {
     }
 
     private InputException differs(String cause) {
-        return new InputException(Code.COLUMNS_DIFFER, path + ": " + cause);
+        return InputException.at(Code.COLUMNS_DIFFER, path, cause);
     }
 }

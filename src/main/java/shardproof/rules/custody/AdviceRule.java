@@ -153,7 +153,7 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> ta
                 null,
                 advice.isEmpty() ? null : String.join(". Also, ", advice),
                 kept,
-                unsafe == null ? null : unsafe.obligation().id());
+                unsafe == null ? null : unsafe.obligation().id(), null);
     }
 
     /** A source may still have rows that were erased in the archive, and copying them there would undo the erasure. */
@@ -165,7 +165,7 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> ta
                         ruling.code(),
                         ruling.reason() == null ? ERASED : ruling.reason() + ". Also, " + ERASED,
                         Sets.union(ruling.kept(), COPIED).immutableCopy(),
-                        ruling.keptFor())
+                        ruling.keptFor(), null)
                 : ruling;
     }
 

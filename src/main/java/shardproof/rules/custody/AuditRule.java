@@ -40,7 +40,7 @@ public final class AuditRule {
     private static final String KEEP_LATER_ROWS =
             "; keep any added row, since it may be the only copy from a later release that a bundle or a backup lacks";
     private static final String NO_FILE_CHANGED =
-            "no file has changed, so look for an edit of the job's archive settings";
+            "no file differs from the last proof, so look for erased rows that have come back, or an edit of the job's archive settings";
 
     private AuditRule() {}
 
@@ -136,7 +136,7 @@ public final class AuditRule {
                     difference(rows) + "; to give the rows up for good, run retire --id " + lost.id());
         }
         return rows.unproved().isEmpty()
-                ? new Refusal(absent.code(), absent.reason() + " (the archive holds all rows that it owes)")
+                ? absent.withReason( absent.reason() + " (the archive holds all rows that it owes)")
                 : unproved(rows.unproved());
     }
 
@@ -199,9 +199,7 @@ public final class AuditRule {
         LocalDate keptUntil = facts.keptUntil();
         return first == null || (keptUntil != null && !first.day().isBefore(keptUntil))
                 ? null
-                : new Refusal(
-                        Code.ARCHIVE_EXPIRES,
-                        first.path() + ": holds rows that are owed " + new Lifetime(keptUntil)
+                : Refusal.at(Code.ARCHIVE_EXPIRES, first.path(), "holds rows that are owed " + new Lifetime(keptUntil)
                                 + ", and the store will delete it on " + first.day()
                                 + ". Accept that day with both archive.keptUntil and `retire --kept-until`, or " + ReleaseRule.LEAVE_THE_LIFECYCLE);
     }
@@ -214,7 +212,7 @@ public final class AuditRule {
                 rows.shard(),
                 verdict,
                 cause == null ? null : cause.code(),
-                cause == null ? null : cause.reason(),
+                cause == null ? null : cause.reason(), cause == null ? null : cause.path(),
                 owed.map(Digest::count).max(Long::compare).orElse(null),
                 rows.archiveRows(),
                 rows.unproved().stream().map(Obligation::id).toList());
