@@ -386,12 +386,9 @@ public sealed interface Request<R> {
         }
     }
 
-    /** Reads one node of a manifest's tree, by its SHA-256 in hex. */
+    /** Reads one node of a manifest's tree, by its SHA-256 in hex. One that is gone is refused with {@code manifest-lost}. */
     @Route("/v1/manifest-node")
-    record ManifestNode(String sha256) implements Read<Reply.Content> {
-        /** How the refusal begins if the node is gone, as opposed to a request that is not allowed. */
-        public static final String LOST = "the work store has lost or damaged the evidence ";
-    }
+    record ManifestNode(String sha256) implements Read<Reply.Content> {}
 
     /** Reads the top folders of the only job that is kept, for a {@link Check} without a job file. Otherwise there are none. */
     @Route("/v1/folders")

@@ -34,10 +34,9 @@ public record DatabaseRule(
 
     /** For a table that is no longer as its released slices were, or whose slices are lost. */
     public static final String FINISH_THE_DELETION =
-            "Remove no row from the table by hand. Archive any late rows, and if the deletion is unfinished, verify an export of them alone."
-                    + " If a released row was changed, save its new values, since the archive lacks them. Put back the archive's copy"
-                    + " of that row, and of any that was deleted apart from its slice. Once an audit has passed,"
-                    + " the saved script can finish the deletion, even if it is now named .stale";
+            "remove no row by hand: archive any late rows, and verify an export of them alone if the deletion is unfinished;"
+ + " put back the archive's copy of each released row that was changed (save its new values first) or deleted apart from its slice;"
+ + " and once an audit has passed, finish with the saved script, even if it is now named .stale";
 
     /** Null unless the count alone shows that the table differs, which spares the server a read. */
     public @Nullable Refusal countRefusal(DatabaseTable table, long rows) {
@@ -132,7 +131,7 @@ public record DatabaseRule(
                 finding
                         + (!begun
                                 ? ". To find the keys, export the shard again with an exporter that keeps every value exactly, and run verify."
-                                : ". If no released row has been deleted yet, export the shard again, and run verify. "
+                                : ", so export the shard again and run verify, unless a released row has already been deleted. In that case, "
                                         + FINISH_THE_DELETION));
     }
 }

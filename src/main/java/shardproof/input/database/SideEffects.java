@@ -65,10 +65,9 @@ final class SideEffects {
                     "a " + options.action().name() + " of " + table.label() + " would reach "
                             + Sql.list(found, each -> FileFault.quote(each.getFirst()))
                             + ", which could delete the archived rows too."
-                            + " Give --sql-allow NAME for each that you know cannot."
+                            + " Give --sql-allow NAME for each that you know cannot"
                             + (found.stream().anyMatch(each -> each.getLast().equals(STANDBYS))
-                                    ? " No server shows its standbys' slots, so first run SELECT slot_name, plugin FROM pg_replication_slots on each standby."
-                                    : ""));
+                                    ? ", but first run SELECT slot_name, plugin FROM pg_replication_slots on each standby, since no server shows its standbys' slots." : "."));
         }
     }
 }

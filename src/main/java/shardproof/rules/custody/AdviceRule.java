@@ -196,7 +196,7 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> ta
         if (source.database() == null) {
             return RESTORE_THE_SOURCE;
         }
-        return (source.readsDatabase() ? "" : RESTORE_THE_SOURCE + ". ") + DatabaseRule.FINISH_THE_DELETION;
+        return (source.readsDatabase() ? "In the table, " : RESTORE_THE_SOURCE + "; in the table, ") + DatabaseRule.FINISH_THE_DELETION;
     }
 
     /** The reason for {@link #KEEP_IN_A_COPY}. */
