@@ -76,13 +76,19 @@ public interface Reply {
     record Outcome(
             int shard,
             @Nullable Code code,
-            @Nullable String refusal, @Nullable String side, @Nullable String path, @Nullable String manifest,
+            @Nullable String refusal,
+            @Nullable String side,
+            @Nullable String path,
+            @Nullable String manifest,
             Signed signed,
             @Nullable List<String> deletable) {
         public static Outcome refused(int shard, Refusal refusal) {
-            return refused(shard, refusal, null); }
+            return refused(shard, refusal, null);
+        }
 
- public static Outcome refused(int shard, Refusal refusal, @Nullable String side) { return new Outcome(shard, refusal.code(), refusal.reason(), side, refusal.path(), null, new Signed(null, null), null);
+        public static Outcome refused(int shard, Refusal refusal, @Nullable String side) {
+            return new Outcome(
+                    shard, refusal.code(), refusal.reason(), side, refusal.path(), null, new Signed(null, null), null);
         }
 
         public static Outcome passed(int shard, String manifest, Signed signed, @Nullable List<String> deletable) {

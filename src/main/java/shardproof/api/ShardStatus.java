@@ -1,7 +1,5 @@
 package shardproof.api;
 
-import shardproof.job.Job;
-import shardproof.job.Locations;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -9,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 import shardproof.certificate.StatedTopUp;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
+import shardproof.job.Job;
+import shardproof.job.Locations;
 import shardproof.reconcile.DamagedTenant;
 import shardproof.reconcile.Offender;
 import shardproof.reconcile.Verdict;
@@ -49,7 +49,9 @@ public record ShardStatus(
         @Nullable Boolean totalsExact,
         @Nullable Map<String, Long> totalsByColumn,
         @Nullable Code code,
-        @Nullable String reason, @Nullable String side, @Nullable String path,
+        @Nullable String reason,
+        @Nullable String side,
+        @Nullable String path,
         @Nullable Boolean released,
         @Nullable Integer releases,
         @Nullable Long releasedFilesLeft,
@@ -104,7 +106,10 @@ public record ShardStatus(
                 totalsExact,
                 totalsByColumn,
                 cause,
-                why, null, null, released,
+                why,
+                null,
+                null,
+                released,
                 releases,
                 releasedFilesLeft,
                 sourceFiles,
@@ -130,7 +135,12 @@ public record ShardStatus(
                 null,
                 null,
                 null,
-                null, null, null, null, null, released,
+                null,
+                null,
+                null,
+                null,
+                null,
+                released,
                 releases,
                 releasedFilesLeft,
                 sourceFiles,
@@ -152,11 +162,18 @@ public record ShardStatus(
     }
 
     public ShardStatus withDamaged(List<DamagedTenant> found) {
-        return copy(side, path, obligations, found); }
+        return copy(side, path, obligations, found);
+    }
 
- public ShardStatus withPath(@Nullable String atFault, Job job) { return atFault == null ? this : copy(Locations.sideOf(atFault, job, shard), atFault, obligations, damaged); }
+    public ShardStatus withPath(@Nullable String atFault, Job job) {
+        return atFault == null ? this : copy(Locations.sideOf(atFault, job, shard), atFault, obligations, damaged);
+    }
 
-    private ShardStatus copy(@Nullable String side, @Nullable String path, List<Owed> obligations, @Nullable List<DamagedTenant> damaged) {
+    private ShardStatus copy(
+            @Nullable String side,
+            @Nullable String path,
+            List<Owed> obligations,
+            @Nullable List<DamagedTenant> damaged) {
         return new ShardStatus(
                 shard,
                 verdict,
@@ -170,7 +187,10 @@ public record ShardStatus(
                 totalsExact,
                 totalsByColumn,
                 code,
-                reason, side, path, released,
+                reason,
+                side,
+                path,
+                released,
                 releases,
                 releasedFilesLeft,
                 sourceFiles,

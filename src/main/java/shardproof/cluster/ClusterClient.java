@@ -215,7 +215,7 @@ public final class ClusterClient implements Api {
                 return reply;
             }
             Problem problem = response.parse(Problem.class);
-String error = problem.error();
+            String error = problem.error();
             if (response.status() == Problem.NOT_LEADER) {
                 throw new IOException(error);
             }

@@ -1,6 +1,5 @@
 package shardproof.control;
 
-import shardproof.common.Code;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -19,6 +18,7 @@ import shardproof.api.Request;
 import shardproof.api.ShardStatus;
 import shardproof.api.UnavailableException;
 import shardproof.common.BadInputException;
+import shardproof.common.Code;
 import shardproof.common.Sha256;
 import shardproof.control.audit.AuditName;
 import shardproof.control.audit.AuditResult;
@@ -309,7 +309,9 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
         byte[] content = nodeIfKept(sha256);
         if (content == null) {
             throw new BadInputException(
-                    Code.MANIFEST_LOST, "the work store has lost or damaged the evidence " + sha256 + "; verify rebuilds it, unless it lists deleted files");
+                    Code.MANIFEST_LOST,
+                    "the work store has lost or damaged the evidence " + sha256
+                            + "; verify rebuilds it, unless it lists deleted files");
         }
         return new Reply.Content(content);
     }

@@ -8,11 +8,20 @@ import shardproof.common.Refusal;
 public final class InputException extends IOException {
     private final transient Refusal refusal;
 
- public InputException(Code code, String reason) { this(new Refusal(code, reason)); }
+    public InputException(Code code, String reason) {
+        this(new Refusal(code, reason));
+    }
 
- public InputException(Refusal refusal) { super(refusal.reason()); this.refusal = refusal; }
+    public InputException(Refusal refusal) {
+        super(refusal.reason());
+        this.refusal = refusal;
+    }
 
- public static InputException at(Code code, String path, String cause) { return new InputException(Refusal.at(code, path, cause)); }
+    public static InputException at(Code code, String path, String cause) {
+        return new InputException(Refusal.at(code, path, cause));
+    }
 
- public Refusal refusal() { return refusal; }
+    public Refusal refusal() {
+        return refusal;
+    }
 }

@@ -53,7 +53,10 @@ public final class Splits {
     }
 
     public static InputException namedTwice(String path) {
-        return InputException.at(Code.TABLE_DAMAGED, path, "the table names this file twice, so engines show its rows twice. Roll the table back");
+        return InputException.at(
+                Code.TABLE_DAMAGED,
+                path,
+                "the table names this file twice, so engines show its rows twice. Roll the table back");
     }
 
     /** Plans once more if a hash repeats, to see whether its path does. */

@@ -58,7 +58,10 @@ public sealed interface FileRole {
     record Skipped(int owner) implements FileRole {
         /** What to report if the file does hold rows. */
         public Refusal refusal(String path) {
-            return Refusal.at(Code.SKIP_HOLDS_ROWS, path, "matches skip, but holds Parquet rows, which can be skipped only in the archive and under"
+            return Refusal.at(
+                    Code.SKIP_HOLDS_ROWS,
+                    path,
+                    "matches skip, but holds Parquet rows, which can be skipped only in the archive and under"
                             + " a name that starts with _ or a dot");
         }
     }

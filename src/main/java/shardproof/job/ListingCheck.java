@@ -188,7 +188,10 @@ public final class ListingCheck {
         for (String parent : unfinished) {
             refuseShards(
                     layout.sourceFolders().overlapping(parent),
-                    Refusal.at(Code.EXPORT_UNFINISHED, parent + TEMPORARY, "marks an export that never finished. Let it finish, or export again"));
+                    Refusal.at(
+                            Code.EXPORT_UNFINISHED,
+                            parent + TEMPORARY,
+                            "marks an export that never finished. Let it finish, or export again"));
         }
         for (StoredFile report : reports) {
             read(report, store);
@@ -291,7 +294,10 @@ public final class ListingCheck {
                 .filter(shard -> !isCountedEmpty(shard))
                 .forEach(shard -> found.refuse(
                         shard,
-                        Refusal.at(Code.EXPORT_UNFINISHED, root, "has RDS's reports, but none on the whole export or on this table")));
+                        Refusal.at(
+                                Code.EXPORT_UNFINISHED,
+                                root,
+                                "has RDS's reports, but none on the whole export or on this table")));
     }
 
     private boolean isCountedEmpty(int shard) {

@@ -94,7 +94,8 @@ public final class ListingRefusals {
                         Code.EXPORT_UNFINISHED,
                         part.unmarkedBatch()
                                 + UNMARKED
-                                + (owner == SHARED ? ", and it may lack files of any shard" : ""), part.unmarkedBatch());
+                                + (owner == SHARED ? ", and it may lack files of any shard" : ""),
+                        part.unmarkedBatch());
                 part.shards().forEach(shard -> refuse(shard, refusal));
             }
             if (knows(parent, owner)) {

@@ -1,6 +1,5 @@
 package shardproof.job;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,6 +14,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import shardproof.common.BadInputException;
 import shardproof.row.Column;
 
@@ -59,14 +59,22 @@ public final class Locations {
     }
 
     /** {@code archive} or {@code source}, by the top folder in which a path lies; null if it lies in neither of the shard's. */
- public static @Nullable String sideOf(@Nullable String path, Job job, int shard) {
- if (path == null) { return null; }
- if ((path + "/").startsWith(topFolder(job.archivePath()))) { return "archive"; }
- String source = shard >= 0 && shard < job.shardCount() ? job.sources().get(shard).path() : null;
- return source != null && !job.sources().get(shard).readsDatabase() && (path + "/").startsWith(topFolder(source)) ? "source" : null;
- }
+    public static @Nullable String sideOf(@Nullable String path, Job job, int shard) {
+        if (path == null) {
+            return null;
+        }
+        if ((path + "/").startsWith(topFolder(job.archivePath()))) {
+            return "archive";
+        }
+        String source = shard >= 0 && shard < job.shardCount()
+                ? job.sources().get(shard).path()
+                : null;
+        return source != null && !job.sources().get(shard).readsDatabase() && (path + "/").startsWith(topFolder(source))
+                ? "source"
+                : null;
+    }
 
- /** The columns whose values an archive's folder names hold. */
+    /** The columns whose values an archive's folder names hold. */
     public static Set<String> columnsInFolders(String archivePattern, List<Column> columns) {
         return PathPattern.archive(
                         renamed(archivePattern, Maps.toMap(Column.names(columns), name -> name), true), columns)

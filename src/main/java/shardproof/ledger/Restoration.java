@@ -105,7 +105,7 @@ record Restoration(Job job, SortedMap<Integer, List<Release>> releases) {
                 throw new BadInputException("shard " + shard + " of the job "
                         + command.context().job().name()
                         + " has been released here with other rows than in the bundle, and neither release is known to hold"
- + " the other's rows, so only the bundle's obligations were added. Keep the bundle and every row of"
+                        + " the other's rows, so only the bundle's obligations were added. Keep the bundle and every row of"
                         + " the archive, and test the archive with audit --bundle");
             }
             merged.put(shard, all);

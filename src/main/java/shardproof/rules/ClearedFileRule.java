@@ -75,12 +75,15 @@ public record ClearedFileRule(Job job, List<Obligation> covering) {
     }
 
     public Refusal found(String path) {
-        return Refusal.at(Code.RELEASED_FILE_IN_ARCHIVE, path, "may be deleted on " + grounds() + ", so it cannot count as an archive file."
+        return Refusal.at(
+                Code.RELEASED_FILE_IN_ARCHIVE,
+                path,
+                "may be deleted on " + grounds() + ", so it cannot count as an archive file."
                         + " Since a list of files to delete may still name this path, put a copy under another name in its place,"
- + " or give the archive another folder"
- + (first().kind() == Obligation.Kind.RELEASE || !first().isOpen()
- ? ""
- : ", or `withdraw` that obligation if nothing will be deleted on it"));
+                        + " or give the archive another folder"
+                        + (first().kind() == Obligation.Kind.RELEASE || !first().isOpen()
+                                ? ""
+                                : ", or `withdraw` that obligation if nothing will be deleted on it"));
     }
 
     /**
@@ -117,7 +120,10 @@ public record ClearedFileRule(Job job, List<Obligation> covering) {
                 : older.stream().findFirst().orElse(null);
         return suspect == null
                 ? null
-                : Refusal.at(Code.RELEASED_FILE_IN_ARCHIVE, suspect, "may be among the files that may be deleted on " + grounds()
+                : Refusal.at(
+                        Code.RELEASED_FILE_IN_ARCHIVE,
+                        suspect,
+                        "may be among the files that may be deleted on " + grounds()
                                 + ", whose manifest is lost."
                                 + " Copy the files of its manifest/, as `manifest --out` or a bundle saved them, into"
                                 + " the work store's evidence/, or verify a copy of this archive in a new folder");

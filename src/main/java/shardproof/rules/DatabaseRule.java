@@ -35,8 +35,8 @@ public record DatabaseRule(
     /** For a table that is no longer as its released slices were, or whose slices are lost. */
     public static final String FINISH_THE_DELETION =
             "remove no row by hand: archive any late rows, and verify an export of them alone if the deletion is unfinished;"
- + " put back the archive's copy of each released row that was changed (save its new values first) or deleted apart from its slice;"
- + " and once an audit has passed, finish with the saved script, even if it is now named .stale";
+                    + " put back the archive's copy of each released row that was changed (save its new values first) or deleted apart from its slice;"
+                    + " and once an audit has passed, finish with the saved script, even if it is now named .stale";
 
     /** Null unless the count alone shows that the table differs, which spares the server a read. */
     public @Nullable Refusal countRefusal(DatabaseTable table, long rows) {

@@ -43,7 +43,8 @@ public record Decision(
         @Nullable String statement,
         int reader,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepsRows,
-        @Nullable String keptFor, @Nullable String path) {
+        @Nullable String keptFor,
+        @Nullable String path) {
 
     public static final int READER = ReaderVersion.CURRENT;
 
@@ -67,7 +68,18 @@ public record Decision(
 
     public static Decision refused(int shard, long generation, Refusal refusal) {
         return new Decision(
-                shard, generation, Verdict.REFUSED, refusal.code(), refusal.reason(), null, null, null, READER, false, null, refusal.path());
+                shard,
+                generation,
+                Verdict.REFUSED,
+                refusal.code(),
+                refusal.reason(),
+                null,
+                null,
+                null,
+                READER,
+                false,
+                null,
+                refusal.path());
     }
 
     public Decision withAdvice(String advice) {

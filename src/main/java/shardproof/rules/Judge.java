@@ -128,7 +128,8 @@ public final class Judge {
             @Nullable Code code,
             @Nullable String reason,
             Set<Offender.Kind> kept,
-            @Nullable String keptFor, @Nullable String path) {
+            @Nullable String keptFor,
+            @Nullable String path) {
         public Ruling(Verdict verdict, @Nullable Code code, @Nullable String reason) {
             this(verdict, code, reason, Set.of(), null, null);
         }
@@ -139,7 +140,15 @@ public final class Judge {
         }
 
         static Ruling of(Verdict verdict, @Nullable Refusal cause) {
-            return cause == null ? new Ruling(verdict, null, null) : new Ruling(verdict, cause.code(), cause.reason(), Set.of(), null, verdict == Verdict.REFUSED ? cause.path() : null);
+            return cause == null
+                    ? new Ruling(verdict, null, null)
+                    : new Ruling(
+                            verdict,
+                            cause.code(),
+                            cause.reason(),
+                            Set.of(),
+                            null,
+                            verdict == Verdict.REFUSED ? cause.path() : null);
         }
     }
 
@@ -192,11 +201,18 @@ public final class Judge {
      */
     public static @Nullable Refusal sourceFault(String folder, @Nullable Long counted, long dataFiles, long rows) {
         if (dataFiles == 0 && !Long.valueOf(0).equals(counted)) {
-            return Refusal.at(Code.SOURCE_ABSENT, folder, "the shard's folder is absent or holds no data file. Check source.path, and that the export is in place");
+            return Refusal.at(
+                    Code.SOURCE_ABSENT,
+                    folder,
+                    "the shard's folder is absent or holds no data file. Check source.path, and that the export is in place");
         }
         return counted == null || counted == rows
                 ? null
-                : Refusal.at(Code.ROW_COUNT, folder, "holds " + rows + " rows, but source.rows gives " + counted + ". Look for missing or extra files, and check that the database counted the same rows");
+                : Refusal.at(
+                        Code.ROW_COUNT,
+                        folder,
+                        "holds " + rows + " rows, but source.rows gives " + counted
+                                + ". Look for missing or extra files, and check that the database counted the same rows");
     }
 
     /** The first few faults, under the first one's code. */
@@ -204,8 +220,8 @@ public final class Judge {
         int more = faults.size() - FAULTS_IN_REASON;
         String first =
                 faults.stream().limit(FAULTS_IN_REASON).map(Refusal::reason).collect(Collectors.joining("; "));
-        return faults.getFirst().withReason(
-                more <= 0 ? first : first + "; and " + more + " more, listed under the job's faults");
+        return faults.getFirst()
+                .withReason(more <= 0 ? first : first + "; and " + more + " more, listed under the job's faults");
     }
 
     private static Ruling compare(Facts facts, Drilled drilled) {

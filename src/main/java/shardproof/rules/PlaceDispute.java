@@ -29,7 +29,8 @@ public record PlaceDispute(PlaceRule.Folder folder, ListMultimap<Place, String> 
                 Code.PLACE_DIFFERS,
                 disputes.getFirst().describe() + "."
                         + " Correct the wrong endpoint or mount, or give the job only the right name as `at`, or, only if"
- + " these are names of one store, put this into the job file: " + few(lines, "; "), disputes.getFirst().folder().path());
+                        + " these are names of one store, put this into the job file: " + few(lines, "; "),
+                disputes.getFirst().folder().path());
     }
 
     private String describe() {

@@ -20,11 +20,11 @@ import shardproof.reconcile.Verdict;
  */
 public final class ReleaseRule {
     public static final String LEAVE_THE_LIFECYCLE =
- "copy the archive to a bucket without that lifecycle rule, since some stores, such as SeaweedFS, delete the files even after the rule is removed";
+            "copy the archive to a bucket without that lifecycle rule, since some stores, such as SeaweedFS, delete the files even after the rule is removed";
 
- private static final String IF_FILES_ARE_GONE =
- ", unless released files are gone. Delete nothing from an earlier list meanwhile, and if verify does not help,"
- + " copy the files of manifest/, as `manifest --out` or a bundle saved them, into the work store's evidence/";
+    private static final String IF_FILES_ARE_GONE =
+            ", unless released files are gone. Delete nothing from an earlier list meanwhile, and if verify does not help,"
+                    + " copy the files of manifest/, as `manifest --out` or a bundle saved them, into the work store's evidence/";
 
     private static final Refusal VERIFY_AGAIN = new Refusal(
             Code.VERIFY_AGAIN,
@@ -102,7 +102,9 @@ public final class ReleaseRule {
         long exported = source.exportedRows().count();
         if (facts.liveRows() != null && facts.liveRows() != exported) {
             return new Refusal(
-                    Code.ROW_COUNT, "the database has " + facts.liveRows() + " rows, but the export has " + exported + ". Stop the writes to these rows, export them again, and run verify");
+                    Code.ROW_COUNT,
+                    "the database has " + facts.liveRows() + " rows, but the export has " + exported
+                            + ". Stop the writes to these rows, export them again, and run verify");
         }
         return storageRefusal(facts.storage());
     }
@@ -144,15 +146,23 @@ public final class ReleaseRule {
             String statement = Envelope.open(envelope, publicKey);
             Certificate certificate = Certificate.parse(statement);
             if (!certificate.job().equals(job)) {
-                return new Refusal(Code.OTHER_JOB, "the certificate is for the job " + certificate.job() + ". Give that job's file, or a certificate of the job " + job);
+                return new Refusal(
+                        Code.OTHER_JOB,
+                        "the certificate is for the job " + certificate.job()
+                                + ". Give that job's file, or a certificate of the job " + job);
             }
             if (certificate.shard() != shard) {
-                return new Refusal(Code.OTHER_SHARD, "the certificate is for shard " + certificate.shard() + ". Give the certificate of shard " + shard);
+                return new Refusal(
+                        Code.OTHER_SHARD,
+                        "the certificate is for shard " + certificate.shard() + ". Give the certificate of shard "
+                                + shard);
             }
             if (statement.equals(state.statement())) {
                 return null;
             }
-            String cause = state.verdict() == Verdict.VERIFIED ? "the shard has a newer one, which `certificate` prints" : describe(shard, state);
+            String cause = state.verdict() == Verdict.VERIFIED
+                    ? "the shard has a newer one, which `certificate` prints"
+                    : describe(shard, state);
             return new Refusal(Code.CERTIFICATE_VOID, "the certificate is void: " + cause, state.refusedPath());
         } catch (BadEvidenceException e) {
             return new Refusal(Code.CERTIFICATE_NOT_GENUINE, "the certificate is not genuine: " + e.getMessage());
@@ -198,7 +208,10 @@ public final class ReleaseRule {
                 expiring == null || (keptUntil != null && !expiring.day().isBefore(keptUntil));
         return accepted
                 ? null
-                : Refusal.at(Code.ARCHIVE_EXPIRES, Objects.requireNonNull(expiring).path(), "the store will delete it on " + expiring.day()
+                : Refusal.at(
+                        Code.ARCHIVE_EXPIRES,
+                        Objects.requireNonNull(expiring).path(),
+                        "the store will delete it on " + expiring.day()
                                 + ". Accept that day with archive.keptUntil, or " + LEAVE_THE_LIFECYCLE);
     }
 

@@ -41,12 +41,12 @@ public record RemainingSource(
             return ruling;
         }
         String danger = archiveRows >= owedRows
- ? ", so keep every row in the archive, which may hold the only copy of the released rows"
- : ", and the archive has LOST rows (it holds only " + archiveRows + " rows in all, but owes " + owedRows
- + "), so keep every row on both sides, since each may be the only copy, and put back the archive files that were removed or rewritten";
- return new Judge.Ruling(
- Verdict.REFUSED,
- Code.RELEASED_ROWS_AT_RISK,
- "shard " + shard + " was released, and " + finding + " (" + losses + ")" + danger + ". " + advice);
+                ? ", so keep every row in the archive, which may hold the only copy of the released rows"
+                : ", and the archive has LOST rows (it holds only " + archiveRows + " rows in all, but owes " + owedRows
+                        + "), so keep every row on both sides, since each may be the only copy, and put back the archive files that were removed or rewritten";
+        return new Judge.Ruling(
+                Verdict.REFUSED,
+                Code.RELEASED_ROWS_AT_RISK,
+                "shard " + shard + " was released, and " + finding + " (" + losses + ")" + danger + ". " + advice);
     }
 }

@@ -42,9 +42,9 @@ public record Rereading(
     public @Nullable Refusal doubt() {
         String until = "no more released files are printed until they can be read again";
         if (fault != null) {
-            return fault.withReason( until + ", so give this shard's source its former settings: " + fault.reason());
+            return fault.withReason(until + ", so give this shard's source its former settings: " + fault.reason());
         }
-        return unread == null ? null : unread.withReason( until + ": " + unread.reason());
+        return unread == null ? null : unread.withReason(until + ": " + unread.reason());
     }
 
     /**

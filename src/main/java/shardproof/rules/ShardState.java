@@ -196,8 +196,11 @@ public record ShardState(
 
     /** The basis of the last decision, void or not, if that was VERIFIED. */
     public Decision.@Nullable Basis verifiedBasis() {
- return decision != null && decision.verdict() == Verdict.VERIFIED ? decision.basis() : null; }
+        return decision != null && decision.verdict() == Verdict.VERIFIED ? decision.basis() : null;
+    }
 
- /** The file or folder for which the shard is REFUSED, if it is for one. */
- public @Nullable String refusedPath() { return decision != null && verdict() == Verdict.REFUSED ? decision.path() : null; }
+    /** The file or folder for which the shard is REFUSED, if it is for one. */
+    public @Nullable String refusedPath() {
+        return decision != null && verdict() == Verdict.REFUSED ? decision.path() : null;
+    }
 }

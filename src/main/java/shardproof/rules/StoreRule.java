@@ -132,7 +132,8 @@ public final class StoreRule {
             return new Refusal(
                     Code.COUNT_NEEDED,
                     side(shard) + ": this store is not known to list every file, and a hidden one would be deleted"
-                            + " unread. " + advice(anyTwin) + THEN, side(shard).folder());
+                            + " unread. " + advice(anyTwin) + THEN,
+                    side(shard).folder());
         }
         return ofTwin(shard, twin);
     }
@@ -144,7 +145,10 @@ public final class StoreRule {
 
     /** Refuses an archive file that has the bytes of {@code original}, which is said in words. */
     public Refusal twinOf(String original, String twin) {
-        return Refusal.at(Code.SIDES_OVERLAP, twin, "has the very bytes of " + original
+        return Refusal.at(
+                Code.SIDES_OVERLAP,
+                twin,
+                "has the very bytes of " + original
                         + ", and no request shows whether it is a copy or that file" + " under another name. "
                         + advice(true) + THEN);
     }
@@ -156,7 +160,8 @@ public final class StoreRule {
                 : new Refusal(
                         Code.ARCHIVE_EXPIRES,
                         side(FileRole.ARCHIVE) + ": this store is not known to show every lifetime, so it may delete"
-                                + " the archive without notice. " + advice(anyTwin) + THEN, side(FileRole.ARCHIVE).folder());
+                                + " the archive without notice. " + advice(anyTwin) + THEN,
+                        side(FileRole.ARCHIVE).folder());
     }
 
     /** Every line that the job lacks, so that one edit leads all the way to a release; empty if it lacks none. */

@@ -107,7 +107,10 @@ final class ArchiveListing {
                         (_, own) -> selected.addAll(own));
         if (!tableFiles.isEmpty()) {
             String path = tableFiles.getFirst();
-            throw InputException.at(Code.TABLE_FORMAT, path, requireNonNull(TableFormat.of(path)).cause());
+            throw InputException.at(
+                    Code.TABLE_FORMAT,
+                    path,
+                    requireNonNull(TableFormat.of(path)).cause());
         }
         return selected;
     }

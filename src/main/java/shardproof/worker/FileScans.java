@@ -167,7 +167,10 @@ final class FileScans {
             return ChunkScan.refusal(file, result.deferredFault());
         }
         return role.emptySegment()
-                ? Refusal.at(Code.READ_BACK, file.path(), "has an empty segment in its path, which query engines cannot open. Move it to a path without //")
+                ? Refusal.at(
+                        Code.READ_BACK,
+                        file.path(),
+                        "has an empty segment in its path, which query engines cannot open. Move it to a path without //")
                 : null;
     }
 }

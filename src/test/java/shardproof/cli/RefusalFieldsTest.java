@@ -19,14 +19,17 @@ class RefusalFieldsTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"source", "archive"})
-    void verifyStatusAndTheGateNameADamagedFile(String side) throws IOException { Site site = Site.clean(root.toRealPath());
-site.onJob("verify").expect(0);
-Path certificate = site.saveCertificate(0);
-        Path file = damageAFileIn(side.equals("source") ? site.sourceFolder(0) : site.data().resolve(side));
+    void verifyStatusAndTheGateNameADamagedFile(String side) throws IOException {
+        Site site = Site.clean(root.toRealPath());
+        site.onJob("verify").expect(0);
+        Path certificate = site.saveCertificate(0);
+        Path file = damageAFileIn(
+                side.equals("source") ? site.sourceFolder(0) : site.data().resolve(side));
 
         assertFields(site.onJob("verify", "--json").expect(3), "file-damaged", side, file);
         assertFields(site.onJob("status", "--json"), "file-damaged", side, file);
-        assertFields(site.run("release", certificate, "--shard", 0, "--json").expect(1), "certificate-void", side, file);
+        assertFields(
+                site.run("release", certificate, "--shard", 0, "--json").expect(1), "certificate-void", side, file);
     }
 
     @Test
@@ -45,7 +48,8 @@ Path certificate = site.saveCertificate(0);
 
     private static void assertFields(Result result, String code, String side, Path path) {
         JsonNode shard = result.json().path("shards").path(0);
-        assertThat(Stream.of("code", "side", "path").map(field -> shard.path(field).asString()))
+        assertThat(Stream.of("code", "side", "path")
+                        .map(field -> shard.path(field).asString()))
                 .as("%s", shard)
                 .containsExactly(code, side, path.toString());
     }

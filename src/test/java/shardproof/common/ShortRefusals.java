@@ -16,9 +16,11 @@ public final class ShortRefusals {
 
     public static void check(@Nullable Code code, @Nullable String reason) {
         if (code != null && reason != null) {
-            NEXT_FINDING.splitAsStream(reason).forEach(finding -> assertThat(NEXT_SENTENCE.splitAsStream(finding))
-                    .as("the sentences of a refusal with the code %s", code)
-                    .hasSizeLessThanOrEqualTo(2));
+            NEXT_FINDING
+                    .splitAsStream(reason)
+                    .forEach(finding -> assertThat(NEXT_SENTENCE.splitAsStream(finding))
+                            .as("the sentences of a refusal with the code %s", code)
+                            .hasSizeLessThanOrEqualTo(2));
         }
     }
 }

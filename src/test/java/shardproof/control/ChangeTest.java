@@ -1,10 +1,9 @@
 package shardproof.control;
 
-import static shardproof.control.Site.assertRefused;
-import shardproof.common.Code;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static shardproof.control.Site.archive;
+import static shardproof.control.Site.assertRefused;
 import static shardproof.control.Site.await;
 import static shardproof.control.Site.offenders;
 import static shardproof.control.Site.reason;
@@ -38,6 +37,7 @@ import shardproof.api.Event;
 import shardproof.api.JobStatus;
 import shardproof.api.Request;
 import shardproof.api.ShardStatus;
+import shardproof.common.Code;
 import shardproof.control.WatchedStore.Moment;
 import shardproof.reconcile.Verdict;
 

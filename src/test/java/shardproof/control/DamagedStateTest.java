@@ -1,10 +1,9 @@
 package shardproof.control;
 
-import static shardproof.control.Site.assertRefused;
-import shardproof.common.Code;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static shardproof.control.Site.archive;
+import static shardproof.control.Site.assertRefused;
 import static shardproof.control.Site.offenders;
 import static shardproof.control.Site.source;
 import static shardproof.control.Site.verdicts;
@@ -30,6 +29,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.api.JobStatus;
 import shardproof.cli.Main;
+import shardproof.common.Code;
 import shardproof.common.Jvm;
 import shardproof.common.Sha256;
 import shardproof.control.WatchedStore.Moment;

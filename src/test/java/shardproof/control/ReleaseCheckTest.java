@@ -1,10 +1,10 @@
 package shardproof.control;
 
-import static shardproof.control.Site.assertRefused;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static shardproof.control.Site.archive;
+import static shardproof.control.Site.assertRefused;
 import static shardproof.control.Site.source;
 import static shardproof.control.Site.verdicts;
 import static shardproof.reconcile.Verdict.VERIFIED;
@@ -210,7 +210,11 @@ class ReleaseCheckTest extends OnSite {
     void aReleaseNeedsTheDatabasesOwnCountToAgreeAndCanBeRepeated() throws Exception {
         String certificate = site.certificate(2);
 
-        assertRefused(site.claim(new Request.Claim(2, certificate, 7L), true), Code.ROW_COUNT, "database has 7", "export has 6");
+        assertRefused(
+                site.claim(new Request.Claim(2, certificate, 7L), true),
+                Code.ROW_COUNT,
+                "database has 7",
+                "export has 6");
         assertThat(site.status().shards().get(2).released()).isNull();
 
         Reply.Outcome released = site.claim(new Request.Claim(2, certificate, 6L), true);

@@ -447,7 +447,8 @@ class ReleasedShardTest extends OnSite {
     }
 
     private void assertUnproved() {
-        assertRefusedWith("nothing shows that the archive still holds the released rows", "put back", "top-up", "retire --id");
+        assertRefusedWith(
+                "nothing shows that the archive still holds the released rows", "put back", "top-up", "retire --id");
     }
 
     private void assertRefused(String... causes) {

@@ -1,6 +1,5 @@
 package shardproof.control;
 
-import shardproof.common.ShortRefusals;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
@@ -26,6 +25,7 @@ import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.ShardStatus;
 import shardproof.common.Code;
+import shardproof.common.ShortRefusals;
 import shardproof.job.Job;
 import shardproof.job.JobFile;
 import shardproof.ledger.Command;
@@ -106,19 +106,22 @@ final class Site implements AutoCloseable {
     }
 
     /** {@code named} are the paths, numbers and the like that the reason must give. */
- static void assertRefused(Reply.Outcome outcome, Code code, String... named) {
- assertThat(outcome.code()).as("the code of %s", outcome).isEqualTo(code);
- assertThat(outcome.refusal()).isNotBlank();
- for (String each : named) { assertThat(outcome.refusal()).contains(each); }
- }
+    static void assertRefused(Reply.Outcome outcome, Code code, String... named) {
+        assertThat(outcome.code()).as("the code of %s", outcome).isEqualTo(code);
+        assertThat(outcome.refusal()).isNotBlank();
+        for (String each : named) {
+            assertThat(outcome.refusal()).contains(each);
+        }
+    }
 
- /** {@code name} is that of the file or folder at fault, and begins with its side. */
- void assertRefusedFor(JobStatus status, int shard, Code code, String name) {
- assertThat(status.shards().get(shard)).extracting(ShardStatus::verdict, ShardStatus::code, ShardStatus::side, ShardStatus::path)
- .containsExactly(Verdict.REFUSED, code, name.substring(0, name.indexOf('/')), root + "/" + name);
- }
+    /** {@code name} is that of the file or folder at fault, and begins with its side. */
+    void assertRefusedFor(JobStatus status, int shard, Code code, String name) {
+        assertThat(status.shards().get(shard))
+                .extracting(ShardStatus::verdict, ShardStatus::code, ShardStatus::side, ShardStatus::path)
+                .containsExactly(Verdict.REFUSED, code, name.substring(0, name.indexOf('/')), root + "/" + name);
+    }
 
- static void await(BooleanSupplier condition) {
+    static void await(BooleanSupplier condition) {
         long deadline = System.nanoTime() + PATIENCE.toNanos();
         while (!condition.getAsBoolean()) {
             assertThat(System.nanoTime() - deadline).as("the wait never ended").isNegative();
@@ -187,13 +190,15 @@ final class Site implements AutoCloseable {
 
     <R> R call(Request<R> request) {
         R reply = (standIn != null ? standIn : service()).call(request);
- switch (reply) {
- case JobStatus status -> status.shards().forEach(shard -> ShortRefusals.check(shard.code(), shard.reason()));
- case Reply.Checked checked -> checked.outcomes().forEach(outcome -> ShortRefusals.check(outcome.code(), outcome.refusal()));
- case Reply.Acted acted -> ShortRefusals.check(acted.code(), acted.refusal());
- default -> {}
- }
- return reply;
+        switch (reply) {
+            case JobStatus status ->
+                status.shards().forEach(shard -> ShortRefusals.check(shard.code(), shard.reason()));
+            case Reply.Checked checked ->
+                checked.outcomes().forEach(outcome -> ShortRefusals.check(outcome.code(), outcome.refusal()));
+            case Reply.Acted acted -> ShortRefusals.check(acted.code(), acted.refusal());
+            default -> {}
+        }
+        return reply;
     }
 
     JobStatus verify() {

@@ -1,6 +1,5 @@
 package shardproof.control;
 
-import shardproof.common.Code;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
@@ -35,6 +34,7 @@ import shardproof.api.Request;
 import shardproof.api.ShardStatus;
 import shardproof.api.UnavailableException;
 import shardproof.common.BadInputException;
+import shardproof.common.Code;
 import shardproof.common.Sha256;
 import shardproof.control.WatchedStore.Moment;
 import shardproof.format.FileContent;
@@ -231,9 +231,10 @@ class VerdictRulesTest extends OnSite {
         final byte[] content;
 
         final Code code;
-final String cause;
+        final String cause;
 
-        BadFile(byte[] content, Code code, String cause) { this.code = code;
+        BadFile(byte[] content, Code code, String cause) {
+            this.code = code;
             this.content = content;
             this.cause = cause;
         }
@@ -260,14 +261,14 @@ final String cause;
         JobStatus status = site.verify();
         assertThat(verdicts(status)).containsExactly(VERIFIED, REFUSED, VERIFIED);
         site.assertRefusedFor(status, 1, bad.code, "source/shard=1/bad");
-assertThat(reason(status, 1)).contains("source/shard=1/bad: ", bad.cause);
+        assertThat(reason(status, 1)).contains("source/shard=1/bad: ", bad.cause);
         assertThat(site.check(1, null).refusal()).contains("REFUSED", bad.cause);
 
         site.move("source/shard=1/bad", "archive/workspace=1/bad");
         status = site.verify();
         assertThat(verdicts(status)).containsOnly(REFUSED);
         site.assertRefusedFor(status, 2, bad.code, "archive/workspace=1/bad");
-assertThat(reason(status, 2)).contains(bad.cause);
+        assertThat(reason(status, 2)).contains(bad.cause);
 
         site.delete("archive/workspace=1/bad");
         status = site.verify();
@@ -366,7 +367,7 @@ assertThat(reason(status, 2)).contains(bad.cause);
 
         assertThat(verdicts(status)).containsExactly(REFUSED, VERIFIED, REFUSED);
         site.assertRefusedFor(status, 0, Code.ROW_COUNT, "source/shard=0/");
-assertThat(reason(status, 0)).contains("holds 6 rows", "gives 7");
+        assertThat(reason(status, 0)).contains("holds 6 rows", "gives 7");
     }
 
     @Test

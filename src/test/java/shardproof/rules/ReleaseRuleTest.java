@@ -153,7 +153,10 @@ class ReleaseRuleTest {
                         .code())
                 .isEqualTo(Code.OTHER_SHARD);
         assertThat(ReleaseRule.certificateRefusal(envelope, key, "notes", 0, decided(VERIFIED)))
-                .returns(Code.CERTIFICATE_VOID, Refusal::code).extracting(Refusal::reason).asString().contains("newer");
+                .returns(Code.CERTIFICATE_VOID, Refusal::code)
+                .extracting(Refusal::reason)
+                .asString()
+                .contains("newer");
         assertThat(ReleaseRule.certificateRefusal(envelope, key, "notes", 0, state.raise("late")))
                 .isEqualTo(new Refusal(Code.CERTIFICATE_VOID, "the certificate is void: shard 0 is VOID: late"));
     }

@@ -21,12 +21,23 @@ public record GateReport(List<Shard> shards) {
             int shard,
             boolean passed,
             @Nullable Code code,
-            @Nullable String reason, @Nullable String side, @Nullable String path,
+            @Nullable String reason,
+            @Nullable String side,
+            @Nullable String path,
             @Nullable GivenUp givenUp,
             @Nullable List<String> files,
             @Nullable ComparedTable database) {
         public static Shard refused(Reply.Outcome outcome) {
-            return new Shard(outcome.shard(), false, outcome.code(), outcome.refusal(), outcome.side(), outcome.path(), null, null, null);
+            return new Shard(
+                    outcome.shard(),
+                    false,
+                    outcome.code(),
+                    outcome.refusal(),
+                    outcome.side(),
+                    outcome.path(),
+                    null,
+                    null,
+                    null);
         }
 
         public static Shard passed(Certificate certificate, @Nullable List<String> files) {

@@ -1,17 +1,26 @@
 package shardproof.cluster.http;
 
-import shardproof.common.Code;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
+
 /** Ends an exchange with a status and a {@link Problem}. */
 final class HttpFailure extends RuntimeException {
     private final int status;
- private final @Nullable Code code;
+    private final @Nullable Code code;
 
- HttpFailure(int status, String message) { this(status, null, message); }
+    HttpFailure(int status, String message) {
+        this(status, null, message);
+    }
 
- HttpFailure(int status, @Nullable Code code, String message) { super(message, null, false, false); this.status = status; this.code = code; }
+    HttpFailure(int status, @Nullable Code code, String message) {
+        super(message, null, false, false);
+        this.status = status;
+        this.code = code;
+    }
 
- Problem problem() { return new Problem(String.valueOf(getMessage()), code); }
+    Problem problem() {
+        return new Problem(String.valueOf(getMessage()), code);
+    }
 
     int status() {
         return status;

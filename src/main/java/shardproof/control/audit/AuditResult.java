@@ -124,7 +124,8 @@ public final class AuditResult {
         return (agrees ? recorded : recorded.withoutFindings())
                 .withVerdict(
                         finding.verdict(), finding.owedRows(), finding.archiveRows(), finding.code(), finding.reason())
-                .withPath(finding.path(), runner.job()).withDamaged(damaged(shard))
+                .withPath(finding.path(), runner.job())
+                .withDamaged(damaged(shard))
                 .withObligations(ShardViews.obligations(kept.custody().of(shard).stream()
                         .map(each -> AuditRule.asFound(each, finding))
                         .toList()));

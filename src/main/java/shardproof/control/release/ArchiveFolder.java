@@ -49,7 +49,10 @@ public final class ArchiveFolder {
                         : CompletableFuture.completedFuture(false);
         return absent.thenAcceptBoth(objections(session, listing), (isAbsent, found) -> {
             if (isAbsent) {
-                throw TaskFailedException.finding(Refusal.at(Code.ARCHIVE_ABSENT, root, "the archive's folder is absent; check archive.path, and that it is mounted"));
+                throw TaskFailedException.finding(Refusal.at(
+                        Code.ARCHIVE_ABSENT,
+                        root,
+                        "the archive's folder is absent; check archive.path, and that it is mounted"));
             }
             if (!found.isEmpty()) {
                 throw new TaskFailedException(new Result.Refused(found, found.getFirst()));
@@ -149,7 +152,10 @@ public final class ArchiveFolder {
 
     private static List<Refusal> releasedRefusals(List<String> paths) {
         return paths.stream()
-                .map(path -> Refusal.at(Code.RELEASED_FILE_IN_ARCHIVE, path, "may be deleted on a certificate, a check or a release, so it cannot count as an archive file"
+                .map(path -> Refusal.at(
+                        Code.RELEASED_FILE_IN_ARCHIVE,
+                        path,
+                        "may be deleted on a certificate, a check or a release, so it cannot count as an archive file"
                                 + WAY_OUT))
                 .toList();
     }

@@ -1,6 +1,5 @@
 package shardproof.control.release;
 
-import shardproof.job.Locations;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,6 +23,7 @@ import shardproof.control.listing.LocalSources;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.tasks.Session;
+import shardproof.job.Locations;
 import shardproof.ledger.JobState;
 import shardproof.manifest.Manifest;
 import shardproof.rules.Bindings;

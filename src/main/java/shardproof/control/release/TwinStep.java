@@ -54,7 +54,10 @@ record TwinStep(Candidates candidates) {
     }
 
     private static Refusal sameFile(String path) {
-        return Refusal.at(Code.SIDES_OVERLAP, path, "has the content, the inode and the times of a source file, so it may be that file under"
+        return Refusal.at(
+                Code.SIDES_OVERLAP,
+                path,
+                "has the content, the inode and the times of a source file, so it may be that file under"
                         + " another name. If it is a copy, as in a snapshot, write the archive's files anew");
     }
 }

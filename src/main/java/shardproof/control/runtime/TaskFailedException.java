@@ -1,7 +1,6 @@
 package shardproof.control.runtime;
 
 import java.util.concurrent.CompletionException;
-import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.task.Result;
 

@@ -89,7 +89,7 @@ public final class TaskFailures {
     }
 
     public static Refusal shortened(Refusal fault) {
-        return fault.withReason( Ascii.truncate(fault.reason(), MAX_FAULT_LENGTH, "..."));
+        return fault.withReason(Ascii.truncate(fault.reason(), MAX_FAULT_LENGTH, "..."));
     }
 
     private void lose(List<String> names) {

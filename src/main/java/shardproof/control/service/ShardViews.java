@@ -40,13 +40,14 @@ public final class ShardViews {
     public static ShardStatus of(int shard, JobState job, @Nullable Limit limit) {
         ShardState state = job.shown(shard);
         return view(
-                shard,
-                state,
-                job.trails().of(shard),
-                state.verdict(),
-                state.reason(),
-                limit,
-                job.job().range() != null).withPath(state.refusedPath(), job.job());
+                        shard,
+                        state,
+                        job.trails().of(shard),
+                        state.verdict(),
+                        state.reason(),
+                        limit,
+                        job.job().range() != null)
+                .withPath(state.refusedPath(), job.job());
     }
 
     /** A shard that the caller's job file defines otherwise than the ledger does. */
@@ -140,7 +141,10 @@ public final class ShardViews {
                 decision == null || verdict == Verdict.VOID ? null : decision.code(),
                 verdict == Verdict.VOID && offences != null && offences.listed().size() > 0
                         ? reason + OUTDATED_KEYS
-                        : reason, null, null, released ? true : null,
+                        : reason,
+                null,
+                null,
+                released ? true : null,
                 state.releases().isEmpty() ? null : state.releases().size(),
                 (released
                                 && !Objects.requireNonNull(state.release())

@@ -38,7 +38,11 @@ public final class ScanRefusals {
             scan.unmapped().forEach(each -> unmapped.merge(each.value(), each, ScanResult.Unmapped::plus));
         }
         unmapped.values()
-                .forEach(each -> faults.add(Refusal.at(Code.UNMAPPED_VALUE, each.file(), "%s, which %s on this side".formatted(
+                .forEach(each -> faults.add(Refusal.at(
+                        Code.UNMAPPED_VALUE,
+                        each.file(),
+                        "%s, which %s on this side"
+                                .formatted(
                                         RowScanner.noEntryFor(job, each.value()),
                                         each.rows() == 1 ? "1 row holds" : each.rows() + " rows hold"))));
         return faults;

@@ -59,7 +59,8 @@ record Decisions(Session session, JobState job) {
                         : null,
                 Decision.READER,
                 ruling.keepsRows(),
-                ruling.keptFor(), ruling.path());
+                ruling.keptFor(),
+                ruling.path());
     }
 
     private static boolean restsOnErasure(ShardComparison found) {

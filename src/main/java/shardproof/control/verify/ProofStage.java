@@ -124,7 +124,8 @@ final class ProofStage {
                         found.rows().open(),
                         sides.session().ledger.custodies());
         if (moved != null && !job.temporary()) {
-            throw TaskFailedException.finding(new Refusal(Code.ARCHIVE_ABSENT,
+            throw TaskFailedException.finding(new Refusal(
+                    Code.ARCHIVE_ABSENT,
                     "this archive was released as a source, and the shard's rows were proved in " + moved.path()
                             + ". Give that as archive.path, or run audit, which follows them"));
         }

@@ -118,7 +118,10 @@ record ReleasedFiles(ScanStage sides, int shard, Decision.Source released) {
                     if (entry.isCovered()
                             && layout.classify(entry.file()) instanceof FileRole.Data file
                             && !Collections.disjoint(unread, file.pathValues().keySet())) {
-                        return Optional.of(Refusal.at(Code.RELEASED_TERMS_DIFFER, entry.path(), "a folder holds a column that the release did not compare"));
+                        return Optional.of(Refusal.at(
+                                Code.RELEASED_TERMS_DIFFER,
+                                entry.path(),
+                                "a folder holds a column that the release did not compare"));
                     }
                 }
             }

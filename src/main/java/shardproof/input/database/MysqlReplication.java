@@ -47,7 +47,7 @@ final class MysqlReplication {
             }
             String source = renamed ? "Source_" : "Master_";
             return ("the server replicates from %s, so it may lack some writes. Name the server that takes the table's writes,"
- + " or, only if this is that server, remove its channels with RESET %s ALL.")
+                            + " or, only if this is that server, remove its channels with RESET %s ALL.")
                     .formatted(
                             FileFault.quote(
                                     channel.getString(source + "Host") + ":" + channel.getString(source + "Port")),

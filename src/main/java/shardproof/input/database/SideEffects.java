@@ -67,7 +67,8 @@ final class SideEffects {
                             + ", which could delete the archived rows too."
                             + " Give --sql-allow NAME for each that you know cannot"
                             + (found.stream().anyMatch(each -> each.getLast().equals(STANDBYS))
-                                    ? ", but first run SELECT slot_name, plugin FROM pg_replication_slots on each standby, since no server shows its standbys' slots." : "."));
+                                    ? ", but first run SELECT slot_name, plugin FROM pg_replication_slots on each standby, since no server shows its standbys' slots."
+                                    : "."));
         }
     }
 }

@@ -58,7 +58,10 @@ final class DataFileFacts {
     TableFile describe(String path, DataFile file, RoaringBitmap deleted) throws InputException {
         List<Long> offsets = file.splitOffsets();
         if (offsets != null && !offsets.isEmpty() && offsets.getFirst() > FIRST_ROW_GROUP_OFFSET) {
-            throw InputException.at(Code.READ_BACK, path, "its split offsets start after its first row group does, and query engines read nothing"
+            throw InputException.at(
+                    Code.READ_BACK,
+                    path,
+                    "its split offsets start after its first row group does, and query engines read nothing"
                             + " before them. Add the file to the table anew");
         }
         List<FieldClaim> claims = new ArrayList<>();

@@ -148,7 +148,10 @@ record ManifestReading(TableFolder folder, Map<Integer, PartitionSpec> specs) {
                             && order.compare(value, upper) <= 0;
                 }
                 if (!covered) {
-                    throw InputException.at(Code.READ_BACK, path, "the manifest list's summary omits the partition of " + file.location()
+                    throw InputException.at(
+                            Code.READ_BACK,
+                            path,
+                            "the manifest list's summary omits the partition of " + file.location()
                                     + ", so query engines skip that file. Have an engine rewrite the manifests");
                 }
             }

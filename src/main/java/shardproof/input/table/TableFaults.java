@@ -8,7 +8,10 @@ public final class TableFaults {
     private TableFaults() {}
 
     public static InputException damaged(String path, String cause) {
-        return InputException.at(Code.TABLE_DAMAGED, path, cause + ". Restore the table's files, or roll it back to a snapshot that is whole");
+        return InputException.at(
+                Code.TABLE_DAMAGED,
+                path,
+                cause + ". Restore the table's files, or roll it back to a snapshot that is whole");
     }
 
     public static InputException unsupported(String path, String cause) {

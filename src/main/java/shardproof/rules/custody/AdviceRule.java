@@ -50,7 +50,7 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> ta
 
     public static final String RESTORE_THE_SOURCE =
             "Move any new or changed file out of the source, or export the whole shard again into a new folder,"
- + " and delete no more source files, not even from an earlier list, unless an audit has just passed";
+                    + " and delete no more source files, not even from an earlier list, unless an audit has just passed";
 
     /** For a source that no status file names. */
     public AdviceRule(Job job, List<Near> near, Doubts doubts) {
@@ -153,7 +153,8 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> ta
                 null,
                 advice.isEmpty() ? null : String.join(". Also, ", advice),
                 kept,
-                unsafe == null ? null : unsafe.obligation().id(), null);
+                unsafe == null ? null : unsafe.obligation().id(),
+                null);
     }
 
     /** A source may still have rows that were erased in the archive, and copying them there would undo the erasure. */
@@ -165,7 +166,8 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> ta
                         ruling.code(),
                         ruling.reason() == null ? ERASED : ruling.reason() + ". Also, " + ERASED,
                         Sets.union(ruling.kept(), COPIED).immutableCopy(),
-                        ruling.keptFor(), null)
+                        ruling.keptFor(),
+                        null)
                 : ruling;
     }
 
@@ -196,7 +198,8 @@ public record AdviceRule(Job job, List<Near> near, Doubts doubts, Set<String> ta
         if (source.database() == null) {
             return RESTORE_THE_SOURCE;
         }
-        return (source.readsDatabase() ? "In the table, " : RESTORE_THE_SOURCE + "; in the table, ") + DatabaseRule.FINISH_THE_DELETION;
+        return (source.readsDatabase() ? "In the table, " : RESTORE_THE_SOURCE + "; in the table, ")
+                + DatabaseRule.FINISH_THE_DELETION;
     }
 
     /** The reason for {@link #KEEP_IN_A_COPY}. */

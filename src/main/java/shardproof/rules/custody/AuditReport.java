@@ -60,7 +60,8 @@ public record AuditReport(
             int shard,
             Verdict verdict,
             @Nullable Code code,
-            @Nullable String reason, @Nullable String path,
+            @Nullable String reason,
+            @Nullable String path,
             @Nullable Long owedRows,
             @Nullable Long archiveRows,
             @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unproved) {
@@ -71,7 +72,8 @@ public record AuditReport(
 
         /** For a shard whose rows were not compared. */
         public static Finding refused(int shard, Refusal refusal) {
-            return new Finding(shard, Verdict.REFUSED, refusal.code(), refusal.reason(), refusal.path(), null, null, List.of());
+            return new Finding(
+                    shard, Verdict.REFUSED, refusal.code(), refusal.reason(), refusal.path(), null, null, List.of());
         }
     }
 

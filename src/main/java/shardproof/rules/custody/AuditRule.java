@@ -136,7 +136,7 @@ public final class AuditRule {
                     difference(rows) + "; to give the rows up for good, run retire --id " + lost.id());
         }
         return rows.unproved().isEmpty()
-                ? absent.withReason( absent.reason() + " (the archive holds all rows that it owes)")
+                ? absent.withReason(absent.reason() + " (the archive holds all rows that it owes)")
                 : unproved(rows.unproved());
     }
 
@@ -153,11 +153,12 @@ public final class AuditRule {
     public static Refusal withoutRelease(Obligation release) {
         return new Refusal(
                 Code.RELEASED_ROWS_AT_RISK,
-                "shard " + release.shard() + " was released, and its source and archive are equal but have both changed,"
- + " so nothing shows that the archive still holds the released rows."
- + " Keep every archive row, which may be the only copy, and either put back the files that were removed or rewritten,"
- + " or export only the later rows as a top-up if they were compacted together, or give the rows up for good with retire --id "
- + release.id());
+                "shard " + release.shard()
+                        + " was released, and its source and archive are equal but have both changed,"
+                        + " so nothing shows that the archive still holds the released rows."
+                        + " Keep every archive row, which may be the only copy, and either put back the files that were removed or rewritten,"
+                        + " or export only the later rows as a top-up if they were compacted together, or give the rows up for good with retire --id "
+                        + release.id());
     }
 
     /** The refusal for a shard of which the ledger may have lost an obligation, or never had its digest. */
@@ -199,9 +200,13 @@ public final class AuditRule {
         LocalDate keptUntil = facts.keptUntil();
         return first == null || (keptUntil != null && !first.day().isBefore(keptUntil))
                 ? null
-                : Refusal.at(Code.ARCHIVE_EXPIRES, first.path(), "holds rows that are owed " + new Lifetime(keptUntil)
+                : Refusal.at(
+                        Code.ARCHIVE_EXPIRES,
+                        first.path(),
+                        "holds rows that are owed " + new Lifetime(keptUntil)
                                 + ", and the store will delete it on " + first.day()
-                                + ". Accept that day with both archive.keptUntil and `retire --kept-until`, or " + ReleaseRule.LEAVE_THE_LIFECYCLE);
+                                + ". Accept that day with both archive.keptUntil and `retire --kept-until`, or "
+                                + ReleaseRule.LEAVE_THE_LIFECYCLE);
     }
 
     private static Finding finding(OwedRows rows, Verdict verdict, @Nullable Refusal cause) {
@@ -212,7 +217,8 @@ public final class AuditRule {
                 rows.shard(),
                 verdict,
                 cause == null ? null : cause.code(),
-                cause == null ? null : cause.reason(), cause == null ? null : cause.path(),
+                cause == null ? null : cause.reason(),
+                cause == null ? null : cause.path(),
                 owed.map(Digest::count).max(Long::compare).orElse(null),
                 rows.archiveRows(),
                 rows.unproved().stream().map(Obligation::id).toList());

@@ -68,10 +68,11 @@ public final class VanishedSourceRule {
     /** For a source that {@link #mustBeSeen}; null if it is in place. */
     public static @Nullable Refusal refusal(Listed listed) {
         String cause = switch (listed) {
-            case NOT_AT_ALL -> "the audit could not list its source, which may be gone. Restore the access to the source, and audit again";
+            case NOT_AT_ALL ->
+                "the audit could not list its source, which may be gone. Restore the access to the source, and audit again";
             case EMPTY ->
                 "files of its source are gone. Verify the shard, unless they were released: then the ledger has been"
- + " rolled back, so restore a newer bundle";
+                        + " rolled back, so restore a newer bundle";
             case IN_PART ->
                 "its source is not known to have every file that was VERIFIED, so the archive may hold rows that no"
                         + " audit covers. Verify the shard";

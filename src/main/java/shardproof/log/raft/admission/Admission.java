@@ -42,7 +42,7 @@ public final class Admission {
         if (marks.showsSuccessorOf(own.presence())) {
             return Optional.of(new Wait(
                     own.name() + " has run under a newer credential, so this node counts as replaced. Stop it, or give"
- + " it the newest credential if it is the right machine after all.",
+                            + " it the newest credential if it is the right machine after all.",
                     false));
         }
         List<PeerState> sharing = others.stream().filter(PeerState::sharesStore).toList();
@@ -168,12 +168,13 @@ public final class Admission {
     private static Wait waitFor(List<String> absent, String cause) {
         if (absent.isEmpty()) {
             return new Wait(
-                    cause + ". Put the control nodes' disks back, or, only if they are gone for good, " + RECOVER, true);
+                    cause + ". Put the control nodes' disks back, or, only if they are gone for good, " + RECOVER,
+                    true);
         }
         return new Wait(
                 cause + ", and this node waits for " + String.join(", ", absent) + ". Bring the missing nodes back, or"
- + " replace a lost one by starting it under its name with an empty folder; only if that does not"
- + " open the cluster, " + RECOVER,
+                        + " replace a lost one by starting it under its name with an empty folder; only if that does not"
+                        + " open the cluster, " + RECOVER,
                 false);
     }
 
@@ -217,11 +218,13 @@ public final class Admission {
         if (!recovery.lost().containsAll(doubtful)) {
             return new Wait(
                     "The recovery waits, since it could drop entries for good"
- + (silent.isEmpty() ? "" : ": no answer comes from " + String.join(", ", silent))
- + (ahead.isEmpty()
- ? ""
- : (silent.isEmpty() ? ":" : ", and") + " the marks show later entries on the disk of " + String.join(", ", ahead))
- + ". Bring those nodes back with their disks, or, only if they are gone for good, add --lost "
+                            + (silent.isEmpty() ? "" : ": no answer comes from " + String.join(", ", silent))
+                            + (ahead.isEmpty()
+                                    ? ""
+                                    : (silent.isEmpty() ? ":" : ", and")
+                                            + " the marks show later entries on the disk of "
+                                            + String.join(", ", ahead))
+                            + ". Bring those nodes back with their disks, or, only if they are gone for good, add --lost "
                             + String.join(",", doubtful) + " to --recover.",
                     silent.isEmpty());
         }
