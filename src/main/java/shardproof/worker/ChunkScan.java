@@ -171,6 +171,6 @@ final class ChunkScan {
     }
 
     static Refusal refusal(StoredFile file, FileFault fault) {
-        return Refusal.at(fault.code(), file.path(), fault.getMessage());
+        return Refusal.at(fault.code(), file.path(), String.valueOf(fault.getMessage()));
     }
 }

@@ -26,6 +26,7 @@ import shardproof.api.Request;
 import shardproof.api.Role;
 import shardproof.api.UnavailableException;
 import shardproof.common.BadInputException;
+import shardproof.common.Code;
 import shardproof.log.NotLeaderException;
 
 @Timeout(120)
@@ -234,6 +235,10 @@ class ClusterClientTest {
         assertThatThrownBy(() -> client.call(OVERVIEW))
                 .isInstanceOf(BadInputException.class)
                 .hasMessage("no such job");
+        controls.failWith(new BadInputException(Code.MANIFEST_LOST, "lost"));
+        assertThatThrownBy(() -> client.call(OVERVIEW))
+                .isInstanceOfSatisfying(
+                        BadInputException.class, bad -> assertThat(bad.code()).isEqualTo(Code.MANIFEST_LOST));
         controls.failWith(new UnavailableException("no worker"));
         assertThatThrownBy(() -> client.call(OVERVIEW))
                 .isInstanceOf(UnavailableException.class)
