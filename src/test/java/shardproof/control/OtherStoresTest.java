@@ -38,7 +38,7 @@ import shardproof.store.s3.BucketAdmin;
 @Tag("slow")
 @Tag("tools")
 class OtherStoresTest extends OnSite {
-    private static final Pattern LINE = Pattern.compile("Under (source|archive), .*?`(assume: .*?)`");
+    private static final Pattern LINE = Pattern.compile("under (source|archive), .*?`(assume: .*?)`");
     private static final Set<String> NEEDED = Set.of("content-length", "content-range", "etag", "last-modified");
 
     /** Leaves nothing by which the server could be recognised. */
