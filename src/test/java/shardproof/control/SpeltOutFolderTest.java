@@ -75,7 +75,7 @@ class SpeltOutFolderTest extends OnErasures {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void anErasureStaysOpenForEachMonthUntilItsRowsAreGone(boolean onlyInFebruary) throws Exception {
+    void anErasureStaysOpenUntilEveryMonthsRowsAreGone(boolean onlyInFebruary) throws Exception {
         String february = UNRANGED.replace("notes", "next").replace("=01", "=02") + "range: {column: id, from: 4}";
         releaseAll();
         for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
@@ -93,7 +93,7 @@ class SpeltOutFolderTest extends OnErasures {
         if (!onlyInFebruary) {
             site.delete(file(1, "01"));
         }
-        passes();
+        passes(0);
 
         site.write("job.yaml", february);
         passes(2);

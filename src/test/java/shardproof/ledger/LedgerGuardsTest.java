@@ -83,6 +83,7 @@ class LedgerGuardsTest {
                         "End[act, voids]",
                         "StageSelector[folder]",
                         "Subtract[obligations, act, opened, jobs, remainders, stamp]",
+                        "FinishErasures[jobs, finished]",
                         "CloseErasures[ids, spared]",
                         "KeepTallies[tallies]",
                         "ShelveActs[job, ids, earlier, volume]",
