@@ -43,10 +43,7 @@ class LayeringTest {
             "store", List.of("store.local", "store.s3"),
             "rules", List.of("rules.custody"),
             "log.raft.ratis", List.of("log.raft.admission"),
-            "ledger.upgrade", List.of("ledger"),
-            "control.listing", List.of("control.verify", "control.release"),
-            "control.verify", List.of("control.proof", "control.release", "control.audit"),
-            "control.proof", List.of("control.release"));
+            "ledger.upgrade", List.of("ledger"));
 
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())

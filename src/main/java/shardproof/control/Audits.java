@@ -19,7 +19,7 @@ import shardproof.common.BadInputException;
 import shardproof.common.Json;
 import shardproof.control.audit.AuditName;
 import shardproof.control.audit.VanishedSources;
-import shardproof.control.release.MapEdits;
+import shardproof.control.proof.MapEdits;
 import shardproof.control.runtime.Alarms;
 import shardproof.control.runtime.Environment;
 import shardproof.control.runtime.Futures;

@@ -16,7 +16,7 @@ import shardproof.certificate.BadEvidenceException;
 import shardproof.common.BadInputException;
 import shardproof.common.Sha256;
 import shardproof.control.export.JobExport;
-import shardproof.control.release.MapEdits;
+import shardproof.control.proof.MapEdits;
 import shardproof.control.runtime.Alarms;
 import shardproof.control.runtime.Appender;
 import shardproof.control.runtime.Environment;

@@ -23,7 +23,7 @@ import shardproof.control.release.ArchiveExpiry;
 import shardproof.control.release.ServedSources;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailedException;
-import shardproof.control.verify.ScanStage;
+import shardproof.control.scans.ScanStage;
 import shardproof.job.FileRole;
 import shardproof.rules.Judge;
 import shardproof.rules.ReleaseRule;

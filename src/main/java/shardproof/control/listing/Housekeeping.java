@@ -15,6 +15,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import shardproof.control.runtime.Futures;
+import shardproof.control.scans.ListingSnapshot;
 import shardproof.control.service.EvidenceRemoval;
 import shardproof.control.tasks.Session;
 import shardproof.job.FileRole;

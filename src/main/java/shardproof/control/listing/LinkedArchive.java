@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailures;
+import shardproof.control.scans.ListingSnapshot;
 import shardproof.control.tasks.Session;
 import shardproof.job.FileRole;
 import shardproof.ledger.JobState;

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.common.Refusal;
 import shardproof.control.listing.FirstRanges.Part;
 import shardproof.control.runtime.Futures;
+import shardproof.control.scans.Meter;
 import shardproof.control.tasks.Session;
 import shardproof.job.FileRole;
 import shardproof.job.Layout;
@@ -37,7 +38,7 @@ import shardproof.task.ScanResult;
 import shardproof.task.Task;
 
 /** Lists both sides once, in ranges that workers share: known chunks give the first ranges, and workers split them. */
-public final class ListingPass {
+public final class ListingPass implements Meter.Listing {
     private static final int MAX_STRAYS = 1000;
 
     final ListMultimap<Integer, Task.Files> chunks =
@@ -161,10 +162,12 @@ public final class ListingPass {
         scansAhead = true;
     }
 
+    @Override
     public long files() {
         return files;
     }
 
+    @Override
     public long bytes() {
         return bytes;
     }

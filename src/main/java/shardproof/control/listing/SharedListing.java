@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import shardproof.control.scans.ListingSnapshot;
 import shardproof.control.tasks.Session;
 import shardproof.job.FileRole;
 import shardproof.job.Job;

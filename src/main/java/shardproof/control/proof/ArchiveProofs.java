@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailures;
-import shardproof.control.verify.ScanStage;
+import shardproof.control.scans.ScanStage;
 import shardproof.format.Meanings;
 import shardproof.ledger.JobState;
 import shardproof.reconcile.Comparison;

@@ -18,7 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import shardproof.control.runtime.Futures;
-import shardproof.control.verify.ScanStage;
+import shardproof.control.scans.ScanStage;
 import shardproof.ledger.JobState;
 import shardproof.reconcile.Comparison;
 import shardproof.reconcile.Digest;

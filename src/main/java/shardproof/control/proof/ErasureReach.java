@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import shardproof.control.runtime.Futures;
-import shardproof.control.verify.ScanStage;
+import shardproof.control.scans.ScanStage;
 import shardproof.ledger.JobState;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.custody.Act;

@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import shardproof.control.verify.ScanStage;
+import shardproof.control.scans.ScanStage;
 import shardproof.job.Job;
 import shardproof.reconcile.Digest;
 import shardproof.rules.Placing;

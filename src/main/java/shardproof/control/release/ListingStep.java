@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.api.Request;
 import shardproof.common.Refusal;
 import shardproof.control.listing.ChangeDetector;
-import shardproof.control.listing.ListingSnapshot;
+import shardproof.control.scans.ListingSnapshot;
 import shardproof.job.FileRole;
 import shardproof.ledger.JobState;
 import shardproof.ledger.ListingCommand;

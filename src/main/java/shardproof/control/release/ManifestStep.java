@@ -8,6 +8,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailures;
+import shardproof.control.scans.ReleasedFingerprints;
+import shardproof.control.scans.ReleasedShard;
 import shardproof.control.tasks.ManifestInspector;
 import shardproof.control.tasks.Session;
 import shardproof.rules.Decision;

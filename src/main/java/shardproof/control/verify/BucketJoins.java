@@ -16,6 +16,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import shardproof.control.runtime.Futures;
+import shardproof.control.scans.ScanStage;
 import shardproof.control.tasks.Session;
 import shardproof.format.keys.ValueShape;
 import shardproof.job.FileRole;

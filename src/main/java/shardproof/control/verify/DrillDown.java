@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 import shardproof.common.Json;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailures;
+import shardproof.control.scans.Packs;
+import shardproof.control.scans.ScanStage;
 import shardproof.control.tasks.Session;
 import shardproof.job.FileRole;
 import shardproof.reconcile.Attempt;

@@ -17,6 +17,7 @@ import shardproof.common.Refusal;
 import shardproof.control.proof.ArchiveProofs;
 import shardproof.control.proof.HeirSearch;
 import shardproof.control.runtime.TaskFailedException;
+import shardproof.control.scans.ScanStage;
 import shardproof.ledger.JobState;
 import shardproof.reconcile.Comparison;
 import shardproof.reconcile.Verdict;

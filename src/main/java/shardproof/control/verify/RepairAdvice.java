@@ -27,6 +27,7 @@ import shardproof.control.release.Owing;
 import shardproof.control.release.TableNames;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailures;
+import shardproof.control.scans.ScanStage;
 import shardproof.control.tasks.Session;
 import shardproof.job.Locations;
 import shardproof.ledger.JobState;

@@ -1,6 +1,7 @@
 package shardproof.control.verify;
 
 import org.jspecify.annotations.Nullable;
+import shardproof.control.scans.ScanStage;
 import shardproof.rules.Decision;
 import shardproof.rules.Judge;
 import shardproof.rules.custody.OwedRows;

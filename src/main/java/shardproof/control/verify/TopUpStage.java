@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import shardproof.control.proof.ErasedRows;
 import shardproof.control.runtime.Futures;
+import shardproof.control.scans.ScanStage;
 import shardproof.control.tasks.Session;
 import shardproof.ledger.JobState;
 import shardproof.manifest.Page;

@@ -1,4 +1,4 @@
-package shardproof.control.release;
+package shardproof.control.proof;
 
 import com.google.common.collect.ContiguousSet;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package shardproof.control.verify;
+package shardproof.control.scans;
 
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
@@ -10,7 +10,6 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
-import shardproof.control.listing.ListingSnapshot;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.runtime.TaskFailures;
@@ -52,21 +51,21 @@ public record ScanStage(
             return all.stream().map(ScanResult.Scanned::files).reduce(Digest.EMPTY, Digest::plus);
         }
 
-        long bytes() {
+        public long bytes() {
             return sum(scan -> scan.chunk().bytes());
         }
 
         /** The rows outside the job's range. */
-        long outsideRows() {
+        public long outsideRows() {
             return sum(ScanResult.Scanned::outsideRows);
         }
 
-        List<Ref> summaries() {
+        public List<Ref> summaries() {
             return all.stream().map(ScanResult.Scanned::summary).toList();
         }
 
         /** The runs of the index of their keys. */
-        List<Ref> index() {
+        public List<Ref> index() {
             return all.stream().flatMap(scan -> scan.index().stream()).toList();
         }
 
@@ -144,7 +143,7 @@ public record ScanStage(
                     .reduce(Digest.EMPTY, Digest::plus);
         }
 
-        List<Ref> summariesOf(int shard) {
+        public List<Ref> summariesOf(int shard) {
             return merged.stream()
                     .filter(sum -> sum.fromShard() <= shard && shard < sum.toShard())
                     .map(sum -> sum.result().summary())
@@ -152,7 +151,7 @@ public record ScanStage(
         }
     }
 
-    CompletableFuture<Source> source(int shard) {
+    public CompletableFuture<Source> source(int shard) {
         return scan(shard).thenCompose(scans -> {
             CompletableFuture<KeyCheck.Repeats> keys = new KeyCheck(session, failures, shard, scans).run();
             CompletableFuture<List<Ref>> sums = new SummaryMerges(session, failures).ofSource(shard, scans);
@@ -230,7 +229,7 @@ public record ScanStage(
     }
 
     /** {@code listedSource} is the digest of the listing that {@code source} was scanned from. */
-    Judge.Coverage coverage(Archive archive, Digest listedSource, Source source) {
+    public Judge.Coverage coverage(Archive archive, Digest listedSource, Source source) {
         return new Judge.Coverage(
                 listing.digest(FileRole.ARCHIVE).plus(listedSource),
                 archive.files().plus(source.scans().files()),
@@ -241,7 +240,7 @@ public record ScanStage(
     }
 
     /** Stores a manifest node and, if its pages must be {@code whole}, checks them. */
-    CompletableFuture<String> seal(Node node, boolean whole) {
+    public CompletableFuture<String> seal(Node node, boolean whole) {
         ManifestTask.Seal task = new ManifestTask.Seal(node);
         // Only a node that is inspected may be taken from the ledger's word, since nothing else would notice its loss.
         List<?> identity = List.of(node.facts(), Lists.transform(node.pages(), Page::sha256));

@@ -1,4 +1,4 @@
-package shardproof.control.verify;
+package shardproof.control.scans;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -11,10 +11,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailures;
+import shardproof.control.scans.ScanStage.Scans;
+import shardproof.control.scans.ScanStage.Sum;
 import shardproof.control.tasks.ScanRefusals;
 import shardproof.control.tasks.Session;
-import shardproof.control.verify.ScanStage.Scans;
-import shardproof.control.verify.ScanStage.Sum;
 import shardproof.job.FileRole;
 import shardproof.task.Chunk;
 import shardproof.task.CompareTask;

@@ -1,13 +1,13 @@
-package shardproof.control.release;
+package shardproof.control.listing;
 
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import shardproof.control.listing.ListingSnapshot;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailures;
+import shardproof.control.scans.ListingSnapshot;
 import shardproof.control.tasks.Session;
 import shardproof.ledger.JobState;
 import shardproof.ledger.ListingCommand;

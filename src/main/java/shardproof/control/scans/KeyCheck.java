@@ -1,4 +1,4 @@
-package shardproof.control.verify;
+package shardproof.control.scans;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 

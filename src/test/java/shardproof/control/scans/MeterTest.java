@@ -1,4 +1,4 @@
-package shardproof.control.verify;
+package shardproof.control.scans;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static shardproof.control.runtime.Environment.TICKS_PER_SECOND;

@@ -1,4 +1,4 @@
-package shardproof.control.verify;
+package shardproof.control.scans;
 
 import static shardproof.control.runtime.Environment.TICKS_PER_SECOND;
 
@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 import shardproof.api.Activity;
 import shardproof.api.JobStatus;
 import shardproof.api.WorkerActivity;
-import shardproof.control.listing.ListingPass;
 import shardproof.control.schedule.Effort;
 import shardproof.task.Chunk;
 import shardproof.task.ScanResult;
@@ -52,7 +51,7 @@ public final class Meter {
     }
 
     public JobStatus.Progress tick(
-            @Nullable ListingPass pass, long tasks, WorkerActivity activity, @Nullable String stall) {
+            @Nullable Listing pass, long tasks, WorkerActivity activity, @Nullable String stall) {
         atStart = atStart != null ? atStart : activity.total();
         if (pass != null) {
             listedFiles = pass.files();
@@ -100,5 +99,12 @@ public final class Meter {
             beforePhase = total;
         }
         return total.since(beforePhase);
+    }
+
+    /** What a listing that is under way has found so far. */
+    public interface Listing {
+        long files();
+
+        long bytes();
     }
 }

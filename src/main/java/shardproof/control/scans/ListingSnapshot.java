@@ -1,4 +1,4 @@
-package shardproof.control.listing;
+package shardproof.control.scans;
 
 import com.google.common.collect.ListMultimap;
 import java.util.Map;
@@ -63,7 +63,8 @@ public record ListingSnapshot(
                         || source.equals(told.sources().get(shard)));
     }
 
-    ListingSnapshot recorded(JobState after, Map<Chunk, ScanResult.Scanned> finished, ListingCommand.Observe sent) {
+    public ListingSnapshot recorded(
+            JobState after, Map<Chunk, ScanResult.Scanned> finished, ListingCommand.Observe sent) {
         return new ListingSnapshot(chunks, digests, refusals, sourcesListed, after, finished, sent, tableSnapshot);
     }
 }

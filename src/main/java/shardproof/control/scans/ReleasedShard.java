@@ -1,4 +1,4 @@
-package shardproof.control.release;
+package shardproof.control.scans;
 
 import java.util.List;
 import java.util.Objects;
@@ -10,12 +10,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
-import shardproof.control.listing.ListingSnapshot;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.runtime.TaskFailures;
 import shardproof.control.tasks.Session;
-import shardproof.control.verify.ScanStage;
 import shardproof.job.Job;
 import shardproof.job.Layout;
 import shardproof.manifest.Page;
@@ -81,7 +79,7 @@ public final class ReleasedShard {
     }
 
     /** Commits what must be in the ledger before {@code source} is released. */
-    static CompletableFuture<Void> prepare(Session session, int shard, Decision.Source source) {
+    public static CompletableFuture<Void> prepare(Session session, int shard, Decision.Source source) {
         // A source that is released already needs nothing more: its fingerprints may have gone with its files.
         return session.state().shard(shard).hasReleased(source)
                 ? Futures.done()
@@ -267,7 +265,7 @@ public final class ReleasedShard {
     }
 
     /** Whether a task failed for want of a released page. Any other trouble says nothing of them. */
-    static boolean lostPageOf(Decision.Source source, Throwable failure) {
+    public static boolean lostPageOf(Decision.Source source, Throwable failure) {
         return TaskFailedException.of(failure) instanceof Result.Lost lost
                 && source.pages().stream().map(Page::sha256).anyMatch(Set.copyOf(lost.names())::contains);
     }

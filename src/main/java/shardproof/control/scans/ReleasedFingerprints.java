@@ -1,4 +1,4 @@
-package shardproof.control.release;
+package shardproof.control.scans;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
@@ -33,7 +33,7 @@ import shardproof.task.Task;
 import shardproof.workstore.EvidenceStore;
 
 /** Puts the {@link FileFingerprints} of a shard's source into the ledger, and has workers hold listed files against it. */
-record ReleasedFingerprints(Session session, int shard, Decision.Source source) {
+public record ReleasedFingerprints(Session session, int shard, Decision.Source source) {
     /** A part is one task and one entry, of 550 KB at most. */
     private static final int PAGES_PER_PART = 16;
 
@@ -81,7 +81,7 @@ record ReleasedFingerprints(Session session, int shard, Decision.Source source) 
      * The pages of the last scans of what is left of the source, if each file on them was released with the very same line of
      * the manifest. They stand in for released pages that are lost, and that a half-done deletion keeps from being made again.
      */
-    CompletableFuture<Optional<List<Page>>> remainingPages() {
+    public CompletableFuture<Optional<List<Page>>> remainingPages() {
         List<Chunk> chunks = session.ledger.chunks(session.job.name()).stream()
                 .filter(chunk -> chunk.owner() == shard)
                 .toList();
