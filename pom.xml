@@ -241,11 +241,13 @@
       <version>3.5.11</version>
     </dependency>
 
-    <!-- Credentials: the JDK reads X.509 certificates but cannot make them -->
+    <!-- Credentials: the JDK reads X.509 certificates but cannot make them. The launcher adds these jars to the class
+         path of all but nodes, where Netty would find them and spend a tenth of the start on setting them up. -->
     <dependency>
       <groupId>org.bouncycastle</groupId>
       <artifactId>bcpkix-jdk18on</artifactId>
       <version>1.87</version>
+      <scope>provided</scope>
     </dependency>
 
     <!-- Replicated log -->
@@ -397,6 +399,17 @@
                   <includeScope>runtime</includeScope>
                   <!-- Only needed to compile, or by codecs of parquet-java that the generator replaces. -->
                   <excludeArtifactIds>hadoop-client-api,aircompressor,commons-pool,javax.annotation-api,j2objc-annotations,error_prone_annotations,listenablefuture</excludeArtifactIds>
+                  <outputDirectory>${project.build.directory}/lib</outputDirectory>
+                </configuration>
+              </execution>
+              <execution>
+                <id>credentials</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>copy-dependencies</goal>
+                </goals>
+                <configuration>
+                  <includeGroupIds>org.bouncycastle</includeGroupIds>
                   <outputDirectory>${project.build.directory}/lib</outputDirectory>
                 </configuration>
               </execution>

@@ -2,7 +2,14 @@ package shardproof.cli;
 
 import java.security.GeneralSecurityException;
 import java.security.KeyPairGenerator;
+import java.util.Collections;
 import java.util.List;
+import shardproof.ledger.Entry;
+import shardproof.ledger.Command;
+import shardproof.ledger.TaskCommand;
+import shardproof.ledger.ListingCommand;
+import shardproof.ledger.VerdictCommand;
+
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import shardproof.api.JobStatus;
@@ -16,17 +23,27 @@ final class Preload {
     static void startFor(List<String> arguments) {
         Thread.Builder threads = Thread.ofPlatform().name("preload").daemon();
         boolean remote = arguments.stream().anyMatch(argument -> argument.startsWith("--server"));
-        if (remote) {
+        boolean control = Collections.indexOfSubList(arguments, List.of("node", "control")) == 0;
+        if (remote || control) {
             threads.start(Preload::tls);
         }
-        if (remote || arguments.stream().anyMatch(argument -> argument.startsWith("--state"))) {
-            threads.start(Preload::json);
+        if (remote) {
+            threads.start(Preload::requests);
+        } else if (control || arguments.stream().anyMatch(argument -> argument.startsWith("--state"))) {
+            threads.start(Preload::entries);
         }
     }
 
-    private static void json() {
+    private static void requests() {
         Json.MAPPER.writerFor(Job.class);
         Json.MAPPER.readerFor(JobStatus.class);
+    }
+
+    /** In the order of a ledger's first run, since Jackson sets up one reader at a time, and a replay waits behind this. */
+    private static void entries() {
+        List.of(Entry.class, Command.Submit.class, TaskCommand.RecordResults.class, TaskCommand.Plan.class, ListingCommand.Observe.class, VerdictCommand.Decide.class)
+                .forEach(Json.MAPPER::readerFor);
+        List.of(Job.class, JobStatus.class).forEach(Json.MAPPER::writerFor);
     }
 
     private static void tls() {

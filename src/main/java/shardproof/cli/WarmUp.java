@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import shardproof.cli.client.Connection;
 import shardproof.cluster.ClusterFile;
+import shardproof.cluster.ControlWarmUp;
 import shardproof.cluster.LocalCluster;
 import shardproof.common.TemporaryFolder;
 import shardproof.job.Job;
@@ -35,6 +36,7 @@ public final class WarmUp {
         run("--help");
         askACluster(job);
         Training.writeData(folder);
+        new ControlWarmUp(folder).makeCredentials();
         System.exit(ExitCode.OK);
     }
 

@@ -116,9 +116,9 @@ public final class ControlNode implements Closeable {
         NodeBackend backend = parts.register(new NodeBackend(name, config, store, authenticator.revoked()));
         WorkStoreCheck.requireWritable(store, markFolder + name + ".started");
         backend.notices.awaitFirstReading();
-        parts.register(ApiServer.start(resolve(bound.api()), credential, authenticator, backend, config.folder()));
-        ReplicatedLog replica = ReplicatedLog.start(
-                new ReplicaConfig(
+        // Each takes most of a second to set up its libraries, so the log loads while the HTTPS server starts.
+        ApiServer.requireFree(resolve(bound.api()));
+        ReplicatedLog replica = ReplicatedLog.start(new ReplicaConfig(
                         name,
                         resolve(bound.log()),
                         peers,
@@ -131,11 +131,10 @@ public final class ControlNode implements Closeable {
                         backend.peerRevocations,
                         store,
                         markFolder,
-                        config.recover()),
-                backend.ledger,
-                backend);
+                        config.recover()), backend.ledger, backend);
         parts.register(replica::close);
         backend.replica = replica;
+        parts.register(ApiServer.start(resolve(bound.api()), credential, authenticator, backend, config.folder()));
         folder.markStarted();
         LOG.info("Control node {} listens on {}", name, bound.url());
         Instant expiry = credential.expiry();

@@ -23,33 +23,28 @@ import shardproof.job.JobFile;
  */
 public final class ControlWarmUp {
     private static final int NODES = 3;
-    private static final String JOB = """
-            name: absent
-            columns: {id: int}
-            key: [id]
-            shards: {count: 1, column: id, rule: modulo}
-            source: {path: source/}
-            archive: {path: archive/}
-            """;
 
-    private ControlWarmUp() {}
+    private final Path folder;
+    private final CredentialSet credentials;
+    private final List<Member> members;
 
     /** Takes a folder that it may fill. */
-    public static void main(String[] arguments) throws IOException, InterruptedException {
-        run(Files.createDirectories(Path.of(arguments[0], "controls").toAbsolutePath()));
-        System.exit(0);
-    }
-
-    private static void run(Path folder) throws IOException, InterruptedException {
+    public ControlWarmUp(Path parent) throws IOException {
+        folder = Files.createDirectories(parent.resolve("controls").toAbsolutePath());
+        credentials = new CredentialSet(folder.resolve("credentials"));
         int firstPort = LoopbackPorts.freeBlock();
-        List<Member> members = IntStream.range(0, NODES)
+        members = IntStream.range(0, NODES)
                 .mapToObj(n -> new Member("control-" + n, HostAndPort.fromParts(LoopbackPorts.HOST, firstPort + 2 * n)))
                 .toList();
-        var credentials = new CredentialSet(folder.resolve("credentials"));
+    }
+
+    /** This is left to another JVM, since nodes lack the library for it. */
+    public void makeCredentials() throws IOException {
         credentials.complete(members);
+    }
+
+    public void run(Job job) throws IOException, InterruptedException {
         String servers = members.stream().map(Member::url).collect(Collectors.joining(","));
-        Job job =
-                JobFile.load(Files.writeString(folder.resolve("job.yaml"), JOB)).job();
         // The second start loads the disks.
         for (int start = 0; start < 2; start++) {
             try (Closer running = Closer.create()) {

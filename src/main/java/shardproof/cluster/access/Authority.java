@@ -26,18 +26,6 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
-import org.bouncycastle.asn1.x509.BasicConstraints;
-import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
-import org.bouncycastle.asn1.x509.Extension;
-import org.bouncycastle.asn1.x509.GeneralName;
-import org.bouncycastle.asn1.x509.GeneralNames;
-import org.bouncycastle.asn1.x509.KeyPurposeId;
-import org.bouncycastle.asn1.x509.KeyUsage;
-import org.bouncycastle.cert.X509v3CertificateBuilder;
-import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
-import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
-import org.bouncycastle.operator.OperatorCreationException;
-import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import shardproof.api.Role;
 import shardproof.common.BadInputException;
 import shardproof.common.Pem;
@@ -50,9 +38,6 @@ import shardproof.common.PrivateFiles;
 public final class Authority {
     private static final String OWN_FOLDER = "authority";
     private static final String KEY_FILE = "authority.key";
-    private static final Duration VALIDITY = Duration.ofDays(3650);
-    private static final Duration CLOCK_SKEW = Duration.ofDays(1);
-    private static final SecureRandom RANDOM = new SecureRandom();
 
     private final Path folder;
     private final Credential own;
@@ -85,10 +70,10 @@ public final class Authority {
                     folder.resolve(OWN_FOLDER),
                     Map.of(
                             Credential.AUTHORITY_FILE,
-                            rootCertificate(name, keys.getPublic(), keys.getPrivate()),
+                            X509Certificates.ofAuthority(name, keys.getPublic(), keys.getPrivate()),
                             KEY_FILE,
                             pem(keys)));
-        } catch (GeneralSecurityException | OperatorCreationException e) {
+        } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
         }
         return new Authority(folder);
@@ -141,7 +126,7 @@ public final class Authority {
                 files.put(Credential.CERTIFICATE_FILE, controlCertificate(name, hosts, keys.getPublic()));
                 files.put(Credential.REVOKED_FILE, lines(revoked));
             }
-        } catch (GeneralSecurityException | OperatorCreationException e) {
+        } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
         }
         register.add(name);
@@ -219,7 +204,7 @@ public final class Authority {
         List<Credential> all = holding(Credential.AUTHORITY_FILE);
         try {
             X509Certificate old = own.authority();
-            String root = rootCertificate(old.getSubjectX500Principal(), old.getPublicKey(), key);
+            String root = X509Certificates.ofAuthority(old.getSubjectX500Principal(), old.getPublicKey(), key);
             for (Credential credential : all) {
                 write(credential.folder().resolve(Credential.AUTHORITY_FILE), root);
             }
@@ -232,7 +217,7 @@ public final class Authority {
                         control.folder().resolve(Credential.CERTIFICATE_FILE),
                         controlCertificate(control.token().name(), hosts, node.getPublicKey()));
             }
-        } catch (GeneralSecurityException | OperatorCreationException e) {
+        } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
         }
         return all.stream().map(Credential::folder).toList();
@@ -264,15 +249,6 @@ public final class Authority {
         }
     }
 
-    private static String rootCertificate(X500Principal name, PublicKey subject, PrivateKey signer)
-            throws GeneralSecurityException, IOException, OperatorCreationException {
-        return sign(
-                draft(name, name, subject)
-                        .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-                        .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)),
-                signer);
-    }
-
     private static String lines(Set<String> names) {
         return String.join("\n", names) + "\n";
     }
@@ -287,50 +263,8 @@ public final class Authority {
         PrivateFiles.rename(draft, target);
     }
 
-    private String controlCertificate(String name, List<String> hosts, PublicKey subject)
-            throws GeneralSecurityException, IOException, OperatorCreationException {
-        GeneralName[] alternatives = hosts.stream()
-                .map(host -> new GeneralName(
-                        InetAddresses.isInetAddress(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
-                .toArray(GeneralName[]::new);
-        KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
-        return sign(
-                draft(own.authority().getSubjectX500Principal(), new X500Principal("CN=" + name), subject)
-                        .addExtension(
-                                Extension.authorityKeyIdentifier,
-                                false,
-                                new JcaX509ExtensionUtils()
-                                        .createAuthorityKeyIdentifier(
-                                                own.authority().getPublicKey()))
-                        .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
-                        .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
-                        .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
-                        .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(alternatives)),
-                key);
-    }
-
-    private static X509v3CertificateBuilder draft(X500Principal issuer, X500Principal subject, PublicKey key)
-            throws GeneralSecurityException, IOException {
-        Instant now = Instant.now();
-        return new JcaX509v3CertificateBuilder(
-                        issuer,
-                        new BigInteger(127, RANDOM),
-                        Date.from(now.minus(CLOCK_SKEW)),
-                        Date.from(now.plus(VALIDITY)),
-                        subject,
-                        key)
-                .addExtension(
-                        Extension.subjectKeyIdentifier,
-                        false,
-                        new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key));
-    }
-
-    private static String sign(X509v3CertificateBuilder draft, PrivateKey signer)
-            throws IOException, OperatorCreationException {
-        return Pem.encode(
-                "CERTIFICATE",
-                draft.build(new JcaContentSignerBuilder(Signatures.ALGORITHM).build(signer))
-                        .getEncoded());
+    private String controlCertificate(String name, List<String> hosts, PublicKey subject) throws GeneralSecurityException, IOException {
+        return X509Certificates.ofControlNode(name, hosts, subject, own.authority(), key);
     }
 
     /** P-256, because browsers take no Ed25519 certificate. */

@@ -5,9 +5,11 @@ import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
@@ -31,6 +33,8 @@ public final class ApiServer implements Closeable {
     private static final int BACKLOG = 4096;
 
     private static final int MAX_CONNECTIONS = 16_384;
+    private static final int MIN_THREADS = 8;
+    private static final int MAX_THREADS = 200;
     private static final int MAX_HEADER_BYTES = 16_384;
 
     /** Longer than {@link ControlTransport} keeps a connection, so that no request meets one that is being closed. */
@@ -44,7 +48,8 @@ public final class ApiServer implements Closeable {
     private final ServerConnector connector;
 
     private ApiServer(InetSocketAddress address, Credential control, ApiHandler handler) {
-        var threads = new QueuedThreadPool();
+        // Jetty's own queue would start JMX, only to learn the size of a reference.
+        var threads = new QueuedThreadPool(MAX_THREADS, MIN_THREADS, new LinkedBlockingQueue<>());
         threads.setName("https-server");
         threads.setVirtualThreadsExecutor(exchanges);
         threads.setReservedThreads(0);
@@ -85,13 +90,25 @@ public final class ApiServer implements Closeable {
             started.connector.open();
         } catch (IOException e) {
             if (e.getCause() instanceof BindException cause) {
-                throw new BadInputException("cannot listen on " + address.getHostString() + ":" + address.getPort()
-                        + ": " + cause.getMessage());
+                throw cannotListen(address, cause);
             }
             throw e;
         }
         LifeCycle.start(started.server);
         return started;
+    }
+
+    /** Refuses an address that {@link #start} would refuse, at once. */
+    public static void requireFree(InetSocketAddress address) throws IOException {
+        try (var socket = new ServerSocket()) {
+            socket.bind(address);
+        } catch (BindException e) {
+            throw cannotListen(address, e);
+        }
+    }
+
+    private static BadInputException cannotListen(InetSocketAddress address, BindException cause) {
+        return new BadInputException("cannot listen on " + address.getHostString() + ":" + address.getPort() + ": " + cause.getMessage());
     }
 
     public int port() {

@@ -55,6 +55,9 @@ public final class RatisServer implements AutoCloseable {
     /** Longer than a snapshot's chunk may take, so that a transfer that is only slow does not count. */
     private static final Duration SILENCE = Duration.ofSeconds(10);
 
+    /** A small ledger gets a snapshot after so many bytes of entries, since a node that starts applies those slowly. */
+    private static final long QUICK_REPLAY_BYTES = 2 << 20;
+
     private static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration POLL = Duration.ofMillis(50);
 
@@ -318,7 +321,7 @@ public final class RatisServer implements AutoCloseable {
     }
 
     public void snapshotIfDue() {
-        if (snapshotting.isDone() && machine.isSnapshotDue(minSnapshotGapBytes)) {
+        if (snapshotting.isDone() && machine.isSnapshotDue(Math.min(minSnapshotGapBytes, QUICK_REPLAY_BYTES))) {
             snapshotting = server.snapshotManagementAsync(SnapshotManagementRequest.newCreate(
                     client, server.getId(), group, calls.incrementAndGet(), APPLY_TIMEOUT.toMillis()));
         }

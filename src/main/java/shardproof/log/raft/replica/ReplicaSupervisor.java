@@ -10,6 +10,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.AccessDeniedException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -75,6 +76,10 @@ final class ReplicaSupervisor {
     private @Nullable Position previousLast;
     private List<String> revokedAtLoad = List.of();
     private Map<String, String> addressesAtLoad = Map.of();
+
+    /** Whether this node has neither known a leader nor stood since it loaded its disk. */
+    private boolean beforeFirstElection;
+
     private boolean founding;
     private boolean suspectDisk;
     private boolean failedToLoad;
@@ -168,6 +173,7 @@ final class ReplicaSupervisor {
         previousLast = loading.ratis().last();
         running.reset().start();
         lag.forget();
+        beforeFirstElection = true;
         if (founding) {
             loading.found();
         } else if (restartState != null) {
@@ -264,6 +270,11 @@ final class ReplicaSupervisor {
             return seekAdmission(current, states);
         }
         seeker.opened();
+        beforeFirstElection &= ratis.leader().isEmpty();
+        if (beforeFirstElection && couldElect(own, states) && hasFirstTurn(own, states)) {
+            beforeFirstElection = false;
+            ratis.stand();
+        }
         if (ratis.leads(own.term())) {
             deputy.fillIn(
                     own,
@@ -277,6 +288,9 @@ final class ReplicaSupervisor {
         requireEnd(standing, inTouch && ratis.info().isCandidate(), rounds);
         // Each election that a peer calls makes a stuck candidate a follower for a moment.
         requireEnd(unstored, inTouch && ratis.isTermUnstored(), STUCK_ELECTION);
+        if (beforeFirstElection && isEarly()) {
+            return SHORT_REST;
+        }
         // Slow nodes need their time for votes and entries more than for each other's states.
         return REST.plus(Comparators.min(peers.roundTrip().multipliedBy(2), LONGEST_ADDED_REST));
     }
@@ -292,6 +306,12 @@ final class ReplicaSupervisor {
 
     private static boolean hasLeader(RatisServer ratis, PeerState own) {
         return ratis.leader().isPresent() && ratis.applied().term() == own.term();
+    }
+
+    /** After a start of all nodes, one with the best log need not wait for its timer. Its pre-vote can depose no leader. */
+    private static boolean hasFirstTurn(PeerState own, List<PeerState> states) {
+        Comparator<PeerState> order = Comparator.comparing(PeerState::last).thenComparing(PeerState::name);
+        return states.stream().allMatch(peer -> order.compare(own, peer) > 0);
     }
 
     /** The terms below a floor are climbed by elections that must fail, and these should be quick. */
