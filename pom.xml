@@ -10,6 +10,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <jvm.flags>@src/main/jvm.options</jvm.flags>
+    <state.home>${project.build.directory}/state-home</state.home>
   </properties>
 
   <dependencies>
@@ -325,7 +326,7 @@
           <argLine>${jvm.flags} -Djava.io.tmpdir=/var/tmp</argLine>
           <environmentVariables>
             <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
-            <XDG_STATE_HOME>${project.build.directory}/state-home</XDG_STATE_HOME>
+            <XDG_STATE_HOME>${state.home}</XDG_STATE_HOME>
           </environmentVariables>
         </configuration>
       </plugin>

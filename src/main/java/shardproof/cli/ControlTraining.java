@@ -13,7 +13,8 @@ public final class ControlTraining {
     public static void main(String[] arguments) throws IOException, InterruptedException {
         Path folder = Path.of(arguments[0]);
         WarmUp.run("node", "control", "--help");
-        new ControlWarmUp(folder).run(JobFile.load(folder.resolve("sound/job.yaml")).job());
+        new ControlWarmUp(folder)
+                .run(JobFile.load(folder.resolve("sound/job.yaml")).job());
         System.exit(ExitCode.OK);
     }
 }

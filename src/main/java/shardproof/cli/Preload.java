@@ -4,17 +4,16 @@ import java.security.GeneralSecurityException;
 import java.security.KeyPairGenerator;
 import java.util.Collections;
 import java.util.List;
-import shardproof.ledger.Entry;
-import shardproof.ledger.Command;
-import shardproof.ledger.TaskCommand;
-import shardproof.ledger.ListingCommand;
-import shardproof.ledger.VerdictCommand;
-
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import shardproof.api.JobStatus;
 import shardproof.common.Json;
 import shardproof.job.Job;
+import shardproof.ledger.Command;
+import shardproof.ledger.Entry;
+import shardproof.ledger.ListingCommand;
+import shardproof.ledger.TaskCommand;
+import shardproof.ledger.VerdictCommand;
 
 /** A short command mostly sets up libraries. This sets up those for JSON and TLS while its options and job file are read. */
 final class Preload {
@@ -41,7 +40,13 @@ final class Preload {
 
     /** In the order of a ledger's first run, since Jackson sets up one reader at a time, and a replay waits behind this. */
     private static void entries() {
-        List.of(Entry.class, Command.Submit.class, TaskCommand.RecordResults.class, TaskCommand.Plan.class, ListingCommand.Observe.class, VerdictCommand.Decide.class)
+        List.of(
+                        Entry.class,
+                        Command.Submit.class,
+                        TaskCommand.RecordResults.class,
+                        TaskCommand.Plan.class,
+                        ListingCommand.Observe.class,
+                        VerdictCommand.Decide.class)
                 .forEach(Json.MAPPER::readerFor);
         List.of(Job.class, JobStatus.class).forEach(Json.MAPPER::writerFor);
     }

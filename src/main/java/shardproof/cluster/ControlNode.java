@@ -118,7 +118,8 @@ public final class ControlNode implements Closeable {
         backend.notices.awaitFirstReading();
         // Each takes most of a second to set up its libraries, so the log loads while the HTTPS server starts.
         ApiServer.requireFree(resolve(bound.api()));
-        ReplicatedLog replica = ReplicatedLog.start(new ReplicaConfig(
+        ReplicatedLog replica = ReplicatedLog.start(
+                new ReplicaConfig(
                         name,
                         resolve(bound.log()),
                         peers,
@@ -131,7 +132,9 @@ public final class ControlNode implements Closeable {
                         backend.peerRevocations,
                         store,
                         markFolder,
-                        config.recover()), backend.ledger, backend);
+                        config.recover()),
+                backend.ledger,
+                backend);
         parts.register(replica::close);
         backend.replica = replica;
         parts.register(ApiServer.start(resolve(bound.api()), credential, authenticator, backend, config.folder()));

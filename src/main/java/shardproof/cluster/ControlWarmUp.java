@@ -15,7 +15,6 @@ import shardproof.api.Request;
 import shardproof.api.Role;
 import shardproof.api.UnavailableException;
 import shardproof.job.Job;
-import shardproof.job.JobFile;
 
 /**
  * Three control nodes in one process, which the build takes through an election, a job, the loss of a node and a restart, so that the JVM can cache their classes.

@@ -3,7 +3,6 @@ package shardproof.cluster.access;
 import com.google.common.net.InetAddresses;
 import com.google.common.net.InternetDomainName;
 import java.io.IOException;
-import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,12 +11,8 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
-import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.Date;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -263,7 +258,8 @@ public final class Authority {
         PrivateFiles.rename(draft, target);
     }
 
-    private String controlCertificate(String name, List<String> hosts, PublicKey subject) throws GeneralSecurityException, IOException {
+    private String controlCertificate(String name, List<String> hosts, PublicKey subject)
+            throws GeneralSecurityException, IOException {
         return X509Certificates.ofControlNode(name, hosts, subject, own.authority(), key);
     }
 

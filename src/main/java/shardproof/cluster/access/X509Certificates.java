@@ -1,31 +1,17 @@
 package shardproof.cluster.access;
 
 import com.google.common.net.InetAddresses;
-import com.google.common.net.InternetDomainName;
 import java.io.IOException;
 import java.math.BigInteger;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyPair;
-import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
-import java.security.spec.ECGenParameterSpec;
-import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.UUID;
-import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -39,10 +25,7 @@ import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
-import shardproof.api.Role;
-import shardproof.common.BadInputException;
 import shardproof.common.Pem;
-import shardproof.common.PrivateFiles;
 
 /** Makes certificates in PEM. Only this class uses Bouncy Castle, whose signed jars are slow to open and which nodes lack. */
 final class X509Certificates {
@@ -61,7 +44,8 @@ final class X509Certificates {
                 signer);
     }
 
-    static String ofControlNode(String name, List<String> hosts, PublicKey subject, X509Certificate authority, PrivateKey signer)
+    static String ofControlNode(
+            String name, List<String> hosts, PublicKey subject, X509Certificate authority, PrivateKey signer)
             throws GeneralSecurityException, IOException {
         GeneralName[] alternatives = hosts.stream()
                 .map(host -> new GeneralName(
@@ -73,9 +57,7 @@ final class X509Certificates {
                         .addExtension(
                                 Extension.authorityKeyIdentifier,
                                 false,
-                                new JcaX509ExtensionUtils()
-                                        .createAuthorityKeyIdentifier(
-                                                authority.getPublicKey()))
+                                new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(authority.getPublicKey()))
                         .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                         .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                         .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
@@ -99,9 +81,13 @@ final class X509Certificates {
                         new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key));
     }
 
-    private static String sign(X509v3CertificateBuilder draft, PrivateKey signer) throws GeneralSecurityException, IOException {
+    private static String sign(X509v3CertificateBuilder draft, PrivateKey signer)
+            throws GeneralSecurityException, IOException {
         try {
-        return Pem.encode("CERTIFICATE", draft.build(new JcaContentSignerBuilder(Signatures.ALGORITHM).build(signer)).getEncoded());
+            return Pem.encode(
+                    "CERTIFICATE",
+                    draft.build(new JcaContentSignerBuilder(Signatures.ALGORITHM).build(signer))
+                            .getEncoded());
         } catch (OperatorCreationException e) {
             throw new GeneralSecurityException(e);
         }

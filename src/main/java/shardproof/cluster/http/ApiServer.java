@@ -4,8 +4,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
 import java.net.ServerSocket;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -108,7 +108,8 @@ public final class ApiServer implements Closeable {
     }
 
     private static BadInputException cannotListen(InetSocketAddress address, BindException cause) {
-        return new BadInputException("cannot listen on " + address.getHostString() + ":" + address.getPort() + ": " + cause.getMessage());
+        return new BadInputException(
+                "cannot listen on " + address.getHostString() + ":" + address.getPort() + ": " + cause.getMessage());
     }
 
     public int port() {
