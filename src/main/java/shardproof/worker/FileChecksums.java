@@ -1,6 +1,5 @@
 package shardproof.worker;
 
-import shardproof.scan.VectorBlake3;
 import static com.google.common.base.Preconditions.checkState;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static shardproof.reconcile.BlockChecksums.BLOCK_BYTES;
@@ -18,10 +17,6 @@ final class FileChecksums {
     /** The processor fetches the next piece from memory while it hashes one so small. */
     private static final int PIECE_BYTES = 1024;
 
-    /** Only for measuring: BLAKE3 saves CPU time, but its manifests match no other run's (journal/file-hash.md). */
-    private static final boolean BLAKE3 = Boolean.getBoolean("shardproof.blake3");
-
-    private final @Nullable Blake3Checksum blake3;
     private final MessageDigest digest = Sha256.digest();
     private final byte[] piece = new byte[PIECE_BYTES];
     private final ByteBuffer blocks;
@@ -31,21 +26,11 @@ final class FileChecksums {
 
     FileChecksums(long fileBytes) {
         this.fileBytes = fileBytes;
-        blake3 = BLAKE3 && fileBytes > 0 ? new Blake3Checksum() : null;
         blocks = ByteBuffer.allocate(Math.toIntExact(Math.ceilDiv(fileBytes, BLOCK_BYTES) * Integer.BYTES));
     }
 
     /** Takes the next whole blocks, of which only the file's last may be short. */
     void add(MemorySegment bytes) {
-        if (blake3 != null) {
-            for (long at = 0; at < bytes.byteSize(); at += VectorBlake3.STEP_BYTES) {
-                MemorySegment step = bytes.asSlice(at, Math.min(VectorBlake3.STEP_BYTES, bytes.byteSize() - at));
-                blocks.put(BlockChecksums.checksums(step));
-                addedBytes += step.byteSize();
-                blake3.add(step, isComplete());
-            }
-            return;
-        }
         for (long at = 0; at < bytes.byteSize(); at += BLOCK_BYTES) {
             addBlock(bytes.asSlice(at, Math.min(BLOCK_BYTES, bytes.byteSize() - at)));
         }
@@ -57,7 +42,7 @@ final class FileChecksums {
 
     String sha256() {
         checkState(isComplete());
-        sha256 = sha256 != null ? sha256 : blake3 != null ? blake3.hex() : Sha256.hex(digest);
+        sha256 = sha256 != null ? sha256 : Sha256.hex(digest);
         return sha256;
     }
 
