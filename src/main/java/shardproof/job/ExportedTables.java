@@ -1,5 +1,6 @@
 package shardproof.job;
 
+import java.util.ArrayList;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -58,12 +59,16 @@ public final class ExportedTables {
 
     /** RDS names a table's folder {@code schema.table}. */
     private static List<String> tableFolders(String path) {
-        return Stream.iterate(Layout.folderOf(path), folder -> !folder.isEmpty(), ListingCheck::parentOf)
-                .limit(LEVELS)
-                .filter(folder -> {
-                    String name = folder.substring(ListingCheck.parentOf(folder).length());
-                    return name.contains(".") && !name.contains("=");
-                })
-                .toList();
+List<String> found = new ArrayList<>();
+String folder = Layout.folderOf(path);
+// Most paths have no such name at all, and the gate asks about every file.
+for (int level = 0; level < LEVELS && folder.indexOf('.') >= 0; level++) {
+String parent = ListingCheck.parentOf(folder);
+if (folder.indexOf('.', parent.length()) >= 0 && folder.indexOf('=', parent.length()) < 0) {
+found.add(folder);
+}
+folder = parent;
+}
+return found;
     }
 }
