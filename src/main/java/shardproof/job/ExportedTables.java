@@ -1,13 +1,12 @@
 package shardproof.job;
 
-import java.util.ArrayList;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.store.Store;
 import shardproof.store.StoredFile;
@@ -59,16 +58,16 @@ public final class ExportedTables {
 
     /** RDS names a table's folder {@code schema.table}. */
     private static List<String> tableFolders(String path) {
-List<String> found = new ArrayList<>();
-String folder = Layout.folderOf(path);
-// Most paths have no such name at all, and the gate asks about every file.
-for (int level = 0; level < LEVELS && folder.indexOf('.') >= 0; level++) {
-String parent = ListingCheck.parentOf(folder);
-if (folder.indexOf('.', parent.length()) >= 0 && folder.indexOf('=', parent.length()) < 0) {
-found.add(folder);
-}
-folder = parent;
-}
-return found;
+        List<String> found = new ArrayList<>();
+        String folder = Layout.folderOf(path);
+        // Most paths have no such name at all, and the gate asks about every file.
+        for (int level = 0; level < LEVELS && folder.indexOf('.') >= 0; level++) {
+            String parent = ListingCheck.parentOf(folder);
+            if (folder.indexOf('.', parent.length()) >= 0 && folder.indexOf('=', parent.length()) < 0) {
+                found.add(folder);
+            }
+            folder = parent;
+        }
+        return found;
     }
 }

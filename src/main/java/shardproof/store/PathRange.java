@@ -34,8 +34,8 @@ public record PathRange(@Nullable String after, @Nullable String upTo) {
 
     /** Whether {@code first} comes strictly before {@code second} in both orders. */
     public static boolean precedes(String first, String second) {
-int index = mismatch(first, second);
-return compareAt(index, first, second, '/') < 0 && compareAt(index, first, second, -1) < 0;
+        int index = mismatch(first, second);
+        return compareAt(index, first, second, '/') < 0 && compareAt(index, first, second, -1) < 0;
     }
 
     /** Whether the range holds {@code path} in either order. */
@@ -94,27 +94,27 @@ return compareAt(index, first, second, '/') < 0 && compareAt(index, first, secon
         return (after == null || order.compare(after, path) < 0) && (upTo == null || order.compare(path, upTo) <= 0);
     }
 
-private static int compare(String first, String second, int rankOfSlash) {
-return compareAt(mismatch(first, second), first, second, rankOfSlash);
-}
+    private static int compare(String first, String second, int rankOfSlash) {
+        return compareAt(mismatch(first, second), first, second, rankOfSlash);
+    }
 
-/** Where two texts first differ, or where the shorter ends. */
-private static int mismatch(String first, String second) {
-int shared = Math.min(first.length(), second.length());
-int index = 0;
-while (index < shared && first.charAt(index) == second.charAt(index)) {
-index++;
-}
-return index;
-}
+    /** Where two texts first differ, or where the shorter ends. */
+    private static int mismatch(String first, String second) {
+        int shared = Math.min(first.length(), second.length());
+        int index = 0;
+        while (index < shared && first.charAt(index) == second.charAt(index)) {
+            index++;
+        }
+        return index;
+    }
 
     /** Code points order text as its UTF-8 bytes do; Java's own string order does not. */
- private static int compareAt(int mismatch, String first, String second, int rankOfSlash) {
-if (mismatch == first.length() || mismatch == second.length()) {
-return first.length() - second.length();
-}
-int left = first.codePointAt(mismatch);
-int right = second.codePointAt(mismatch);
-return (left == '/' ? rankOfSlash : left) - (right == '/' ? rankOfSlash : right);
-}
+    private static int compareAt(int mismatch, String first, String second, int rankOfSlash) {
+        if (mismatch == first.length() || mismatch == second.length()) {
+            return first.length() - second.length();
+        }
+        int left = first.codePointAt(mismatch);
+        int right = second.codePointAt(mismatch);
+        return (left == '/' ? rankOfSlash : left) - (right == '/' ? rankOfSlash : right);
+    }
 }

@@ -7,11 +7,15 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicLong;
+import shardproof.store.local.MemoryAdvice;
 
-/** Memory outside the heap, kept for reuse by its size. Only a collection frees what is not kept. */
+/** Memory outside the heap, kept for reuse by its size. Only a collection frees what is not kept, which can take minutes, so its pages are given back at once. */
 final class DirectMemory {
     /** The JVM allows as much direct memory as heap, in all, so every job must draw on the same pool. */
     static final DirectMemory SHARED = new DirectMemory(Runtime.getRuntime().maxMemory() / 4);
+
+    /** So much memory holds a whole huge page, wherever it begins. */
+    private static final long HUGE_FROM_BYTES = 4 << 20;
 
     private final long idleLimitBytes;
     private final Map<Long, Deque<MemorySegment>> idle = new ConcurrentHashMap<>();
@@ -40,13 +44,19 @@ final class DirectMemory {
         }
         makeRoom(capacity);
         // An arena would clear the memory in a Java loop, byte by byte until that is compiled.
-        return MemorySegment.ofBuffer(ByteBuffer.allocateDirect(Math.toIntExact(capacity)));
+        MemorySegment fresh = MemorySegment.ofBuffer(ByteBuffer.allocateDirect(Math.toIntExact(capacity)));
+        if (capacity >= HUGE_FROM_BYTES) {
+            MemoryAdvice.renewInHugePages(fresh);
+        }
+        return fresh;
     }
 
     void giveBack(MemorySegment memory) {
         if (idleBytes.get() + memory.byteSize() <= idleLimitBytes) {
             idleBytes.addAndGet(memory.byteSize());
             idle(memory.byteSize()).push(memory);
+        } else {
+            MemoryAdvice.discard(memory);
         }
     }
 
@@ -56,6 +66,7 @@ final class DirectMemory {
             MemorySegment dropped;
             while (idleBytes.get() + capacity > idleLimitBytes && (dropped = other.pollLast()) != null) {
                 idleBytes.addAndGet(-dropped.byteSize());
+                MemoryAdvice.discard(dropped);
             }
         }
     }

@@ -3,15 +3,20 @@ package shardproof.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import shardproof.store.local.MemoryAdvice;
 
 class BuffersTest {
     private static final int MIB = 1 << 20;
@@ -100,6 +105,36 @@ class BuffersTest {
 
         assertThat(pool.take(MIB)).isSameAs(taken.getFirst());
         assertThat(pool.take(MIB)).isNotIn(taken);
+    }
+
+    @Test
+    @EnabledOnOs(value = OS.LINUX, architectures = "amd64")
+    void onlyMemoryThatIsDroppedLosesItsPages() {
+        DirectMemory pool = new DirectMemory(4 * MIB);
+        List<MemorySegment> taken = Stream.generate(() -> pool.take(4 * MIB).fill((byte) 1))
+                .limit(3)
+                .toList();
+        pool.giveBack(taken.get(0));
+        pool.giveBack(taken.get(1));
+        assertThat(taken).map(BuffersTest::isIntact).containsExactly(true, false, true);
+
+        var _ = pool.take(MIB);
+        assertThat(taken).map(BuffersTest::isIntact).containsExactly(false, false, true);
+    }
+
+    @Test
+    void discardingSparesTheBytesAround() {
+        MemorySegment all = new DirectMemory(0).take(MIB).fill((byte) 1);
+        for (int start = 1; start < 10_000; start += 97) {
+            MemorySegment part = all.asSlice(start, start + 1L);
+            MemoryAdvice.discard(part);
+            part.fill((byte) 1);
+        }
+        assertThat(isIntact(all)).isTrue();
+    }
+
+    private static boolean isIntact(MemorySegment memory) {
+        return !Bytes.contains(memory.toArray(ValueLayout.JAVA_BYTE), (byte) 0);
     }
 
     @Test

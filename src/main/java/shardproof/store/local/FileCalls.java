@@ -12,10 +12,13 @@ interface FileCalls {
     int DIRECT_ALIGNMENT = 4096;
 
     /** The system calls save about a third of the CPU time on tiny files, but are tested on one platform only. */
-    static FileCalls forThisMachine() {
-        boolean tested = System.getProperty("os.name").equals("Linux")
+    static boolean hasSystemCalls() {
+        return System.getProperty("os.name").equals("Linux")
                 && System.getProperty("os.arch").equals("amd64");
-        return tested ? new LinuxCalls() : new NioCalls();
+    }
+
+    static FileCalls forThisMachine() {
+        return hasSystemCalls() ? new LinuxCalls() : new NioCalls();
     }
 
     /** Follows links. */

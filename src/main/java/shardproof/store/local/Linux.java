@@ -58,6 +58,7 @@ final class Linux {
 
     private static final int SYS_CLOSE = 3;
     private static final int SYS_PREAD = 17;
+    private static final int SYS_MADVISE = 28;
     private static final int SYS_GETDENTS64 = 217;
     private static final int SYS_FADVISE = 221;
     private static final int SYS_OPENAT = 257;
@@ -120,11 +121,26 @@ final class Linux {
 
     /** The descriptor is gone whatever the call answers, so it is never repeated. */
     void close(int descriptor) {
-        callOnce(SYS_CLOSE, descriptor, 0, 0, 0);
+        syscall(errno, SYS_CLOSE, descriptor, 0, 0, 0);
     }
 
     void uncache(int file) throws IOException {
         call(SYS_FADVISE, file, 0, 0, POSIX_FADV_DONTNEED);
+    }
+
+    /** Nothing depends on advice, so a failure is ignored. */
+    static void advise(MemorySegment pages, int advice) {
+        try (Arena arena = Arena.ofConfined()) {
+            syscall(
+                    arena.allocate(Linker.Option.captureStateLayout()),
+                    SYS_MADVISE,
+                    pages.address(),
+                    pages.byteSize(),
+                    advice,
+                    0);
+        } finally {
+            Reference.reachabilityFence(pages);
+        }
     }
 
     void syncFileSystem(int descriptor) throws IOException {
@@ -207,7 +223,7 @@ final class Linux {
 
     private long call(int number, long first, long second, long third, long fourth) throws IOException {
         while (true) {
-            long result = callOnce(number, first, second, third, fourth);
+            long result = syscall(errno, number, first, second, third, fourth);
             if (result >= 0) {
                 return result;
             }
@@ -218,7 +234,7 @@ final class Linux {
         }
     }
 
-    private long callOnce(long number, long first, long second, long third, long fourth) {
+    private static long syscall(MemorySegment errno, long number, long first, long second, long third, long fourth) {
         try {
             return (long) SYSCALL.invokeExact(errno, number, first, second, third, fourth);
         } catch (Error | RuntimeException e) {
