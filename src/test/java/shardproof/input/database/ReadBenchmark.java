@@ -1,5 +1,7 @@
 package shardproof.input.database;
 
+import com.google.common.base.Splitter;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -19,7 +21,8 @@ import shardproof.job.JobFile;
 import shardproof.scan.RowScanner;
 
 /**
- * Times one connection to PostgreSQL against a bare binary COPY, on rows of about 550 bytes. It takes the number of rows,
+ * Times one connection to PostgreSQL against a bare binary COPY, and against ClickHouse if {@code scripts/benchmark} has
+ * installed that, on rows of about 550 bytes. It takes the number of rows,
  * the primary key and the rows of a slice. The key {@code id} is in the order of the heap, and {@code workspace,id} is not.
  */
 final class ReadBenchmark {
@@ -69,6 +72,9 @@ final class ReadBenchmark {
                         () -> bare.unwrap(PGConnection.class)
                                 .getCopyAPI()
                                 .copyOut("COPY revisions TO STDOUT (FORMAT binary)", OutputStream.nullOutputStream()));
+                if (Files.exists(Path.of(".tools/clickhouse"))) {
+                    time("ClickHouse", () -> hashWithClickHouse(server));
+                }
                 time("count", () -> database.count(selection));
                 time("bounds", () -> database.slices(selection, sliceRows));
                 time("checksums", () -> {
@@ -97,31 +103,54 @@ final class ReadBenchmark {
         }
     }
 
-    /** The server's time is that of the connections which outlast the step. */
+    private static Result hashWithClickHouse(DatabaseServer server) throws Exception {
+        String query = "SELECT count(), sum(cityHash64(*)) FROM postgresql('127.0.0.1:%s', 'postgres', 'revisions', 'postgres', '')"
+                .formatted(server.port);
+        String program = """
+                import ctypes as c, sys
+                chdb = c.CDLL(".tools/clickhouse/libchdb.so")
+                chdb.chdb_connect.restype, chdb.chdb_query.restype = c.POINTER(c.c_void_p), c.c_void_p
+                chdb.chdb_result_error.restype = c.c_char_p
+                connection = c.c_void_p(chdb.chdb_connect(1, (c.c_char_p * 1)(b"clickhouse"))[0])
+                sys.exit(chdb.chdb_result_error(c.c_void_p(chdb.chdb_query(connection, sys.argv[1].encode(), b"TSV"))))
+                """;
+        return Result.of(Result.process(Path.of("."), "python3", "-c", program, query))
+                .expect(0);
+    }
+
     private void time(String step, Callable<?> work) throws Exception {
         long server = serverNanos();
         long client = cpuNanos(ProcessHandle.current().pid());
         long start = System.nanoTime();
         work.call();
+        long wallNanos = System.nanoTime() - start;
+        // A connection that is ending counts neither as a session nor as an ended child.
+        Thread.sleep(500);
         System.out.printf(
                 "%-12s wall %6.2f s, client CPU %6.2f s, server CPU %6.2f s, load %5.1f%n",
                 step,
-                (System.nanoTime() - start) / 1e9,
+                wallNanos / 1e9,
                 (cpuNanos(ProcessHandle.current().pid()) - client) / 1e9,
                 (serverNanos() - server) / 1e9,
                 ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage());
     }
 
     private long serverNanos() throws Exception {
-        return admin.values("SELECT pid FROM pg_stat_activity WHERE backend_type = 'client backend'").stream()
-                .mapToLong(pid -> cpuNanos(Long.parseLong(pid)))
-                .sum();
+        long nanos = 0;
+        for (String pid : admin.values("SELECT pid::text FROM pg_stat_activity WHERE backend_type IN ('client backend', 'io worker')"
+                + " UNION SELECT split_part(pg_read_file('postmaster.pid'), chr(10), 1)")) {
+            nanos += cpuNanos(Long.parseLong(pid));
+        }
+        return nanos;
     }
 
-    private static long cpuNanos(long pid) {
-        return ProcessHandle.of(pid)
-                .flatMap(process -> process.info().totalCpuDuration())
-                .map(Duration::toNanos)
-                .orElse(0L);
+    /** It includes the children that have ended. Linux counts in hundredths of a second. */
+    private static long cpuNanos(long pid) throws IOException {
+        return Splitter.on(' ')
+                .splitToStream(Files.readString(Path.of("/proc/" + pid + "/stat")))
+                .skip(13)
+                .limit(4)
+                .mapToLong(ticks -> Long.parseLong(ticks) * 10_000_000)
+                .sum();
     }
 }
