@@ -25,12 +25,10 @@ final class FileLists {
 
     static Ref put(Scratch scratch, List<Split> splits) throws IOException {
         Block identities = SplitBlocks.identities(0, Lists.transform(splits, Split::identity));
-        if (splits.stream().allMatch(split -> split.details().isEmpty())) {
+        if (splits.stream().allMatch(split -> split.text().isEmpty())) {
             return scratch.put(List.of(identities));
         }
-        List<SplitBlocks.Text> texts = new ArrayList<>();
-        splits.forEach(split -> texts.add(SplitBlocks.Text.of(split, texts.isEmpty() ? null : texts.getLast())));
-        return scratch.put(List.of(identities, SplitBlocks.details(DETAILS, texts)));
+        return scratch.put(List.of(identities, SplitBlocks.details(DETAILS, Lists.transform(splits, Split::text))));
     }
 
     static ListingResult.Parts split(Scratch scratch, ListingTask.Split task) throws IOException {

@@ -1,5 +1,6 @@
 package shardproof.worker;
 
+import shardproof.input.SplitDetails;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
@@ -90,7 +91,7 @@ final class MergedRuns {
         Map<SplitRun, List<SplitRun.Entry>> byRun = identities.stream()
                 .map(identity -> requireNonNull(visited.get(identity.path())))
                 .collect(Collectors.groupingBy(SplitRun.Entry::run));
-        Map<String, String> details = new HashMap<>();
+        Map<String, SplitDetails> details = new HashMap<>();
         scratch.readAhead()
                 .forEach(
                         List.copyOf(byRun.values()),
@@ -98,13 +99,13 @@ final class MergedRuns {
                         MergedRuns::detailsOf,
                         (_, found) -> details.putAll(found));
         return identities.stream()
-                .map(identity -> new Split(identity.physical(), requireNonNull(details.get(identity.path()))))
+                .map(identity -> new Split(identity.physical(), requireNonNull(details.get(identity.path())).withSha256(requireNonNull(identity.detailsSha256()))))
                 .toList();
     }
 
-    private static Map<String, String> detailsOf(List<SplitRun.Entry> ofOneRun) throws IOException {
+    private static Map<String, SplitDetails> detailsOf(List<SplitRun.Entry> ofOneRun) throws IOException {
         int first = ofOneRun.getFirst().group();
-        List<List<String>> groups = ofOneRun
+        List<List<SplitDetails>> groups = ofOneRun
                 .getFirst()
                 .run()
                 .details(first, ofOneRun.getLast().group())

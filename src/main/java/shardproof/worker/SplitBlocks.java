@@ -1,5 +1,6 @@
 package shardproof.worker;
 
+import shardproof.input.SplitDetails;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.luben.zstd.Zstd;
@@ -31,54 +32,16 @@ final class SplitBlocks {
         return FileEntry.parsePage(bytes(block)).stream().map(FileEntry::file).toList();
     }
 
-    /** Some details: the first {@code shared} bytes of others, and then the {@code rest}. */
-    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-    record Text(byte[] other, int shared, byte[] rest) {
-        static Text of(Split split, @Nullable Text previous) {
-            byte[] text = split.details().getBytes(UTF_8);
-            byte[] other = previous == null ? text : previous.other;
-            int mismatch = Arrays.mismatch(other, text);
-            int shared = mismatch < 0 ? text.length : mismatch;
-            return new Text(other, shared, Arrays.copyOfRange(text, shared, text.length));
-        }
+    static Block details(int id, List<SplitDetails> texts) {
+        ByteBuffer all = SplitDetails.pack(texts);
+        byte[] packed = new byte[Math.toIntExact(Zstd.compressBound(all.limit()))];
+        long bytes = Zstd.compressByteArray(packed, 0, packed.length, all.array(), all.arrayOffset(), all.limit(), ZSTD_LEVEL);
+        return new Block(id, ByteBuffer.wrap(Arrays.copyOf(packed, Math.toIntExact(bytes))));
     }
 
-    /**
-     * Takes texts that were made one after another, in any order. Each is written after its length, and before that the negated
-     * length of any prefix that it shares with the first.
-     */
-    static Block details(int id, List<Text> texts) {
-        Text first = texts.getFirst();
-        ByteBuffer all = ByteBuffer.allocate(first.shared
-                + texts.stream()
-                        .mapToInt(
-                                text -> 2 * Integer.BYTES + Math.max(0, text.shared - first.shared) + text.rest.length)
-                        .sum());
-        for (Text text : texts) {
-            int prefix = all.position() == 0 ? 0 : Math.min(first.shared, text.shared);
-            if (prefix > 0) {
-                all.putInt(-prefix);
-            }
-            all.putInt(text.shared - prefix + text.rest.length)
-                    .put(text.other, prefix, text.shared - prefix)
-                    .put(text.rest);
-        }
-        return new Block(id, ByteBuffer.wrap(Zstd.compress(Arrays.copyOf(all.array(), all.position()), ZSTD_LEVEL)));
-    }
-
-    static List<String> details(Block block) {
+    static List<SplitDetails> details(Block block) {
         byte[] packed = bytes(block);
-        byte[] all = Zstd.decompress(packed, Math.toIntExact(Zstd.getFrameContentSize(packed)));
-        List<String> texts = new ArrayList<>();
-        byte[] first = {};
-        for (ByteBuffer rest = ByteBuffer.wrap(all); rest.hasRemaining(); ) {
-            int shared = rest.getInt(rest.position()) < 0 ? -rest.getInt() : 0;
-            byte[] text = Arrays.copyOf(first, shared + rest.getInt());
-            rest.get(text, shared, text.length - shared);
-            texts.add(new String(text, UTF_8));
-            first = first.length == 0 ? text : first;
-        }
-        return texts;
+        return SplitDetails.unpack(Zstd.decompress(packed, Math.toIntExact(Zstd.getFrameContentSize(packed))));
     }
 
     static byte[] bytes(Block block) {

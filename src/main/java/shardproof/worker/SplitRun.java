@@ -1,5 +1,6 @@
 package shardproof.worker;
 
+import shardproof.input.SplitDetails;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -31,12 +32,12 @@ final class SplitRun {
 
     /** A split that is ready to be written. Its details are hashed while they are still in the processor's cache. */
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-    record Line(byte[] key, StoredFile identity, SplitBlocks.Text details) {
+    record Line(byte[] key, StoredFile identity, SplitDetails details) {
         static Line of(Split split, List<Line> before) {
             return new Line(
                     PathRange.folderOrderKey(split.file().path()),
                     split.identity(),
-                    SplitBlocks.Text.of(split, before.isEmpty() ? null : before.getLast().details));
+                    before.isEmpty() ? split.text() : split.text().beside(before.getLast().details));
         }
     }
 

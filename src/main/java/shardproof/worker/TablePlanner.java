@@ -90,7 +90,7 @@ record TablePlanner(TaskContext context, Scratch scratch) {
         boolean add(Split split) {
             context.counters.listed(1);
             held.add(SplitRun.Line.of(split, held));
-            heldBytes += SPLIT_BYTES + held.getLast().details().rest().length;
+            heldBytes += SPLIT_BYTES + held.getLast().details().unsharedBytes();
             if (heldBytes > context.budgetBytes / 2) {
                 flush();
             }

@@ -1,5 +1,6 @@
 package shardproof.input.table;
 
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 import static shardproof.format.RowReader.BATCH_ROWS;
 
@@ -36,11 +37,9 @@ final class LiveRows implements RowReader.Batch {
     LiveRows(List<Column> columns, RoaringBitmap deleted, List<ClaimCheck> allChecks) {
         this.columns = columns;
         this.deleted = deleted;
-        checks = IntStream.range(0, columns.size())
-                .mapToObj(index -> allChecks.stream()
-                        .filter(check -> check.column() == index)
-                        .toList())
-                .toList();
+        checks = new ArrayList<>(columns.size());
+        columns.forEach(_ -> checks.add(new ArrayList<>(1)));
+        allChecks.forEach(check -> checks.get(check.column()).add(check));
         vectors = new ColumnVector[columns.size()];
         kept = new int[deleted.isEmpty() ? 0 : BATCH_ROWS];
         unneeded = new boolean[kept.length];
