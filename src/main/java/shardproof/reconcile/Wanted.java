@@ -82,7 +82,7 @@ public final class Wanted implements RowScanner.RowFilter {
     @Override
     public boolean wantsContent(int cell, long keyFingerprint) {
         long key = DifferenceTable.shortFingerprint(keyFingerprint);
-        return !isUneven(cell / BUCKETS, key) || misplaced.containsKey(key);
+        return !mayName(key) || !isUneven(cell / BUCKETS, key) || misplaced.containsKey(key);
     }
 
     /** Whether a file may have rows in a wanted bucket. */
