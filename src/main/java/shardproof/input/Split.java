@@ -1,6 +1,5 @@
 package shardproof.input;
 
-import shardproof.common.Sha256;
 import shardproof.store.StoredFile;
 
 /**

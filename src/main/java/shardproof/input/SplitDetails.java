@@ -2,6 +2,8 @@ package shardproof.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.ArrayList;
@@ -34,6 +36,7 @@ public final class SplitDetails {
         this.tailBytes = tailBytes;
     }
 
+    @JsonCreator
     static SplitDetails of(String text) {
         byte[] bytes = text.getBytes(UTF_8);
         return new SplitDetails(bytes, bytes.length, bytes, 0, 0);
@@ -111,6 +114,7 @@ public final class SplitDetails {
         return known;
     }
 
+    @JsonValue
     @Override
     public String toString() {
         return new String(bytesFrom(0), UTF_8);

@@ -1,8 +1,9 @@
 package shardproof.worker;
 
-import shardproof.input.SplitDetails;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -11,15 +12,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import shardproof.input.Split;
+import shardproof.input.SplitDetails;
 import shardproof.input.Splits;
 import shardproof.input.table.TableFolder;
 import shardproof.store.PathRange;
 import shardproof.store.StoredFile;
 import shardproof.task.ListingResult;
+import shardproof.workstore.Block;
 import shardproof.workstore.Scratch;
 
 /** One range of a planned table. It merges the sorted runs of the table's parts, and looks up the files that they name. */
@@ -34,6 +37,12 @@ final class MergedRuns {
     private final Locator store;
     private final List<ListingResult.SortedRun> runs;
     private final Map<String, SplitRun.Entry> visited = new HashMap<>();
+    private final ListMultimap<Group, SplitRun.Entry> visitedByGroup = ArrayListMultimap.create();
+
+    /** By path, those that have been read and not yet asked for. */
+    private final Map<String, SplitDetails> details = new HashMap<>();
+
+    private record Group(SplitRun run, int number) {}
 
     /** See {@link TableFolder#locate}. */
     interface Locator {
@@ -72,6 +81,7 @@ final class MergedRuns {
                 throw Splits.namedTwice(path);
             }
             visited.put(path, entry);
+            visitedByGroup.put(new Group(entry.run(), entry.group()), entry);
             named.add(entry.identity());
             if (named.size() == FILES_A_LOOKUP || scans.isEmpty()) {
                 if (!Streams.zip(
@@ -86,35 +96,45 @@ final class MergedRuns {
         }
     }
 
-    /** The splits of some identities that were visited one after another. */
-    List<Split> splitsOf(List<StoredFile> identities) throws IOException {
-        Map<SplitRun, List<SplitRun.Entry>> byRun = identities.stream()
-                .map(identity -> requireNonNull(visited.get(identity.path())))
-                .collect(Collectors.groupingBy(SplitRun.Entry::run));
-        Map<String, SplitDetails> details = new HashMap<>();
+    /**
+     * The splits of some identities that were visited one after another. Where many runs overlap, the next chunks lie in the same
+     * groups, so their details are kept too.
+     */
+    synchronized List<Split> splitsOf(List<StoredFile> identities) throws IOException {
+        Map<SplitRun, TreeSet<Integer>> groups = new HashMap<>();
+        for (StoredFile identity : identities) {
+            if (!details.containsKey(identity.path())) {
+                SplitRun.Entry entry = requireNonNull(visited.get(identity.path()));
+                groups.computeIfAbsent(entry.run(), _ -> new TreeSet<>()).add(entry.group());
+            }
+        }
         scratch.readAhead()
                 .forEach(
-                        List.copyOf(byRun.values()),
+                        List.copyOf(groups.entrySet()),
                         _ -> 0,
-                        MergedRuns::detailsOf,
+                        run -> detailsOf(
+                                run.getKey(),
+                                run.getValue().first(),
+                                run.getValue().last()),
                         (_, found) -> details.putAll(found));
         return identities.stream()
-                .map(identity -> new Split(identity.physical(), requireNonNull(details.get(identity.path())).withSha256(requireNonNull(identity.detailsSha256()))))
+                .map(identity -> new Split(
+                        identity.physical(),
+                        requireNonNull(details.remove(identity.path()))
+                                .withSha256(requireNonNull(identity.detailsSha256()))))
                 .toList();
     }
 
-    private static Map<String, SplitDetails> detailsOf(List<SplitRun.Entry> ofOneRun) throws IOException {
-        int first = ofOneRun.getFirst().group();
-        List<List<SplitDetails>> groups = ofOneRun
-                .getFirst()
-                .run()
-                .details(first, ofOneRun.getLast().group())
-                .stream()
-                .map(SplitBlocks::details)
-                .toList();
-        return ofOneRun.stream()
-                .collect(Collectors.toMap(
-                        entry -> entry.identity().path(),
-                        entry -> groups.get(entry.group() - first).get(entry.position())));
+    private Map<String, SplitDetails> detailsOf(SplitRun run, int firstGroup, int lastGroup) throws IOException {
+        Map<String, SplitDetails> found = new HashMap<>();
+        int group = firstGroup;
+        for (Block block : run.details(firstGroup, lastGroup)) {
+            List<SplitDetails> texts = SplitBlocks.details(block);
+            for (SplitRun.Entry entry : visitedByGroup.get(new Group(run, group++))) {
+                // The copy lets go of the rest of the block.
+                found.put(entry.identity().path(), texts.get(entry.position()).beside(texts.getFirst()));
+            }
+        }
+        return found;
     }
 }

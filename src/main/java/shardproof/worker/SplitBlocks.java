@@ -1,15 +1,10 @@
 package shardproof.worker;
 
-import shardproof.input.SplitDetails;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.github.luben.zstd.Zstd;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import shardproof.input.Split;
+import shardproof.input.SplitDetails;
 import shardproof.manifest.FileEntry;
 import shardproof.store.StoredFile;
 import shardproof.workstore.Block;
@@ -35,7 +30,8 @@ final class SplitBlocks {
     static Block details(int id, List<SplitDetails> texts) {
         ByteBuffer all = SplitDetails.pack(texts);
         byte[] packed = new byte[Math.toIntExact(Zstd.compressBound(all.limit()))];
-        long bytes = Zstd.compressByteArray(packed, 0, packed.length, all.array(), all.arrayOffset(), all.limit(), ZSTD_LEVEL);
+        long bytes = Zstd.compressByteArray(
+                packed, 0, packed.length, all.array(), all.arrayOffset(), all.limit(), ZSTD_LEVEL);
         return new Block(id, ByteBuffer.wrap(Arrays.copyOf(packed, Math.toIntExact(bytes))));
     }
 

@@ -1,6 +1,5 @@
 package shardproof.worker;
 
-import shardproof.input.SplitDetails;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -11,6 +10,7 @@ import java.util.Deque;
 import java.util.List;
 import shardproof.common.Json;
 import shardproof.input.Split;
+import shardproof.input.SplitDetails;
 import shardproof.store.PathRange;
 import shardproof.store.StoredFile;
 import shardproof.task.ListingResult;

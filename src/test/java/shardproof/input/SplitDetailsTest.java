@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
@@ -24,7 +23,8 @@ class SplitDetailsTest {
         for (int round = 0; round < 60; round++) {
             List<SplitDetails> block = new ArrayList<>();
             for (int count = random.nextInt(1, 6); count > 0; count--) {
-                texts.add(String.join("", random.ints(3, 0, PARTS.size()).mapToObj(PARTS::get).toList()));
+                texts.add(String.join(
+                        "", random.ints(3, 0, PARTS.size()).mapToObj(PARTS::get).toList()));
                 var own = SplitDetails.of(texts.getLast());
                 block.add(block.isEmpty() ? own : own.beside(block.getLast()));
             }
@@ -34,14 +34,17 @@ class SplitDetailsTest {
             held = repack(held);
 
             assertThat(held).map(SplitDetails::toString).isEqualTo(texts);
-            assertThat(held).map(SplitDetails::sha256).isEqualTo(texts.stream().map(Sha256::hex).toList());
+            assertThat(held)
+                    .map(SplitDetails::sha256)
+                    .isEqualTo(texts.stream().map(Sha256::hex).toList());
             assertThat(held).isEqualTo(texts.stream().map(SplitDetails::of).toList());
         }
     }
 
     @Test
     void storedBlocksAreReadWithAndWithoutSharedPrefixes() {
-        byte[] stored = HexFormat.of().parseHex("00000002" + "6162" + "ffffffff" + "00000001" + "63" + "00000001" + "64");
+        byte[] stored =
+                HexFormat.of().parseHex("00000002" + "6162" + "ffffffff" + "00000001" + "63" + "00000001" + "64");
 
         assertThat(SplitDetails.unpack(stored)).map(SplitDetails::toString).containsExactly("ab", "ac", "d");
     }
@@ -49,7 +52,7 @@ class SplitDetailsTest {
     private static List<SplitDetails> repack(List<SplitDetails> texts) {
         ByteBuffer packed = SplitDetails.pack(texts);
         byte[] bytes = new byte[packed.remaining()];
- packed.get(bytes);
- return SplitDetails.unpack(bytes);
+        packed.get(bytes);
+        return SplitDetails.unpack(bytes);
     }
 }

@@ -92,7 +92,10 @@ final class ClaimCheck {
         Long values = claim.values() != null ? claim.values() : records;
         claimsOnlyNulls = values != null && values.equals(claim.nulls());
         claimsOnlyNans = values != null && values.equals(claim.nans());
-        onlyBounds = places.length == 0 && !claimsOnlyNulls && !claimsOnlyNans && boundsLieInPartitions();
+        onlyBounds = places.length == 0
+                && !claimsOnlyNulls
+                && !claimsOnlyNans
+                && (partitions.isEmpty() || boundsLieInPartitions());
     }
 
     /** The index of the job's column that holds the field. */

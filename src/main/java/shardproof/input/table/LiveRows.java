@@ -1,12 +1,11 @@
 package shardproof.input.table;
 
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 import static shardproof.format.RowReader.BATCH_ROWS;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import shardproof.format.ColumnValues;

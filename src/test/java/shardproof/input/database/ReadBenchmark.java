@@ -7,7 +7,6 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -104,8 +103,9 @@ final class ReadBenchmark {
     }
 
     private static Result hashWithClickHouse(DatabaseServer server) throws Exception {
-        String query = "SELECT count(), sum(cityHash64(*)) FROM postgresql('127.0.0.1:%s', 'postgres', 'revisions', 'postgres', '')"
-                .formatted(server.port);
+        String query =
+                "SELECT count(), sum(cityHash64(*)) FROM postgresql('127.0.0.1:%s', 'postgres', 'revisions', 'postgres', '')"
+                        .formatted(server.port);
         String program = """
                 import ctypes as c, sys
                 chdb = c.CDLL(".tools/clickhouse/libchdb.so")
@@ -137,8 +137,9 @@ final class ReadBenchmark {
 
     private long serverNanos() throws Exception {
         long nanos = 0;
-        for (String pid : admin.values("SELECT pid::text FROM pg_stat_activity WHERE backend_type IN ('client backend', 'io worker')"
-                + " UNION SELECT split_part(pg_read_file('postmaster.pid'), chr(10), 1)")) {
+        for (String pid : admin.values(
+                "SELECT pid::text FROM pg_stat_activity WHERE backend_type IN ('client backend', 'io worker')"
+                        + " UNION SELECT split_part(pg_read_file('postmaster.pid'), chr(10), 1)")) {
             nanos += cpuNanos(Long.parseLong(pid));
         }
         return nanos;
