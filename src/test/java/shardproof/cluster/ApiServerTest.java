@@ -54,6 +54,28 @@ class ApiServerTest {
     }
 
     @Test
+    void aFollowerTurnsARequestForTheLeaderAwayWithoutParsingIt() throws Exception {
+        HttpResponse<String> reply = sendToLeaderOnly(1, "{".repeat(1 << 20));
+
+        assertThat(reply.statusCode()).isEqualTo(421);
+        assertThat(reply.headers().firstValue("Connection")).isEmpty();
+        assertThat(sendToLeaderOnly(0, "{").statusCode()).isEqualTo(400);
+    }
+
+    @Test
+    void suchARequestWaitsBrieflyForAnElection() throws Exception {
+        controls.leader = -1;
+        assertThat(sendToLeaderOnly(1, "{}").statusCode()).isEqualTo(421);
+
+        controls.afterHealth = () -> controls.leader = 1;
+        assertThat(sendToLeaderOnly(1, "{}").statusCode()).isEqualTo(200);
+    }
+
+    private HttpResponse<String> sendToLeaderOnly(int node, String body) throws Exception {
+        return controls.send(node, "/v1/overview", token, body, "Shardproof-Leader-Only", "true");
+    }
+
+    @Test
     void aWrongBodyIsRefusedWithItsPlace() throws Exception {
         Map<String, String> causes = Map.of(
                 "{\"claims\": [{\"shard\": 4, \"liveRow\": 7}]}", "/claims/0/liveRow: no such field",

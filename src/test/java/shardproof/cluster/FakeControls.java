@@ -52,6 +52,9 @@ final class FakeControls implements Closeable {
     /** What each node says of where the others are; null for the truth. */
     volatile List<String> advertised;
 
+    /** Runs once a node has looked up its state. */
+    volatile Runnable afterHealth = () -> {};
+
     volatile List<Long> epochs = List.of(0L, 0L, 0L);
 
     private final Closer parts = Closer.create();
@@ -119,9 +122,12 @@ final class FakeControls implements Closeable {
     }
 
     /** Asks as curl would: a GET if {@code body} is null, and anonymously if {@code token} is. */
-    HttpResponse<String> send(int node, String path, String token, String body)
+    HttpResponse<String> send(int node, String path, String token, String body, String... headers)
             throws IOException, InterruptedException {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url(node) + path));
+        if (headers.length > 0) {
+            request.headers(headers);
+        }
         if (token != null) {
             request.header("Authorization", "Bearer " + token);
         }
@@ -150,6 +156,7 @@ final class FakeControls implements Closeable {
             NodeHealth.State state = leader == index
                     ? NodeHealth.State.LEADER
                     : leader < 0 ? NodeHealth.State.WAITING : NodeHealth.State.FOLLOWER;
+            afterHealth.run();
             return new NodeHealth(
                     credential.token().name(),
                     state,

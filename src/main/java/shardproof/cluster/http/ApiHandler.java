@@ -9,9 +9,11 @@ import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.AtomicLongMap;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -59,6 +61,11 @@ final class ApiHandler {
 
     private static final Duration STORE_WAIT = Duration.ofMinutes(3);
     private static final Duration HANG_UP_POLL = Duration.ofMillis(20);
+
+    /** Short, since a caller tries the nodes in turn, and this one may only be cut off (journal/two-cores.md). */
+    private static final Duration ELECTION_WAIT = Duration.ofMillis(500);
+
+    private static final Duration ELECTION_POLL = Duration.ofMillis(100);
 
     private final Backend backend;
     private final Authenticator authenticator;
@@ -145,6 +152,11 @@ final class ApiHandler {
         String id = exchangeId(exchange);
         heldExchanges.add(id);
         try {
+            if (exchange.header(Routes.LEADER_ONLY_HEADER) != null && !leadsSoon()) {
+                RequestReader.skip(exchange, requestType, caller.role());
+                exchange.replyHeaders().remove("Connection");
+                throw notLeader();
+            }
             if (caller.role() == Role.READER || Request.Read.class.isAssignableFrom(requestType)) {
                 (STORE_REQUESTS.contains(requestType) ? storeReads : reads)
                         .run(caller, () -> answer(exchange, requestType, caller));
@@ -154,6 +166,21 @@ final class ApiHandler {
         } finally {
             heldExchanges.remove(id);
         }
+    }
+
+    /** Callers that are turned away come back at once, and would take the cores that an election needs. */
+    private boolean leadsSoon() {
+        Stopwatch waited = Stopwatch.createStarted();
+        while (backend.service() == null
+                && backend.health().state() == NodeHealth.State.WAITING
+                && waited.elapsed().compareTo(ELECTION_WAIT) < 0) {
+            Uninterruptibles.sleepUninterruptibly(ELECTION_POLL);
+        }
+        return backend.service() != null;
+    }
+
+    private static NotLeaderException notLeader() {
+        return new NotLeaderException("this node is not the leader");
     }
 
     private static String exchangeId(ServerExchange exchange) {
@@ -246,7 +273,7 @@ final class ApiHandler {
     private <R> R ask(Caller caller, Request<R> request) {
         Service service = backend.service();
         if (service == null) {
-            throw new NotLeaderException("this node is not the leader");
+            throw notLeader();
         }
         CompletableFuture<R> reply = service.handle(caller, request);
         return (STORE_REQUESTS.contains(request.getClass())

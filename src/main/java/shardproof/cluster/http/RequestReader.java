@@ -89,7 +89,13 @@ final class RequestReader {
         spool = new BodySpool(spoolFolder);
     }
 
-    Received read(ServerExchange exchange, Class<?> type, Role caller) throws IOException {
+    /** Reads a body only to free the connection for the next request. */
+    static void skip(ServerExchange exchange, Class<?> type, Role caller) throws IOException {
+        requireAllowedLength(exchange, type, caller);
+        ByteStreams.exhaust(exchange.body());
+    }
+
+    private static void requireAllowedLength(ServerExchange exchange, Class<?> type, Role caller) {
         long length = exchange.lengthBytes();
         if (length < 0) {
             throw new HttpFailure(HTTP_LENGTH_REQUIRED, "the request needs a Content-Length");
@@ -98,6 +104,11 @@ final class RequestReader {
         if (excess != null) {
             throw new HttpFailure(HTTP_ENTITY_TOO_LARGE, excess);
         }
+    }
+
+    Received read(ServerExchange exchange, Class<?> type, Role caller) throws IOException {
+        requireAllowedLength(exchange, type, caller);
+        long length = exchange.lengthBytes();
         InputStream in = exchange.body();
         String shortage = heapShortage(length, Runtime.getRuntime().maxMemory());
         if (shortage != null) {
