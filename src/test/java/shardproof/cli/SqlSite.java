@@ -13,7 +13,7 @@ record SqlSite(Path root) {
     Path write(String path, String query) throws IOException, SQLException {
         Path file = root.resolve(path);
         Files.createDirectories(file.getParent());
-        try (DuckDb duck = new DuckDb(1)) {
+        try (DuckDb duck = DuckDb.shared()) {
             duck.execute("COPY (%s) TO %s (FORMAT parquet)".formatted(query, DuckDb.quote(file)));
         }
         return file;

@@ -8,12 +8,21 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import shardproof.cli.Result;
 
 /** The work store is wiped after a job's map has grown, so the map of an earlier release is lost. */
 class FormerMapTest extends OnSite {
     private static final String MAP = "value,shard\n0,0\n1,1\n2,2\n3,0\n4,1\n5,2\n";
+
+    /** The command line releases only an archive on a disk. */
+    @Override
+    @BeforeEach
+    void open(@TempDir Path folder) throws IOException {
+        super.open(folder);
+    }
 
     @Test
     void laterReleasesAreStillBundled() throws IOException {

@@ -13,7 +13,7 @@ abstract class OnSite {
     Site site;
 
     @BeforeEach
-    void open(@TempDir Path folder) throws IOException {
+    void open(@TempDir(factory = SiteFolders.class) Path folder) throws IOException {
         site = new Site(folder);
     }
 

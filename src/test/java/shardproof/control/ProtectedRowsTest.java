@@ -15,6 +15,7 @@ import static shardproof.reconcile.Verdict.VOID;
 
 import java.io.IOException;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -243,6 +244,7 @@ class ProtectedRowsTest extends OnSite {
     }
 
     @Test
+    @Tag("slow") // The service tries the store for 20 s.
     void aSourceThatCannotBeListedIsNotCalledGone() {
         site.verify();
         site.certificate(0);

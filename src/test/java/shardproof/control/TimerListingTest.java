@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -53,6 +54,7 @@ class TimerListingTest extends OnSite {
 
     @ParameterizedTest
     @CsvSource({"folder,false", "folder,true", "months,true", "iceberg,true", "delta,false"})
+    @Tag("slow") // It counts rounds of a real timer, within which the listings must end.
     void jobsOverOneArchiveShareItsListing(String format, boolean live) throws Exception {
         EditableTable table = switch (format) {
             case "iceberg" -> new EditableIceberg(site.path("history"));

@@ -23,12 +23,15 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import shardproof.common.Code;
 import shardproof.format.parquet.LibraryReader;
 import shardproof.format.parquet.ParquetReader;
 import shardproof.row.Column;
 
 /** Lists, maps and structs. {@code -Dreader.cases=N} runs more random files. */
+@Execution(ExecutionMode.SAME_THREAD) // The tests share their connection.
 class NestedColumnsTest {
     private static final int CASES = Integer.getInteger("reader.cases", 100);
     private static Connection duckDb;

@@ -12,15 +12,31 @@ import org.duckdb.DuckDBConnection;
 
 /** A private in-memory DuckDB that downloads nothing. */
 public final class DuckDb implements AutoCloseable {
+    private static DuckDBConnection shared;
+
     private final DuckDBConnection connection;
 
     public DuckDb(int threads) throws SQLException {
+        this(open(threads));
+    }
+
+    private DuckDb(DuckDBConnection connection) throws SQLException {
+        this.connection = connection;
+        execute("SET TimeZone = 'UTC'");
+    }
+
+    /** Connects to one database that all callers share, for queries that make no table. Opening another costs more than they do. */
+    public static synchronized DuckDb shared() throws SQLException {
+        shared = shared != null ? shared : open(1);
+        return new DuckDb(shared.duplicate());
+    }
+
+    private static DuckDBConnection open(int threads) throws SQLException {
         Properties settings = new Properties();
         settings.setProperty("autoinstall_known_extensions", "false");
         settings.setProperty("autoload_known_extensions", "false");
         settings.setProperty("threads", Integer.toString(threads));
-        connection = DriverManager.getConnection("jdbc:duckdb:", settings).unwrap(DuckDBConnection.class);
-        execute("SET TimeZone = 'UTC'");
+        return DriverManager.getConnection("jdbc:duckdb:", settings).unwrap(DuckDBConnection.class);
     }
 
     public static String quote(Object text) {

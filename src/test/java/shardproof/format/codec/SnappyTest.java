@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.MethodSource;
 import shardproof.common.VectorChoice;
@@ -18,6 +20,7 @@ import shardproof.common.VectorChoice;
 /** Holds both decoders equal to Google's library. {@code -Dsnappy.cases=N} and {@code -Dsnappy.seed=N} make a longer run. */
 @ParameterizedClass
 @MethodSource("decoders")
+@Execution(ExecutionMode.SAME_THREAD) // The tests share their decoders.
 class SnappyTest {
     private static final int CASES = Integer.getInteger("snappy.cases", 1500);
 
