@@ -21,7 +21,7 @@ class Side:
     """Each writer keeps its defaults, but for the codec."""
 
     writer: Literal["pyarrow", "duckdb", "polars", "parquet-java", "parquet-java-v2"]
-    codec: Literal["none", "snappy", "gzip", "zstd", "lz4"]
+    codec: Literal["none", "snappy", "gzip", "zstd", "lz4", "brotli"]
     file_rows: int
     # The types that are stored as text.
     text: tuple[str, ...] = ()
@@ -322,6 +322,67 @@ TABLES = {
         damage=Damage(shards=8),
         shards=32,
         batch_rows=100_000,
+    ),
+    "crawl": Table(
+        (
+            Column("site", "string", v.tenant),
+            Column("url", "string", v.uneven_id(80)),
+            Column("fetched_at", "timestamp", v.now),
+            Column("status", "int", v.integers(6, "int32")),
+            Column("extract", "string", v.text(700, spread=1.0)),
+        ),
+        key_columns=2,
+        altered="extract",
+        rows=8_000_000,
+        tenants=2_000,
+        source=Side("polars", "brotli", 100_000),
+        archive=Side("parquet-java-v2", "zstd", 100_000),
+        damage=Damage(shards=12),
+        order="shuffled",
+        shards=40,
+        by_map=True,
+        whale_share=0.3,
+        batch_rows=200_000,
+    ),
+    "mail": Table(
+        (
+            Column("mailbox_id", "int", v.tenant),
+            Column("message_id", "string", v.uneven_id(40)),
+            Column("received_at", "timestamp", v.now),
+            optional("subject", "string", v.cyrillic(v.text(30)), 0.1),
+            Column("body", "string", v.cyrillic(v.text(500, spread=1.3))),
+        ),
+        key_columns=2,
+        altered="received_at",
+        rows=12_000_000,
+        tenants=3_000,
+        source=Side("polars", "snappy", 100_000),
+        archive=Side("pyarrow", "gzip", 100_000),
+        damage=Damage(shards=12),
+        shards=40,
+        whale_share=0.2,
+        batch_rows=200_000,
+    ),
+    "traces": Table(
+        (
+            Column("service_id", "int", v.tenant),
+            Column("span_id", "string", v.uneven_id(12)),
+            Column("started_at", "timestamp", v.now),
+            optional("parent_id", "int", v.sequence, 0.2),
+            Column("operation", "string", v.pooled(v.text(30), 900)),
+            *(optional(f"label_{n}", "string", v.pooled(v.text(16), 10 ** (1 + n % 4)), n / 14) for n in range(12)),
+            *(Column(f"micros_{n}", "int", v.integers(10 ** (3 + n))) for n in range(4)),
+        ),
+        key_columns=2,
+        altered="micros_0",
+        rows=50_000_000,
+        tenants=300,
+        source=Side("parquet-java-v2", "snappy", 500_000),
+        archive=Side("polars", "lz4", 500_000),
+        damage=Damage(shards=8),
+        shards=32,
+        whale_share=0.4,
+        batch_rows=500_000,
     ),
     "small": replace(WIDE, rows=1000, tenants=300),
 }

@@ -207,6 +207,25 @@ def text_id(rows: Rows) -> Array:
     return pc.binary_join_element_wise("evt_", pa.array(rows.sequence * 7919).cast(pa.string()), "")
 
 
+def uneven_id(mean_bytes: int) -> Maker:
+    """Unique text of very different lengths, as URLs are."""
+    return lambda rows: pc.binary_join_element_wise(
+        text(mean_bytes, spread=0.8)(rows).cast(pa.string()), text_id(rows), "/"
+    )
+
+
+def cyrillic(make: Maker) -> Maker:
+    """The same text, with about half of its letters in two bytes."""
+
+    def translate(rows: Rows) -> Array:
+        words = make(rows)
+        for latin, other in zip("etaoin", "етаоин"):
+            words = pc.replace_substring(words, latin, other)
+        return words
+
+    return translate
+
+
 def revision(rows: Rows) -> Array:
     return pa.array(np.arange(len(rows)) % REVISIONS + 1, pa.int32())
 
