@@ -14,6 +14,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.zip.CRC32;
 import java.util.zip.GZIPInputStream;
@@ -39,6 +40,7 @@ public final class Codecs implements AutoCloseable {
 
     private @Nullable ZstdDecompressCtx zstd;
     private @Nullable Decompressor deflate;
+    private @Nullable StrictInflater inflater;
     private @Nullable Decompressor lz4;
     private Supplier<Snappy> snappyKind = SnappyDecoders.CHOICE.get();
     private Snappy snappy = snappyKind.get();
@@ -50,8 +52,10 @@ public final class Codecs implements AutoCloseable {
             return switch (codec) {
                 case UNCOMPRESSED -> copy(in, out);
                 case ZSTD -> zstd(in, output, offset, length) == length;
-                case GZIP -> gzipMember(in, out) || gzip(in, output, offset, length);
-                case SNAPPY -> snappy(length).decompress(in, output, offset, length);
+                case GZIP ->
+                    gzipMember(in, out, body -> libdeflate().decompress(body, out) == length)
+                            || gzip(in, output, offset, length);
+                case SNAPPY -> snappy().decompress(in, output, offset, length);
                 case LZ4_RAW -> lz4().decompress(in, out) == length;
                 // This codec is Hadoop's framing to parquet-java, and a bare block to old versions of Arrow.
                 case LZ4 -> hadoopLz4(in, out) || lz4().decompress(in, out) == length;
@@ -68,8 +72,9 @@ public final class Codecs implements AutoCloseable {
     public boolean decompressStrictly(CompressionCodec codec, MemorySegment in, byte[] output, int offset, int length) {
         try {
             return switch (codec) {
-                // libdeflate takes codes that zlib does not.
-                case GZIP -> in.get(LITTLE_INT, 0) == BARE_GZIP && gzip(in, output, offset, length);
+                case GZIP ->
+                    in.get(LITTLE_INT, 0) == BARE_GZIP
+                            && (strictGzip(in, output, offset, length) || gzip(in, output, offset, length));
                 case ZSTD -> hasUsualWindow(in) && decompress(codec, in, output, offset, length);
                 default -> decompress(codec, in, output, offset, length);
             };
@@ -108,8 +113,8 @@ public final class Codecs implements AutoCloseable {
                 : zstd.decompressByteArray(output, offset, length, in.toArray(JAVA_BYTE), 0, stored);
     }
 
-    Snappy snappy(int length) {
-        SnappyDecoders.CHOICE.count(length);
+    Snappy snappy() {
+        SnappyDecoders.CHOICE.count(snappy.takeWork());
         if (!snappyKind.equals(SnappyDecoders.CHOICE.get())) {
             snappyKind = SnappyDecoders.CHOICE.get();
             snappy = snappyKind.get();
@@ -122,16 +127,29 @@ public final class Codecs implements AutoCloseable {
         return lz4;
     }
 
-    /** The usual page, one member with a bare header, goes to libdeflate, which is twice as fast as the JDK. */
-    private boolean gzipMember(MemorySegment in, MemorySegment out) {
+    private Decompressor libdeflate() {
+        deflate = Objects.requireNonNullElseGet(deflate, DeflateDecompressor::create);
+        return deflate;
+    }
+
+    private boolean strictGzip(MemorySegment in, byte[] output, int offset, int length) {
+        inflater = Objects.requireNonNullElseGet(inflater, StrictInflater::new);
+        StrictInflater own = inflater;
+        return gzipMember(
+                in,
+                MemorySegment.ofArray(output).asSlice(offset, length),
+                body -> own.inflate(body, output, offset, length));
+    }
+
+    /** The usual page is one member with a bare header, for which there are faster decoders than the JDK's zlib. */
+    private static boolean gzipMember(MemorySegment in, MemorySegment out, Predicate<MemorySegment> inflate) {
         long trailer = in.byteSize() - GZIP_TRAILER_BYTES;
         if (trailer < GZIP_HEADER_BYTES
                 || in.get(LITTLE_INT, 0) != BARE_GZIP
                 || in.get(LITTLE_INT, trailer + Integer.BYTES) != out.byteSize()) {
             return false;
         }
-        deflate = Objects.requireNonNullElseGet(deflate, DeflateDecompressor::create);
-        if (deflate.decompress(in.asSlice(GZIP_HEADER_BYTES, trailer - GZIP_HEADER_BYTES), out) != out.byteSize()) {
+        if (!inflate.test(in.asSlice(GZIP_HEADER_BYTES, trailer - GZIP_HEADER_BYTES))) {
             return false;
         }
         CRC32 crc = new CRC32();

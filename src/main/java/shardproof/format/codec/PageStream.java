@@ -80,7 +80,7 @@ public final class PageStream implements AutoCloseable {
             partEnd = Math.min(end, position + PART_BYTES);
         }
         MemorySegment input = file.slice(position, partEnd - position);
-        Snappy snappy = codecs.snappy(PIECE_BYTES);
+        Snappy snappy = codecs.snappy();
         int length = snappy.decompressPiece(
                 input, position == start ? missingBytes : -1, partEnd == end, output, offset, PIECE_BYTES);
         position += snappy.consumed();

@@ -69,6 +69,8 @@ sealed class Snappy permits VectorSnappy {
     /** What a position in the stage exceeds the same byte's in the input by. */
     private int shift;
 
+    private long workBytes;
+
     // The output is array[start, end), and in and out are the places of the next element in that array.
     byte[] array = NOTHING;
     int start;
@@ -120,6 +122,13 @@ sealed class Snappy permits VectorSnappy {
         return in - shift;
     }
 
+    /** About the output since the last call, without that of long literals, which no vector speeds up. */
+    final long takeWork() {
+        long work = workBytes;
+        workBytes = 0;
+        return work;
+    }
+
     private void begin(MemorySegment block, byte[] output, int first, int offset, int limit) {
         input = block;
         array = output;
@@ -138,8 +147,10 @@ sealed class Snappy permits VectorSnappy {
 
     private void decode(int spareInput, int enough) {
         for (int left; (left = (int) input.byteSize() - consumed()) > spareInput && out < enough; ) {
+            int before = out;
             stage(left);
             decodeStaged();
+            workBytes += in <= stageEnd ? out - before : 0;
         }
     }
 

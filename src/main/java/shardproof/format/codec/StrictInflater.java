@@ -1,11 +1,4 @@
 package shardproof.format.codec;
-import static shardproof.format.codec.DeflateTokens.WORD;
-import static shardproof.format.codec.DeflateTokens.LANES;
-import static shardproof.format.codec.DeflateTokens.END;
-import static shardproof.format.codec.DeflateTokens.DISTANCE;
-import static shardproof.format.codec.DeflateTokens.peek;
-import static shardproof.format.codec.DeflateTokens.length;
-import static shardproof.format.codec.DeflateTokens.bits;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
@@ -20,52 +13,41 @@ import java.util.Arrays;
  * This one also declines a few sound streams, so only zlib tells whether one is damaged (journal/other-codecs.md).
  */
 final class StrictInflater {
+    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
     private static final int[] HEADER_ORDER = {16, 17, 18, 0, 8, 7, 9, 6, 10, 5, 11, 4, 12, 3, 13, 2, 14, 1, 15};
-    private static final int STAGE_BYTES = 128 << 10;
+    private static final int STAGE_BYTES = 16 << 10;
 
-    private static final int MOST_STEPS = Integer.getInteger("steps", 384);
+    /** More than a block's header takes. */
+    private static final int SPARE_BYTES = 1 << 10;
 
-    /** A lane starts about so many tokens before the end of the one before it. */
-    private static final int OVERLAP = Integer.getInteger("overlap", 16);
-
-    /** A token takes at most six bytes, and a block's header less than all lanes. */
-    private static final int SPARE_BYTES = 6 * LANES * MOST_STEPS;
-
-    private final DeflateTokens codes = new DeflateTokens();
-    private final int[] places = new int[LANES * (MOST_STEPS + 1)];
-    private final int[] tokens = new int[LANES * MOST_STEPS];
-    private final int[] single = new int[1];
-    static long T1,T2,N1,N2,N3,T3,NB; static final boolean VEC=Boolean.getBoolean("vec"), TIME=Boolean.getBoolean("time");
+    private final HuffmanTable literals = HuffmanTable.ofLiterals();
+    private final HuffmanTable distances = HuffmanTable.ofDistances();
     private final byte[] lengths = new byte[320];
 
     /** A piece of the input, from {@link #stageStart} on. */
     private final byte[] stage = new byte[STAGE_BYTES + SPARE_BYTES];
 
-    private final int[] words = new int[stage.length / 4];
     private long stageStart;
 
     /** The next bit in the stage. */
     private int bit;
 
     private int out;
-    private int blockTokens;
 
-    /** zlib ends its blocks after a fixed number of tokens. */
-    private int usualTokens;
-
-    /**
-     * Returns whether the whole input gives exactly {@code length} bytes. The output needs {@link Codecs#SLACK_BYTES} more.
-     *
-     * @throws IndexOutOfBoundsException for some kinds of damage
-     */
+    /** Returns whether the whole input gives exactly {@code length} bytes. The output needs {@link Codecs#SLACK_BYTES} more. */
     boolean inflate(MemorySegment input, byte[] output, int offset, int length) {
+        try {
+            return decodeBlocks(input, output, offset, length);
+        } catch (IndexOutOfBoundsException e) {
+            return false;
+        }
+    }
+
+    private boolean decodeBlocks(MemorySegment input, byte[] output, int offset, int length) {
         int end = offset + length;
         out = offset;
-        usualTokens = 0;
         stageFrom(input, 0);
-        for (int literal = 0; literal < 256; literal++) {
-            output[end + 512 + literal] = (byte) literal;
-        }
         boolean last;
         do {
             refill(input);
@@ -88,13 +70,17 @@ final class StrictInflater {
         bit = (int) (firstBit % Byte.SIZE);
         int count = (int) Math.min(stage.length, input.byteSize() - stageStart);
         MemorySegment.copy(input, JAVA_BYTE, stageStart, stage, 0, count);
-        java.nio.ByteBuffer.wrap(stage).order(ByteOrder.LITTLE_ENDIAN).asIntBuffer().get(words, 0, (count + 3) / 4);
     }
 
     private void refill(MemorySegment input) {
         if (bit >= STAGE_BYTES * Byte.SIZE) {
             stageFrom(input, stageStart * Byte.SIZE + bit);
         }
+    }
+
+    /** At least the next 57 bits. */
+    private static long peek(byte[] bytes, int bit) {
+        return (long) WORD.get(bytes, bit >>> 3) >>> (bit & 7);
     }
 
     private int take(int count) {
@@ -121,7 +107,7 @@ final class StrictInflater {
         Arrays.fill(lengths, 144, 256, (byte) 9);
         Arrays.fill(lengths, 256, 280, (byte) 7);
         Arrays.fill(lengths, 288, 320, (byte) 5);
-        return codes.literals.build(lengths, 0, 288) && codes.distances.build(lengths, 288, 32);
+        return literals.build(lengths, 0, 288) && distances.build(lengths, 288, 32);
     }
 
     private boolean readCodes() {
@@ -133,17 +119,18 @@ final class StrictInflater {
         }
         return literalCount <= 286
                 && distanceCount <= 30
-                && codes.header.build(lengths, 0, HEADER_ORDER.length)
+                && literals.build(lengths, 0, HEADER_ORDER.length)
                 && readLengths(literalCount + distanceCount)
-                && codes.literals.build(lengths, 0, literalCount)
-                && codes.distances.build(lengths, literalCount, distanceCount);
+                && literals.build(lengths, 0, literalCount)
+                && distances.build(lengths, literalCount, distanceCount);
     }
 
+    /** The header's own code is in {@link #literals} meanwhile. */
     private boolean readLengths(int count) {
         for (int at = 0, repeats; at < count; at += repeats) {
-            int entry = codes.header.find((int) peek(stage, bit));
-            bit += bits(entry);
-            int symbol = ~entry >> DISTANCE;
+            int entry = HuffmanTable.find(literals.entries, peek(stage, bit));
+            bit += HuffmanTable.bits(entry);
+            int symbol = entry >>> Short.SIZE;
             repeats = symbol < 16 ? 1 : symbol == 18 ? 11 + take(7) : 3 + take(symbol - 14);
             if (repeats > count - at) {
                 return false;
@@ -154,108 +141,62 @@ final class StrictInflater {
     }
 
     private boolean decodeBlock(MemorySegment input, byte[] output, int start, int end) {
-        blockTokens = 0; NB++;
         int stop = 0;
-        for (int steps = 0, gap = 0; stop == 0; ) {
-            int bitsBefore = bit;
-            int tokensBefore = blockTokens;
-            if (steps > 2 * OVERLAP) {
-                stop = decodeRound(steps, gap, output, start, end);
-            } else {
-                for (int i = 0; i < 64 && stop == 0; i++) {
-                    stop = decodeOne(output, start, end);
-                }
-            }
-            double tokenBits = (double) (bit - bitsBefore) / (blockTokens - tokensBefore);
+        while (stop == 0 && out <= end) {
             refill(input);
-            double left = ((input.byteSize() - stageStart) * Byte.SIZE - bit) / tokenBits;
-            left = blockTokens < usualTokens ? Math.min(left, usualTokens - blockTokens) : left;
-            steps = (int) Math.min(left / LANES + OVERLAP + 2, Math.min(MOST_STEPS, 2 * blockTokens));
-            gap = (int) ((steps - OVERLAP) * tokenBits);
+            stop = decodeSome(output, start, end);
         }
-        usualTokens = blockTokens;
-        return length(stop) == END;
+        return (stop & HuffmanTable.END) != 0;
     }
 
-    private int decodeRound(int steps, int gap, byte[] output, int start, int end) {
-        for (int lane = 0; lane < LANES; lane++) {
-            places[lane] = bit + lane * gap;
-        }
-        int count = steps * LANES;
-        long t=TIME?System.nanoTime():0;
-        if (VEC) codes.decodeV(stage, words, places, tokens, count); else codes.decodeLanes(stage, places, tokens, count);
-        if (TIME) {T1+=System.nanoTime()-t; N1+=count;}
+    /** Returns 0 if the block goes on. The calls are short, so that the JVM compiles this early, and not in mid-call. */
+    private int decodeSome(byte[] output, int start, int end) {
+        byte[] bytes = stage;
+        int[] literalEntries = literals.entries;
+        int[] distanceEntries = distances.entries;
+        int read = bit;
+        int write = out;
+        int limit = Math.min(read + 4096, STAGE_BYTES * Byte.SIZE);
         int stop = 0;
-        for (int lane = 0; lane < LANES; lane++) {
-            for (int at = lane; at < count && stop == 0; ) {
-                if (places[at] < bit) {
-                    at += LANES;
-                } else if (places[at] > bit) {
-                    stop = decodeOne(output, start, end);
-                } else {
-                    t=TIME?System.nanoTime():0;
-                    int next = VEC ? copyV(tokens, at, count, output, start, end) : copy(tokens, at, count, output, start, end);
-                    if (TIME) {T2+=System.nanoTime()-t; N2+=(next-at)/LANES;}
-                    blockTokens += (next - at) / LANES;
-                    at = next;
-                    bit = places[at];
-                    stop = at < count ? decodeOne(output, start, end) : 0;
+        long bits = peek(bytes, read);
+        int entry = HuffmanTable.find(literalEntries, bits);
+        while (((read - limit) & (write - end - 1)) < 0) {
+            // The next entry comes from the bits that are left, so that it need not wait for their refill.
+            long rest = bits >>> entry;
+            read += HuffmanTable.bits(entry);
+            if ((entry & HuffmanTable.LITERAL) != 0) {
+                output[write++] = (byte) (entry >>> Short.SIZE);
+            } else {
+                int far = HuffmanTable.find(distanceEntries, rest);
+                int length = HuffmanTable.value(entry, bits);
+                int from = write - HuffmanTable.value(far, rest);
+                if ((entry & far & HuffmanTable.NUMBER) == 0 || from < start) {
+                    stop = entry;
+                    break;
                 }
+                read += HuffmanTable.bits(far);
+                rest >>>= far;
+                WORD.set(output, write, (long) WORD.get(output, from));
+                WORD.set(output, write + Long.BYTES, (long) WORD.get(output, from + Long.BYTES));
+                if (length > 2 * Long.BYTES || write - from < Long.BYTES) {
+                    copy(output, from, write, length);
+                }
+                write += length;
             }
+            bits = peek(bytes, read);
+            entry = HuffmanTable.find(literalEntries, rest, bits);
         }
+        bit = read;
+        out = write;
         return stop;
     }
 
-    private int decodeOne(byte[] output, int start, int end) {
-        single[0] = codes.decodeOne(peek(stage, bit));
-        bit += bits(single[0]);
-        blockTokens++; if (TIME) N3++;
-        return copy(single, 0, 1, output, start, end) == 0 ? single[0] : 0;
-    }
-
-    private int copy(int[] tokens, int first, int count, byte[] output, int start, int end) {
-        int write = out;
-        int literals = end + 512;
-        int at = first;
-        for (; at < count; at += LANES) {
-            int token = tokens[at];
-            int length = length(token);
-            int from = write + ((literals - write) & (token >> 31)) + ~(token >> DISTANCE);
-            if (((16 - length) | ((token >>> DISTANCE) + 1 - length) | (from - start) | (end - write)) >= 0) {
-                long a = (long) WORD.get(output, from), b = (long) WORD.get(output, from + 8);
-                WORD.set(output, write, a);
-                WORD.set(output, write + 8, b);
-            } else if (length >= END || from < start || write > end) {
-                break;
-            } else {
-                int step = Math.min(write - from, Long.BYTES);
-                for (int done = 0; done < length; done += step) {
-                    WORD.set(output, write + done, (long) WORD.get(output, from + done));
-                }
-            }
-            write += length;
+    /** Of each word, only the bytes before the overlap count, so a short pattern is doubled until it fills one. */
+    private static void copy(byte[] output, int from, int to, int length) {
+        for (int at = to, distance = to - from; at < to + length; ) {
+            WORD.set(output, at, (long) WORD.get(output, at - distance));
+            at += Math.min(distance, Long.BYTES);
+            distance *= distance < Long.BYTES ? 2 : 1;
         }
-        out = write;
-        return at;
-    }
-    private int copyV(int[] tokens, int first, int count, byte[] output, int start, int end) {
-        int at = first;
-        while ((at = copyW(tokens, at, count, output, start, end)) < count && copy(tokens, at, at+1, output, start, end) > at) at += LANES;
-        return at;
-    }
-    private int copyW(int[] tokens, int first, int count, byte[] output, int start, int end) {
-        int write = out;
-        int literals = end + 512;
-        int at = first;
-        for (; at < count; at += LANES) {
-            int token = tokens[at];
-            int length = length(token);
-            int from = write + ((literals - write) & (token >> 31)) + ~(token >> DISTANCE);
-            if (length > 32 || (token >>> DISTANCE) < length || from < start || write > end) break;
-            jdk.incubator.vector.ByteVector.fromArray(jdk.incubator.vector.ByteVector.SPECIES_256, output, from).intoArray(output, write);
-            write += length;
-        }
-        out = write;
-        return at;
     }
 }
