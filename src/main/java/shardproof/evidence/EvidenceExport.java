@@ -25,6 +25,7 @@ import shardproof.common.BadInputException;
 import shardproof.common.Code;
 import shardproof.common.FileTrees;
 import shardproof.common.LostOutputException;
+import shardproof.common.Parallel;
 import shardproof.common.PrivateFiles;
 import shardproof.common.TemporaryFolder;
 import shardproof.manifest.Manifest;
@@ -33,7 +34,7 @@ import shardproof.manifest.Page;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.Decision;
 
-/** Copies all that an auditor needs from the service to a folder, one manifest node at a time. */
+/** Copies all that an auditor needs from the service to a folder. */
 public final class EvidenceExport {
     private final ServiceEvidence service;
     private final EvidenceFolder target;
@@ -146,9 +147,7 @@ public final class EvidenceExport {
     /** Copies those parts of a manifest that the service still has. */
     void copyWhatIsLeft(Decision.Basis basis) throws IOException {
         copyIfKept(basis.manifest());
-        for (Page page : basis.source().pages()) {
-            copyIfKept(page.sha256());
-        }
+        copyPages(basis.source().pages());
         copyArchive(basis.archiveNode());
     }
 
@@ -159,10 +158,13 @@ public final class EvidenceExport {
         if (archive != null) {
             copyArchive(archive);
         } else if (node != null) {
-            for (Page page : node.pages()) {
-                copyIfKept(page.sha256());
-            }
+            copyPages(node.pages());
         }
+    }
+
+    private void copyPages(List<Page> pages) throws IOException {
+        var _ = Parallel.map(
+                pages, Manifest.READS_AT_ONCE, page -> copyIfKept(page.sha256()).isPresent());
     }
 
     Optional<byte[]> copyIfKept(String sha256) throws IOException {

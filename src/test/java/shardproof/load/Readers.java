@@ -87,8 +87,12 @@ final class Readers implements AutoCloseable {
             boolean answered = true;
             try {
                 api.call(new Request.Status(job, null, null, false));
-            } catch (UnavailableException | BadInputException e) {
+            } catch (UnavailableException e) {
                 answered = false;
+            } catch (BadInputException noJobYet) {
+                // What this process fell behind while it started is not carried into the run.
+                due = Instant.now();
+                continue;
             }
             samples.add(new Sample(
                     due.toEpochMilli(),

@@ -8,6 +8,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import shardproof.log.raft.Epoch;
 import shardproof.log.raft.ReplicaConfig;
 import shardproof.log.raft.admission.Floor;
@@ -30,6 +32,9 @@ final class LeadershipCheck {
     /** Peers that have yet to answer an earlier request, or rest after one that they failed. */
     private final Set<String> busy = ConcurrentHashMap.newKeySet();
 
+    /** A check beside another would find every peer busy, ask nobody, and wait for its whole timeout. */
+    private final Lock turn = new ReentrantLock(true);
+
     LeadershipCheck(ReplicaConfig config, Peers peers) {
         this.config = config;
         this.peers = peers;
@@ -37,6 +42,15 @@ final class LeadershipCheck {
 
     /** A result of false may mean only that peers were slow. A result of true rests on no clock. */
     boolean stillLeads(Replica replica, long term) {
+        turn.lock();
+        try {
+            return isFollowed(replica, term);
+        } finally {
+            turn.unlock();
+        }
+    }
+
+    private boolean isFollowed(Replica replica, long term) {
         var missing = new CountDownLatch(config.majority() - 1);
         for (String peer : config.others()) {
             if (busy.add(peer)) {
