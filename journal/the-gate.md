@@ -95,7 +95,8 @@ Certified rows that were compacted with later ones still cannot be picked, since
 
 ## What counts as left out
 
-Beside the cases in the manual, a job leaves something out for one obligation in each of these cases:
+A job leaves something out if its source has an uncompared column or level of folders, a `nulls` setting, or text that is read as another type.
+It also does for one obligation in each of these cases:
 
 - The job's `keptUntil` is earlier than the obligation's.
 - The source lies in a folder named after an owed column that the job does not compare.
