@@ -3,6 +3,7 @@ package shardproof.format.codec;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 
+import com.aayushatharva.brotli4j.Brotli4jLoader;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import io.airlift.compress.v3.Decompressor;
 import io.airlift.compress.v3.deflate.DeflateDecompressor;
@@ -59,7 +60,9 @@ public final class Codecs implements AutoCloseable {
                 case LZ4_RAW -> lz4().decompress(in, out) == length;
                 // This codec is Hadoop's framing to parquet-java, and a bare block to old versions of Arrow.
                 case LZ4 -> hadoopLz4(in, out) || lz4().decompress(in, out) == length;
-                case BROTLI -> drain(new BrotliInputStream(stream(in)), output, offset, length);
+                case BROTLI ->
+                    nativeBrotli(in, output, offset, length)
+                            || drain(new BrotliInputStream(stream(in)), output, offset, length);
                 case LZO -> false;
             };
         } catch (IOException | RuntimeException e) {
@@ -130,6 +133,20 @@ public final class Codecs implements AutoCloseable {
     private Decompressor libdeflate() {
         deflate = Objects.requireNonNullElseGet(deflate, DeflateDecompressor::create);
         return deflate;
+    }
+
+    /** The decoder in Java is far slower, but runs on any platform. */
+    private static boolean nativeBrotli(MemorySegment in, byte[] output, int offset, int length) {
+        try {
+            return Brotli4jLoader.isAvailable()
+                    && drain(
+                            new com.aayushatharva.brotli4j.decoder.BrotliInputStream(stream(in), (int) in.byteSize()),
+                            output,
+                            offset,
+                            length);
+        } catch (IOException e) {
+            return false;
+        }
     }
 
     private boolean strictGzip(MemorySegment in, byte[] output, int offset, int length) {
