@@ -33,3 +33,10 @@ The random operator found the first (seed -6022), and was excused from the secon
 `--shards` now takes such an obligation only if its own shard and all that may have its tenants are named. `--match` goes by the rule of the tally's record, and holds the tally against all of those shards.
 The remainder keeps that rule. Unless a verdict under today's rule has held the rows, any shard that gained a value counts as one that may have them, which can ask for more shards than needed.
 The random operator now requires a passing audit after an accepted loss whatever the rule has done.
+
+## Another job's gate
+
+The gate's test for an accepted loss looks only at its own job. A tester released the same source under a second job that left the damaged column uncompared. The rule on last copies then asked whether the first job's rows were at their home, and the accepted remainder said yes.
+Calling such an obligation unproved for good lost, since every later job that leaves a column out would have needed a waiver. It now counts as unproved only against a source that has one of its released files, by checksum, or is its database table.
+
+Restoring the rows and accepting again opens the gate only if the shard then has exactly the released digest. After an erasure or late rows it takes `--waive`, and the refusal says so.

@@ -72,10 +72,17 @@ For a while a second rule stood beside that one: a job whose *source* was the ho
 
 Each time the other table's audit passed the loss of the selected tenant. A fourth guess, matching the source against the archive's pattern, was not built, and the rule was deleted instead.
 A release already moves a home when the owed rows are *proved* in the new archive. The gate now only counts the moves that it is about to record, so the one rule covers a migration, and only digests carry an erasure.
-Writing the test for that showed that a home also moved to a second archive whose export merely lay beside it. It now moves only if the released files' own paths may lie in it.
+Writing the test for that showed that a home also moved to a second archive whose export merely lay beside it. Asking whether the released files' paths may lie in the home was not enough: a tester put the export into a folder that the archive skips.
+A home now moves only if its rows are also *no longer proved there* without that source. That costs no read when the whole home is released.
 
 The price is that a copy of only some rows, or one that has only a certificate, owes the selected rows until `erase` is repeated there. That is what the design says, and it errs toward an alarm.
 The random operator's model had the same exception, and has lost it too.
+
+### Two archives below one top folder
+
+The same tester showed that the announcement itself still went by the top folder, and so took `table=b` with `table=a`, and a `_hold/` with its `_live/`. Reaching only the files that the erasing job sees would have closed that, but then a request would need one `erase` for each of 36 monthly jobs, against the design.
+So two jobs that each see files which the other does not share an erasure only if they are waves: they have the same key, and ranges without a common row (`Scopes.areSeparateArchives`).
+Two tables with the same key, in sibling folders, whose jobs happen to cover different months still pass for waves. Only the words in their folders' names tell them from two months.
 
 ### One state for all jobs
 
@@ -87,6 +94,8 @@ Closing at first ended an erasure for all jobs on one job's look, which left a h
 | Say which jobs the withdrawal missed | A warning, and those jobs would call the restored rows surplus. |
 | Look at all other jobs whenever one is done | It needs no stored field, but lists their folders on every run, and takes one job's turn from within another's. |
 | **Each job notes that it has finished, and the last closes it for all** | Chosen, in ledger format 9. A job whose rows come back takes its note back. |
+
+A restore can still split the state, since a job that is restored alone closes the erasure before the others return. `withdraw` refuses such an erasure, and does not take back a part of it.
 
 A finished job's audit shows the erasure with `rowsLeft: 0` until then. A job that is never looked at again holds it open, until it is audited or forgotten; every `erase` looks at all jobs of its archive, so daily erasures do not pile up.
 

@@ -30,6 +30,7 @@ import shardproof.log.Log;
 import shardproof.rules.custody.Act;
 import shardproof.rules.custody.ActRule;
 import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.ErasureRule;
 import shardproof.rules.custody.Lifetime;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.ObligationText;
@@ -96,7 +97,7 @@ record Acts(Environment environment, Ledger ledger, Log log, Erasing erasing, Re
                     "only withdraw takes an erasure's id, and only with other erasures of the job that announced it");
         }
         for (String id : ids) {
-            if (ledger.custodies().stream().allMatch(custody -> custody.erasure(id) == null)) {
+            if (!ErasureRule.isOpenForAll(id, ledger.custodies())) {
                 return completedFuture(Reply.Acted.refused(new Refusal(
                         Code.NOTHING_OWED, "the erasure " + id + " is no longer open, so it cannot be withdrawn")));
             }

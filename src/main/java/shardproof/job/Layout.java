@@ -101,7 +101,11 @@ public final class Layout {
 
     /** Of two jobs with one top folder, whether the second may have archive files that lie outside the first. */
     public static boolean seesOtherFiles(Job first, Job second) {
-        return seesPartOfArchive(first) && !first.archivePath().equals(second.archivePath());
+        return !first.archivePath().equals(second.archivePath())
+                && (seesPartOfArchive(first)
+                        || !second.archiveSettings()
+                                .skip()
+                                .containsAll(first.archiveSettings().skip()));
     }
 
     /** Whether a file lies under another value of such a folder, and so is no part of the job. */

@@ -118,6 +118,24 @@ class AcceptedLossTest extends OnErasures {
         keepsTheSource();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesAJobThatLeavesTheDamagedColumnOut(boolean sameSource) throws Exception {
+        site.verifyAndRelease();
+        site.write(archive(3), Row.altered(3));
+        accept(false);
+        site.write("export/shard=0/part.parquet", Row.range(3, 7, 9));
+        site.write("second/workspace=3/part.parquet", Row.range(3, 7, 9).reversed());
+        String narrow = Site.JOB
+                .replace("notes", "narrow")
+                .replace(", title: string, body: string", "")
+                .replace("  path:", "  uncompared: [title, body]\n  path:");
+
+        site.verifyAs(sameSource ? narrow : narrow.replace("source/", "export/").replace("archive/", "second/"));
+
+        assertThat(site.release(0, null).code()).isEqualTo(sameSource ? Code.RELEASED_ROWS_AT_RISK : null);
+    }
+
     @Test
     void norDoManyLaterErasures() throws Exception {
         releaseAndAcceptALoss();

@@ -18,6 +18,8 @@ import shardproof.certificate.ActRecord;
 import shardproof.common.Parallel;
 import shardproof.format.TestColumn;
 import shardproof.format.TestFile;
+import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.ErasureRule;
 
 /** An erasure beside things that go wrong or change under it. */
 class ErasureUnderChangeTest extends OnErasures {
@@ -267,6 +269,64 @@ class ErasureUnderChangeTest extends OnErasures {
         site.delete("second/workspace=3");
 
         assertThat(new Auditor(site).findings()).containsExactly("0 released-rows-differ");
+    }
+
+    @Test
+    void anExportInASkippedFolderMovesNoHomeAndNoErasure() throws Exception {
+        site.write("job.yaml", Site.JOB.replace("archive:\n", "archive:\n  skip: [_exports]\n"));
+        releaseAll();
+        erase(tenants(3));
+
+        for (int workspace : List.of(0, 3)) {
+            site.write("archive/_exports/shard=0/" + workspace + ".parquet", Row.all(workspace));
+            site.write(
+                    "second/workspace=" + workspace + "/part.parquet",
+                    Row.all(workspace).reversed());
+        }
+        releaseShard(another("second/").replace("export/", "archive/_exports/"));
+        site.delete("second/workspace=3");
+
+        assertThat(new Auditor(site).findings()).containsExactly("0 released-rows-differ");
+        assertThat(ledger().state("notes").custody().open())
+                .allMatch(owed -> owed.home().folder().endsWith("/archive/"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSpeltOutFolderWithTheSameRangeIsAnotherArchive(boolean releasedFirst) throws Exception {
+        String one = month(1);
+        String beside =
+                one.replace("month-1", "beside").replace("export-1", "export").replace("month=1", "month=held");
+        site.write("export/shard=0/part.parquet", Row.range(3, 1, 3));
+        site.write(
+                "archive/workspace=3/month=held/part.parquet",
+                Row.range(3, 1, 3).reversed());
+        if (releasedFirst) {
+            releaseShard(beside);
+        }
+        releaseShard(one);
+
+        assertThat(erase(matching("id", 1)).rows()).isEqualTo(1);
+        releaseShard(beside);
+        site.write("archive/workspace=3/month=held/part.parquet", Row.range(3, 2, 3));
+
+        assertThat(new Auditor(site).findings()).containsExactly("0 released-rows-differ");
+    }
+
+    @Test
+    void anErasureThatOneJobHasClosedIsNotOpenForAll() throws Exception {
+        String one = month(1);
+        releaseShard(month(2));
+        releaseShard(one);
+        ActRecord erasure = erase(matching("id", 1, 4));
+        Custody first = ledger().state("month-1").custody();
+        Custody second = ledger().state("month-2").custody();
+        recorded(withdraw(erasure));
+        Custody withdrawn = ledger().state("month-1").custody();
+
+        assertThat(List.of(first, first.closing(erasure.id()), withdrawn))
+                .map(each -> ErasureRule.isOpenForAll(erasure.id(), List.of(each, second)))
+                .containsExactly(true, false, true);
     }
 
     @Test

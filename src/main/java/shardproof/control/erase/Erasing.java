@@ -47,6 +47,7 @@ import shardproof.rules.custody.ActRule;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Erasure;
 import shardproof.rules.custody.Home;
+import shardproof.rules.custody.Scopes;
 import shardproof.task.Result;
 import shardproof.task.StoredSelector;
 
@@ -166,7 +167,7 @@ public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns
                                                         Stream.of(own.scanned()
                                                                 .open()
                                                                 .custody()),
-                                                        ofOtherJobs(jobs))
+                                                        ofOtherJobs(first, archive))
                                                 .toList(),
                                         custody -> own.subtract(custody, archive)))))
                 .thenCompose(done -> Futures.inTurn(jobs.subList(1, jobs.size()), job -> {
@@ -260,6 +261,7 @@ public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns
                         Stream.of(own),
                         ledger.others(own.job().name()).stream()
                                 .filter(other -> other.home(null).hasFolderOf(own.home(null))
+                                        && !Scopes.areSeparateArchives(own.job(), other.job())
                                         && (!other.custody().open().isEmpty()
                                                 || Layout.seesOtherFiles(own.job(), other.job()))))
                 .map(state -> state.job().name())
@@ -267,10 +269,10 @@ public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns
     }
 
     /** A forgotten job, or one whose archive has been migrated, can have its home here too. */
-    private Stream<Custody> ofOtherJobs(List<String> sharing) {
+    private Stream<Custody> ofOtherJobs(String job, Home archive) {
         return Stream.concat(
-                ledger.others(sharing.getFirst()).stream()
-                        .filter(other -> !sharing.contains(other.job().name()))
+                ledger.others(job).stream()
+                        .filter(other -> !other.home(null).hasFolderOf(archive))
                         .map(JobState::custody),
                 Stream.of(ledger.custodies().getLast()));
     }

@@ -24,6 +24,7 @@ import shardproof.rules.custody.ErasureRule;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.Provable;
+import shardproof.rules.custody.Scopes;
 
 /**
  * Finds the open erasures of other jobs that apply to a scanned one. There is one rule: an erasure applies in the home of a
@@ -41,7 +42,7 @@ record ErasureReach(ScanStage sides, ScanStage.Archive archive, Map<String, Home
                     List<Erasure> others = keeper.erasures().stream()
                             .filter(each -> !known.contains(each.id()))
                             .toList();
-                    return others.isEmpty()
+                    return others.isEmpty() || liesBeside(keeper)
                             ? Futures.done()
                             : reaches(keeper).thenAccept(reaches -> {
                                 if (reaches) {
@@ -51,6 +52,14 @@ record ErasureReach(ScanStage sides, ScanStage.Archive archive, Map<String, Home
                             });
                 })
                 .thenApply(done -> new OpenErasures(List.copyOf(all), own.custody()));
+    }
+
+    /** Whether the keeper's job has another archive below this one's top folder. */
+    private boolean liesBeside(Custody keeper) {
+        return sides.session().ledger.states().stream()
+                .anyMatch(other -> other.custody().equals(keeper)
+                        && other.home(null).hasFolderOf(job().home(null))
+                        && Scopes.areSeparateArchives(job().job(), other.job()));
     }
 
     private CompletableFuture<Boolean> reaches(Custody keeper) {

@@ -2,8 +2,10 @@ package shardproof.control.release;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Table;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -24,14 +26,17 @@ import shardproof.rules.custody.LastCopyRule.Owed;
 import shardproof.rules.custody.Obligation;
 
 /**
- * When a home is itself released as a source, its obligations move to the new archive if they are proved there. They move
- * to one that is kept for a shorter time than they are owed only under a waiver.
+ * When a home is itself released as a source, its obligations move to the new archive. Rows decide that, and not paths:
+ * they must be proved there, and no longer at their home without that source. They move
+ * to an archive that is kept for a shorter time than they are owed only under a waiver.
  */
 final class HomeMoves {
     private final Candidates candidates;
     private final Session session;
     private final Set<String> searched = new HashSet<>();
     private final Map<String, Home> found = new TreeMap<>();
+
+    private final Table<String, List<String>, Boolean> staysAtHome = HashBasedTable.create();
 
     /** The searches so far. They run in turn, so that none repeats another's reads. */
     private CompletableFuture<?> searches = Futures.done();
@@ -41,41 +46,65 @@ final class HomeMoves {
         session = candidates.session;
     }
 
-    /** The new homes, by id, of those obligations whose homes these shards' sources overlap. */
+    /** The new homes, by id, of the obligations that a release of these shards moves. */
     CompletableFuture<Map<String, Home>> ofRelease(Owing owing, Collection<Integer> shards) {
-        Map<Obligation, List<Home>> open = Maps.transformValues(owing.open(), homes -> List.of(homes.getFirst()));
-        Set<String> leaving = new HashSet<>();
         boolean waived = candidates.request.waive() != null
                 || shards.stream()
                         .map(candidates::certificate)
                         .anyMatch(session.state().custody()::isWaived);
-        return Futures.each(
-                        shards.stream().map(candidates::export).distinct().toList(),
-                        export -> overlapped(export, shards, open.values()).thenCompose(folders -> {
-                            LastCopyRule rule = LastCopyRule.of(session.job, export.settings());
-                            List<Owed> owed = open.keySet().stream()
-                                    .filter(each -> folders.contains(each.home().folder()))
-                                    .map(each -> new Owed(each, List.of(each.home()), true, owing.lifetime(each)))
-                                    .filter(each -> waived || rule.keepsLongEnough(each))
-                                    .toList();
-                            owed.forEach(each -> leaving.addAll(owing.lineage(each.obligation())));
-                            return find(owing, rule, owed);
-                        }))
-                .thenApply(done -> Maps.filterKeys(found, leaving::contains));
-    }
-
-    /** The homes' top folders that these shards' files may lie in. One that only lies beside their folders stays a home. */
-    private CompletableFuture<Set<String>> overlapped(
-            Job.Source export, Collection<Integer> shards, Collection<List<Home>> homes) {
-        String top = Locations.topFolder(requireNonNull(export.path()));
         List<Page> pages = shards.stream()
                 .flatMap(shard -> candidates.basis(shard).source().pages().stream())
                 .toList();
-        return Owing.overlapping(session, top, homes)
-                .thenApply(folders -> Set.copyOf(Sets.filter(
-                        folders,
-                        home -> !Locations.overlap(top, home)
-                                || pages.stream().anyMatch(page -> page.span().mayHoldFilesOf(home)))));
+        return Futures.each(
+                        shards.stream().map(candidates::export).distinct().toList(),
+                        export -> leaving(owing, export, pages, waived))
+                .thenApply(leaving -> {
+                    Set<String> ids = leaving.stream()
+                            .flatMap(List::stream)
+                            .flatMap(owed -> owing.lineage(owed).stream())
+                            .collect(Collectors.toSet());
+                    return Maps.filterKeys(found, ids::contains);
+                });
+    }
+
+    private CompletableFuture<List<Obligation>> leaving(
+            Owing owing, Job.Source export, List<Page> pages, boolean waived) {
+        Map<Obligation, List<Home>> open = Maps.transformValues(owing.open(), homes -> List.of(homes.getFirst()));
+        String source = Locations.topFolder(requireNonNull(export.path()));
+        LastCopyRule rule = LastCopyRule.of(session.job, export.settings());
+        return Owing.overlapping(session, source, open.values()).thenCompose(overlapping -> {
+            // A home below the source's top folder may lie beside all of its files.
+            Set<String> folders = Set.copyOf(Sets.filter(
+                    overlapping,
+                    home -> !Locations.overlap(source, home)
+                            || pages.stream().anyMatch(page -> page.span().mayHoldFilesOf(home))));
+            List<Owed> owed = open.keySet().stream()
+                    .filter(each -> folders.contains(each.home().folder()))
+                    .map(each -> new Owed(each, List.of(each.home()), true, owing.lifetime(each)))
+                    .filter(each -> waived || rule.keepsLongEnough(each))
+                    .toList();
+            return find(owing, rule, owed)
+                    .thenCompose(homes -> notAtHome(
+                            owing,
+                            owed.stream()
+                                    .map(Owed::obligation)
+                                    .filter(each -> homes.containsKey(each.id()))
+                                    .toList(),
+                            Owing.foldersOf(source, folders)));
+        });
+    }
+
+    /** Those that their homes no longer hold without these folders. Each is looked for once. */
+    private CompletableFuture<List<Obligation>> notAtHome(Owing owing, List<Obligation> copied, List<String> without) {
+        List<Obligation> unknown = copied.stream()
+                .filter(each -> !staysAtHome.contains(each.id(), without))
+                .toList();
+        return owing.provedApart(session, unknown, without).thenApply(proved -> {
+            unknown.forEach(each -> staysAtHome.put(each.id(), without, proved.contains(each.id())));
+            return copied.stream()
+                    .filter(each -> !requireNonNull(staysAtHome.get(each.id(), without)))
+                    .toList();
+        });
     }
 
     /** Looks for obligations in the job's archive, and completes with the homes of all that have been found there. */

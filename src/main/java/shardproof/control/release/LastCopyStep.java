@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.control.runtime.Futures;
 import shardproof.control.tasks.Session;
@@ -134,11 +133,7 @@ final class LastCopyStep {
                     List<Alike> located = doubtful.stream()
                             .map(alike -> locate(alike, overlapping))
                             .toList();
-                    // A home that has the source under another name cannot be told from it file by file.
-                    List<String> without = Stream.concat(
-                                    Stream.of(folder),
-                                    overlapping.stream().filter(home -> !Locations.overlap(home, folder)))
-                            .toList();
+                    List<String> without = Owing.foldersOf(folder, overlapping);
                     return Futures.each(
                                     shards,
                                     shard -> narrow(new Question(

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import shardproof.control.proof.HomeProofs;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailedException;
@@ -23,6 +24,7 @@ import shardproof.ledger.Ledger;
 import shardproof.manifest.Node;
 import shardproof.manifest.Page;
 import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.GoneRule;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Lifetime;
 import shardproof.rules.custody.Obligation;
@@ -125,6 +127,23 @@ public final class Owing {
                 ? completedFuture(named)
                 : session.run(new ProbeTask.Identify(others, false, folder))
                         .thenApply(found -> Sets.union(named, Set.copyOf(found.overlapping())));
+    }
+
+    /** A source's folder, and those of the homes that have it under another name, and so cannot be told from it file by file. */
+    static List<String> foldersOf(String source, Set<String> overlapping) {
+        return Stream.concat(
+                        Stream.of(source),
+                        overlapping.stream()
+                                .filter(home -> !Locations.overlap(home, source))
+                                .sorted())
+                .toList();
+    }
+
+    /** The open releases, of any job, from which {@code erase --gone} has accepted a loss. */
+    Set<Obligation> withLosses() {
+        return custodies.stream()
+                .flatMap(custody -> GoneRule.withLosses(custody, LossStep.unproved(custody), custody.open()))
+                .collect(Collectors.toSet());
     }
 
     /** The pages that may list a covered file in one of the folders. */

@@ -3,8 +3,10 @@ package shardproof.control.release;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +18,7 @@ import shardproof.control.runtime.TaskFailures;
 import shardproof.control.tasks.Session;
 import shardproof.job.Locations;
 import shardproof.manifest.Page;
+import shardproof.rules.Decision;
 import shardproof.rules.StoreRule;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.Obligation;
@@ -46,17 +49,42 @@ record ServedHomes(Candidates candidates, List<Integer> shards) {
                 .distinct()
                 .filter(home -> !home.folder().equals(own) && sources.stream().anyMatch(sideOf(home)::mayAlias))
                 .collect(Collectors.groupingBy(Home::folder));
-        List<Page> pages = doubted.isEmpty()
-                ? List.of()
-                : shards.stream()
-                        .flatMap(shard -> candidates.basis(shard).source().pages().stream())
-                        .toList();
+        List<Page> pages = doubted.isEmpty() ? List.of() : sourcePages();
         Set<String> without = new TreeSet<>(folders);
         return Futures.each(
                         doubted.entrySet(),
                         homes -> hadTwin(homes.getValue(), pages)
                                 .thenAccept(had -> without.addAll(had ? Set.of(homes.getKey()) : Set.of())))
-                .thenCompose(done -> owing.provedApart(session, owed, List.copyOf(without), pages));
+                .thenCompose(done -> owing.provedApart(session, owed, List.copyOf(without), pages))
+                .thenCombine(
+                        lostInto(owing, owed),
+                        (found, lost) ->
+                                new HomeProofs.AtHomes(Sets.difference(found.lasting(), lost), found.fleeting()));
+    }
+
+    /** The ids of the releases with an accepted loss whose own files are among these sources. Their homes lack what those hold. */
+    private CompletableFuture<Set<String>> lostInto(Owing owing, List<Obligation> owed) {
+        Set<String> ids = new TreeSet<>();
+        return Futures.each(owed.stream().filter(owing.withLosses()::contains).toList(), release -> {
+                    Decision.Source released = requireNonNull(release.basis()).source();
+                    var task = new CustodyTask.Recognize(
+                            released.pages(), List.of(), filesOf(sourcePages()), CustodyTask.Recognize.By.CONTENT);
+                    // A slice's checksum depends on the columns that a job reads.
+                    boolean sameTable = released.export().readsDatabase()
+                            && shards.stream()
+                                    .anyMatch(shard -> Objects.equals(
+                                            released.export().path(),
+                                            candidates.export(shard).path()));
+                    return (sameTable ? completedFuture(true) : findsAny(task))
+                            .thenAccept(shared -> ids.addAll(shared ? Set.of(release.id()) : Set.of()));
+                })
+                .thenApply(done -> ids);
+    }
+
+    private List<Page> sourcePages() {
+        return shards.stream()
+                .flatMap(shard -> candidates.basis(shard).source().pages().stream())
+                .toList();
     }
 
     /** Files that are unchanged since their last proof are not read, so their manifests have to tell. */
@@ -65,7 +93,11 @@ record ServedHomes(Candidates candidates, List<Integer> shards) {
                 .flatMap(home -> Stream.ofNullable(home.node()))
                 .distinct()
                 .toList();
-        var task = new CustodyTask.Recognize(List.of(), nodes, filesOf(pages), CustodyTask.Recognize.By.CONTENT);
+        return findsAny(new CustodyTask.Recognize(List.of(), nodes, filesOf(pages), CustodyTask.Recognize.By.CONTENT));
+    }
+
+    /** True also if a manifest is lost. */
+    private CompletableFuture<Boolean> findsAny(CustodyTask.Recognize task) {
         return TaskFailures.ifLost(
                 candidates.session.run(task).thenApply(found -> !found.paths().isEmpty()), () -> completedFuture(true));
     }

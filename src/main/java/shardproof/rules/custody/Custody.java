@@ -331,9 +331,7 @@ public final class Custody {
                 united(stored.watched, other.watched(), each -> String.valueOf(each.shard()), (own, _) -> own)));
         for (Erasure erasure : all.erasures()) {
             String id = erasure.id();
-            if (all.acts().stream()
-                    .anyMatch(act ->
-                            act.type() == Act.Type.WITHDRAW && act.obligations().contains(id))) {
+            if (all.hasWithdrawn(id)) {
                 all = all.withdrawing(id);
             } else if (hasClosed(id) || other.hasClosed(id)) {
                 all = all.closing(id);
@@ -489,7 +487,13 @@ public final class Custody {
                 .pruned();
     }
 
-    private boolean hasClosed(String erasure) {
+    boolean hasWithdrawn(String erasure) {
+        return stored.acts.stream()
+                .anyMatch(act ->
+                        act.type() == Act.Type.WITHDRAW && act.obligations().contains(erasure));
+    }
+
+    boolean hasClosed(String erasure) {
         return erasure(erasure) == null
                 && stored.acts.stream().anyMatch(act -> act.id().equals(erasure));
     }

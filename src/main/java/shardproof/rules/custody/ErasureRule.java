@@ -1,6 +1,7 @@
 package shardproof.rules.custody;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -73,6 +74,17 @@ public final class ErasureRule {
                         && Remainder.of(other).parts().equals(own.parts()))
                 .map(Provable::id)
                 .collect(Collectors.toSet());
+    }
+
+    /**
+     * Whether a withdrawal would make all of an erasure's rows owed again. A job that is restored can have it open after the others
+     * have closed it.
+     */
+    public static boolean isOpenForAll(String erasure, List<Custody> custodies) {
+        return custodies.stream().anyMatch(each -> each.erasure(erasure) != null)
+                && custodies.stream()
+                        .noneMatch(each ->
+                                !each.open().isEmpty() && each.hasClosed(erasure) && !each.hasWithdrawn(erasure));
     }
 
     /** Only such a record can tell one archive from another. */

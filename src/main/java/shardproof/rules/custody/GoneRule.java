@@ -54,7 +54,8 @@ public final class GoneRule {
                     Code.RELEASED_ROWS_AT_RISK,
                     "erase --gone has accepted a loss from " + ObligationText.describe(releases.getFirst())
                             + ", and what is left of its source may be the last copy of those rows."
-                            + " Restore them to the archive and run erase --gone again, or give that copy up with --waive");
+                            + " Restore them to the archive and run erase --gone again; add --waive if the shard has also had"
+                            + " erasures or late rows, or to give that copy up");
         }
     }
 
@@ -66,8 +67,7 @@ public final class GoneRule {
      */
     public static @Nullable Loss lossOf(Custody custody, Set<String> unproved, int shard, Decision.Source verified) {
         // Each repeat of a release is another obligation on the same source.
-        Set<Digest> incomplete = releases(custody.of(shard))
-                .filter(owed -> unproved.contains(owed.id()) && !isRestored(custody, owed))
+        Set<Digest> incomplete = withLosses(custody, unproved, custody.of(shard))
                 .map(GoneRule::exported)
                 .collect(Collectors.toSet());
         List<Obligation> open = releases(custody.open(shard)).toList();
@@ -82,6 +82,11 @@ public final class GoneRule {
                 .gather(Gatherers.scan(() -> Digest.EMPTY, Digest::plus))
                 .collect(Collectors.toSet());
         return losing.isEmpty() ? null : new Loss(losing, archived);
+    }
+
+    /** The releases among these obligations that have lost rows, by the ids that the job's acts state as {@code unproved}. */
+    public static Stream<Obligation> withLosses(Custody custody, Set<String> unproved, List<Obligation> among) {
+        return releases(among).filter(owed -> unproved.contains(owed.id()) && !isRestored(custody, owed));
     }
 
     private static Stream<Obligation> releases(List<Obligation> all) {

@@ -1,14 +1,16 @@
 package shardproof.rules.custody;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import shardproof.job.Job;
+import shardproof.job.Layout;
 import shardproof.job.Locations;
 import shardproof.job.RangeBounds;
 import shardproof.job.SideSettings;
+import shardproof.row.Column;
 import shardproof.row.ColumnType;
 import shardproof.row.Values;
 import shardproof.rules.Placing;
-import shardproof.rules.Terms;
 
 /** Tells whether an obligation's rows could be among those that a job gives to one of its shards. */
 public final class Scopes {
@@ -17,10 +19,23 @@ public final class Scopes {
     /** True only if no row can lie in both. */
     public static boolean areDisjoint(Job job, int shard, Obligation owed) {
         Job.Range range = job.range();
-        return (range != null && haveDisjointRanges(job, owed.terms()) && readAlike(job, range.column(), owed))
+        return (range != null
+                        && haveDisjointRanges(
+                                job, owed.terms().range(), owed.terms().columns())
+                        && readAlike(job, range.column(), owed))
                 || (shard != owed.shard()
                         && Placing.of(job).equals(owed.terms().placing())
                         && readAlike(job, job.shardColumn(), owed));
+    }
+
+    /**
+     * Of two jobs with one top folder, whether each has an archive of its own there. They do if each sees files that the other
+     * does not, unless they are waves of one table: the same key, and ranges that share no row.
+     */
+    public static boolean areSeparateArchives(Job one, Job other) {
+        return Layout.seesOtherFiles(one, other)
+                && Layout.seesOtherFiles(other, one)
+                && !(one.key().equals(other.key()) && haveDisjointRanges(one, other.range(), other.columns()));
     }
 
     /**
@@ -68,15 +83,13 @@ public final class Scopes {
         return name.isEmpty() ? pattern.substring(Locations.topFolder(pattern).length(), at) : name;
     }
 
-    private static boolean haveDisjointRanges(Job job, Terms terms) {
+    private static boolean haveDisjointRanges(Job job, Job.@Nullable Range other, List<Column> columns) {
         Job.Range own = job.range();
-        Job.Range other = terms.range();
         if (own == null || other == null || !own.column().equals(other.column())) {
             return false;
         }
         ColumnType type = job.typeOf(own.column());
-        return terms.columns().stream()
-                        .anyMatch(column -> column.name().equals(other.column()) && column.type() == type)
+        return columns.stream().anyMatch(column -> column.name().equals(other.column()) && column.type() == type)
                 && (endsBefore(type, own, other) || endsBefore(type, other, own));
     }
 
