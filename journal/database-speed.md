@@ -34,8 +34,6 @@ The build before took 29 seconds, and once 99 for a cause that we did not find.
 | A count, and the bounds | 0.34 | 0.02 | 0.32 |
 
 That is 81% of the bare rate, or 73% with the count and the bounds. Five other runs gave 69 to 94%, so the goal is not safely met.
-For 5 million rows it makes 15 CPU seconds. The design measured 19.3 for ClickHouse and 59 for reladiff, with a similar time for the server's bare COPY.
-**Neither was run again:** conda-forge had neither, and Debian's ClickHouse is of 2018.
 
 | Attempt | Gain by itself | Fate |
 |---|---|---|
@@ -46,9 +44,37 @@ For 5 million rows it makes 15 CPU seconds. The design measured 19.3 for ClickHo
 
 SHA-256 takes 0.5 s for a million rows and the driver 0.65 s, which leaves 0.45 s to save in the client.
 
+## Against other tools
+
+We first thought that ClickHouse could not be had, but the main benchmark already installs 26.7 as a library. `ReadBenchmark` now has it sum a 64-bit hash of the same 2 million rows over one connection.
+These are medians of three, on eight reserved cores at a load of 30. Our client is warm, and ClickHouse's time includes its start.
+
+| Read | Wall s | Client CPU s | Server CPU s |
+|---|---|---|---|
+| Bare binary COPY | 2.39 | 1.37 | 2.81 |
+| ClickHouse | 4.56 | 4.54 | 3.95 |
+| Checksums alone | 3.10 | 2.33 | 2.48 |
+| Checksums and row hashes | 2.68 | 2.72 | 2.15 |
+| A count, and the bounds | 0.42 | 0.03 | 0.77 |
+
+One read takes 4.9 CPU seconds, or 5.7 with the count and the bounds, against ClickHouse's 8.5. It has 77 to 89% of the bare rate.
+**reladiff was not run,** since neither conda-forge nor Debian has it. The design measured 59 s for two sides of 5 million rows on another day, and our one side of that size would take 12.
+That is a fifth of its whole run, but two fifths of one side, so the goal of a third is not shown.
+
 ## A key that does not follow the heap
 
 With 1,000 tenants interleaved, an index scan fetches a page for each row. A bitmap scan read half of such a table in 1.2 s instead of 5.1, and we thought that was the cure.
 But it gains only where a page has several rows of one slice. With 40 slices of a million rows in all, the server took 5.8 s without it and 6.3 s with it, against 1.3 s for a bare COPY.
 **So a large table with such a key is read at a fifth of the bare rate.** The earlier 58% came from a table of three slices.
 Only slices in the heap's order would mend that. They need one snapshot for the whole read, and the guarded script could not name them.
+
+We then tried four other ways with `psql`, on 2 million such rows, twice each at a load of about 55. A bare COPY took 3.0 to 3.2 s.
+
+| Wall seconds | `shared_buffers` of 128 MB | The whole table in `shared_buffers` |
+|---|---|---|
+| 40 slices of the key, as today | 20.1, 21.0 | 7.4, 8.1 |
+| The same, fetched by their sorted `ctid`s | 30.5, 27.1 | 9.2, 9.7 |
+| 10 slices, by bitmap scans | 7.3, 8.0 | 5.9, 6.2 |
+| 40 ranges of `ctid` | 3.8, 3.0 | 2.7, 3.0 |
+
+Only the last reaches the goal, and it stays out, because an update moves a row from one such range to another.

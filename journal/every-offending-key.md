@@ -56,8 +56,22 @@ those in writing files from 384 to 57. In the third row the clean run beside it 
 
 **The list is five times as fast as DuckDB, but takes 2.3 times a clean run's CPU, so that goal is still missed.** Neither of our runs had a start-up cache, which would favour the shorter one. Wide rows were not timed again.
 
-The profile is now flat. A third is the second read itself, and a fifth is writing, hashing, reading and deleting scratch. Two ideas were not built. Reading without the row filter where all buckets differ might save 4%.
+The profile is now flat. A third is the second read itself, and a fifth is writing, hashing, reading and deleting scratch.
 Joining sorted sides without scratch would save more, but only for sorted exports.
+
+With the start-up cache, which users have, **the ratio is 2.8.** For 40 million narrow keys on eight cores, a clean run took 23 to 25 CPU seconds and the list 69 to 73, three times each.
+Five more attempts gained nothing beyond the noise. Each was run once, and unchanged runs took 63 to 73 s.
+
+| Attempt | CPU seconds |
+|---|---|
+| No row filter, since all buckets differ | 69 |
+| Runs of 8 MB, so that their records die young | 73 |
+| A young generation of 1.5 GB | 71 |
+| The JVM's own thresholds for compiling | 63 |
+| Its own limits on inlining | 74 |
+
+One lookup in a map for each row, under 1% of the profile, was removed. SHA-256 of scratch takes 7 to 8%, but it also names the objects, so a CRC cannot replace it.
+Each join opens the index of every run, which grows with the square of the keys, and took up to 4% here.
 
 A record holds 64 bits of its row's keyed hash, so a list misses an altered key once in 2^64. No VERIFIED rests on a list.
 

@@ -57,6 +57,21 @@ These are CPU seconds of a cold launcher. `tools/benchmark/inputs.py` makes such
 So ordinary files cost 1.05 to 1.12 times a folder's, which the noise cannot tell from the goal of 1.1. One-row files cost 2.3 times, down from 3.9 on the same day.
 There the goal would allow 7 microseconds a file, of which parsing its manifest entry takes 4.
 
+## A second round on tiny files
+
+A profile of a million one-row files gave 66 CPU seconds for folders and 154 for Iceberg. Of the difference, the collector took 18 s, packing the details 9, hashing them 8, and the library's parsing 9.
+**That parsing alone exceeds the 6.6 s that the goal of 1.1 leaves.**
+
+| Attempt | Gain by itself | Fate |
+|---|---|---|
+| Keep each text's hash, and let a listing take the plan's. A scan still hashes the text that it uses. | Hashing fell from 11.3 to 4.7 s in the profile. | Kept |
+| Hold details as shared bytes (`SplitDetails`), and decompress a group once for all of a task's chunks. These two were timed together. | Storing a listing's chunks fell from 10.5 to 6.4 s, with its hashing, and the collector from 24 to 22. | Kept |
+| Promote objects after one collection. | None: 165 s against 162 | Not kept |
+
+The first pair of runs, one after the other, showed 192 s against 154, which was mostly the machine's noise. Run at once on the same eight cores, the builds before and after took 159 and 148 s for Iceberg, and 169 and 156 s for Delta, once each.
+So the gain is 7%. With its start-up cache, the launcher now takes 72 s for folders, 153 for Iceberg and 162 for Delta, which is 2.1 and 2.3 times. Making a new plan gained nothing.
+A run still allocates 90 KB for each file, and no place has more than a tenth of that. A hundred files of 100,000 rows take 15.5, 16.5 and 16.7 s as medians of five, within the goal.
+
 ## Memory for deletes
 
 A worker shares one index of Iceberg's delete files among its parts only if that fits an eighth of its heap. Otherwise each part first notes its own files and partitions,
