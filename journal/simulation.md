@@ -33,7 +33,20 @@ mvn test -Dtest=SimulationTest#replay -Dsimulation.seed=263   # prints every ste
 ```
 
 The default 4,000 seeds took 40 s on 32 cores that were shared with other work (load about 130); 1,000 seeds on two of
-those cores took 91 s. All 4,000 with the 2,000 large ones took 333 s on two busy cores. Two JVMs gave the same traces for 300 seeds. A seed replays only on the same commit.
+those cores took 91 s. All 4,000 with the 2,000 large ones took 333 s on two busy cores. A seed replays only on the same commit.
+
+## The same seeds on every machine
+
+The test of determinism played each seed twice in one JVM. Two JVMs of different sizes gave different traces for 27 of 800 seeds, for two reasons:
+
+- In 26, lost objects were forgotten in the order of `Set.copyOf`, which each JVM draws anew. They are now sorted.
+- In one, the removal of over 32 pieces of evidence started real threads, which raced on the simulation's state. `Environment` now says how many threads such a step may start.
+
+All 800 then agreed, and the test now also compares 150 seeds with a second JVM.
+
+The test had once missed the planted bug `ROSTERS_FORGOTTEN`, which needs no such cause to explain it. The bug shows only if a released shard loses its manifest and then part of its source, and just 3 of 2,000 seeds caught it.
+Any change of the coordinator deals the seeds anew, so about one in five would have left none among the first 1,000. Searching more seeds would only have hidden how rarely the case is played.
+Seeds from 1,000,000,000 on now aim at it, and 41 of the first 400 catch the bug. The test plays 200 of them without the bug, and asks that five catch it. The other seeds are unchanged.
 
 ## Bugs that it found
 

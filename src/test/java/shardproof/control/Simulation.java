@@ -30,6 +30,9 @@ import shardproof.rules.Decision;
 final class Simulation {
     static final int MOST_FAULT_MILLIS = 10_000;
 
+    /** From this seed on, sound shards are released and deleted, and only the leader and the work store fail. */
+    static final long FIRST_DELETING_SEED = 1_000_000_000;
+
     private static final int FAULTY_MILLIS = 30_000;
     private static final int PATIENCE_MILLIS = 300_000;
 
@@ -43,6 +46,7 @@ final class Simulation {
     private final SimulationControls controls;
     private final SimulationOperators operators;
     private final List<SimulationWorker> workers = new ArrayList<>();
+    private final boolean deleting;
     private boolean faulty = true;
     private boolean changeOnAccess;
     private SimulationStore.@Nullable Access failingAccess;
@@ -126,6 +130,7 @@ final class Simulation {
 
     private Simulation(long seed, Bug bug, Consumer<String> listener) {
         events = new SimulationEvents(seed, listener);
+        deleting = seed >= FIRST_DELETING_SEED;
         scale = seed < 0 ? SimulationScale.large(events) : SimulationScale.TRUE_SIZE;
         work = new SimulationWorkStore(events, store);
         files = new SimulationFiles(events, store, 1 + events.below(3));
@@ -164,12 +169,16 @@ final class Simulation {
         for (int count = events.below(3); count >= 0; count--) {
             workers.add(new SimulationWorker(events, controls, store, scale));
         }
-        for (int count = events.below(3); count > 0; count--) {
+        for (int count = deleting ? 0 : events.below(3); count > 0; count--) {
             var _ = files.change();
         }
         operators.verify(false, false);
         startOperators();
-        startFaults();
+        if (deleting) {
+            startFaultsOfDeletions();
+        } else {
+            startFaults();
+        }
         events.runFor(FAULTY_MILLIS);
     }
 
@@ -196,7 +205,7 @@ final class Simulation {
         repeat("verify", 4000, () -> operators.verify(false, false));
         repeat("read", 700, operators::read);
         repeat("check", 2500, () -> operators.check(false));
-        if (events.oneIn(2)) {
+        if (deleting || events.oneIn(2)) {
             repeat("release", 5000, () -> operators.check(true));
             repeat("delete", 5000, operators::deleteReleased);
             perhaps("export again", 15_000, () -> files.exportAgain(events.below(files.shards)));
@@ -207,6 +216,12 @@ final class Simulation {
         perhaps("verify afresh", 15_000, () -> operators.verify(true, false));
         perhaps("edit job", 15_000, operators::editJob);
         perhaps("cancel", 10_000, operators::cancel);
+    }
+
+    private void startFaultsOfDeletions() {
+        repeat("wipe after a release", 3000, () -> ifReleased(shard -> work.wipe(WORK)));
+        repeat("snapshot", 5000, log::takeSnapshot);
+        perhaps("leader dies", 8000, () -> controls.elect(0));
     }
 
     private void startFaults() {

@@ -83,6 +83,26 @@ class SimulationTest {
         }
     }
 
+    /** Only the ledger's roster then tells a deletion from a change, which about one ordinary seed in 700 puts to the test. */
+    @Test
+    void thePromisesHoldWhenAHalfDeletedSourceLosesItsManifest() {
+        assertThat(passAll(deletingSeeds())).containsKeys("half deleted without a manifest", "restored");
+    }
+
+    /** Asking for several seeds keeps the catch from being luck. */
+    @Test
+    void thoseSeedsCatchALedgerThatForgetsItsRosters() {
+        assertThat(deletingSeeds()
+                        .mapToObj(seed -> failure(seed, Bug.ROSTERS_FORGOTTEN, outcome -> {}))
+                        .filter(failure -> failure != null && failure.contains(SimulationPromises.KEPT))
+                        .limit(5))
+                .hasSize(5);
+    }
+
+    private static LongStream deletingSeeds() {
+        return LongStream.range(Simulation.FIRST_DELETING_SEED, Simulation.FIRST_DELETING_SEED + 200);
+    }
+
     @Test
     void aSeedAlwaysGivesTheSameTrace() {
         List<String> traces = traces(LongStream.range(-10, 30));
@@ -162,8 +182,7 @@ class SimulationTest {
                 arguments(Bug.ELECTION_LOSES_ENTRIES, SimulationPromises.VOID_FOR_GOOD),
                 arguments(Bug.NO_GENERATION_CHECK, SimulationPromises.BOUND),
                 arguments(Bug.STALE_LISTINGS, SimulationPromises.GATE),
-                arguments(Bug.RESULTS_FORGOTTEN, SimulationPromises.ONCE),
-                arguments(Bug.ROSTERS_FORGOTTEN, SimulationPromises.KEPT));
+                arguments(Bug.RESULTS_FORGOTTEN, SimulationPromises.ONCE));
     }
 
     /** Prints every step of one seed. */
