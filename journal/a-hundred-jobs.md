@@ -36,6 +36,9 @@ Only the last was built.
 
 The leader changed nine times without being asked to, [because of its collector](leader-heap.md#many-jobs-do-not-suit-a-generational-collector), and each successor carried on. The run was stopped before its last step, the restart of all nodes, which only the small run in CI has taken.
 
+A later run, with another collector and 1.09 million larger scans, went to its end at a load of 70 to 90. All jobs were verified in 466 s, a wave was released 11 s after its verdicts, and all nodes started again in 32 s.
+Only its last heap histogram changed the leader.
+
 ## What went wrong first
 
 - **Listings that waited filled the heap.** Each could split 16 ranges before it had to wait, but a split gives 16 ranges of 8,000 files. A hundred such listings left no room, and jobs were refused. Two splits are allowed now.

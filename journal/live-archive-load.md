@@ -95,3 +95,12 @@ begins after the voids.
 ## Not measured
 
 S3, several machines, files of a real size, and 200 rounds on a million files.
+
+## The figures that the manual gave
+
+`scripts/live-archive-load speed DIR` adds 100 files a second to an archive of a million tiny files, and checks every answer. With 0.4.0 on a local cluster with
+8 shared cores and the files in memory, `verify`, `certificate` and `release` of ten shards took 3.9, 3.6 and 3.5 s. That is 1.43, 1.46 and 1.24 times
+as long as without writes. These are medians of five alternating rounds, and the worst pair was 1.96. Only the new files' bytes were read.
+
+`growth` in place of `speed` added 116,000 files to an archive of 20,000 in 200 rounds. Evidence and history did not grow, the ledger stayed under
+21 MB, and scratch grew by 1.0 KB a file.

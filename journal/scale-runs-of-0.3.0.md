@@ -15,7 +15,7 @@ All figures here are measured, on real files in SeaweedFS or in memory. Every ru
 | 80% efficiency from 4 to 32 machines | 81% to 86% on workers that have run a job; 68% to 69% on new ones | Narrowly; **not on new workers** |
 | Workers join and leave during a job | Two of four killed, 28 added | Yes |
 
-[The control plane](../docs/control-plane.md) covers 1,000 simulated workers, and [sizing](../docs/sizing.md) the arithmetic for 2 trillion rows.
+[The control plane](control-plane-0.3.0.md) covers 1,000 simulated workers, and [sizing](../docs/sizing.md) the arithmetic for 2 trillion rows.
 
 ### Repeat a run
 
@@ -152,7 +152,7 @@ delivers 200 GB/s. Neither has been measured; see [what was not run](#not-run).
 | Mark | Meaning |
 |---|---|
 | Measured | The product on real files in SeaweedFS: [scale]() |
-| Simulated | Real control nodes, with workers and stores modelled: [the control plane](../docs/control-plane.md) |
+| Simulated | Real control nodes, with workers and stores modelled: [the control plane](control-plane-0.3.0.md) |
 | Assumed | Not observed here. Put in your own figure. |
 | Extrapolated | Arithmetic on the others |
 
@@ -164,7 +164,7 @@ delivers 200 GB/s. Neither has been measured; see [what was not run](#not-run).
 | A worker core's time for a source row, idle time included, over plain HTTP | 2.85 µs when warm, 3.6 µs in its first job | Measured, on [wide rows](#wide-rows) |
 | Bytes for a source row | 306 read from both sides, and 16 of scratch | Measured, in the same jobs |
 | A worker core's time for a file, listings included | 0.4 ms | Measured: what [7 million files](#seven-million-directories) added to a job |
-| First listing; last scan to clean verdicts | Under a minute each | [Simulated](../docs/control-plane.md), with 1,000 workers |
+| First listing; last scan to clean verdicts | Under a minute each | [Simulated](control-plane-0.3.0.md), with 1,000 workers |
 | TLS | 1 CPU second a GB | Assumed |
 | A worker | 8 cores, 8 GB of heap, 10 Gbit/s sustained | Assumed |
 
@@ -191,7 +191,7 @@ Time is core-hours over cores, and 4 minutes for the first listing and the steps
 
 So 256 workers finish within the hour at the warm rate, and 384 do at either. Below about 7 Gbit/s sustained a worker, the network
 sets the time. Add three control nodes of 8 cores. The hour also needs a work bucket that S3 has
-[split into at least four prefixes](../docs/control-plane.md).
+[split into at least four prefixes](control-plane-0.3.0.md).
 
 A store of your own must bear the whole fleet. Each worker core keeps up to 192 reads and 150 MB in flight, and
 [sends fewer](../docs/stores.md) only once the store has fallen behind.
