@@ -18,7 +18,7 @@ before its first command, which few people would do. Its data was 1,200 sound ro
 | `erase` reported "2 obligations" for one shard with one release. | The manual says that a released shard usually has two. |
 | An audit listed one of three verified shards. | The manual says that shards which owe nothing are left out. |
 | `init` named two different jobs `archive-check`, while the manual asks for one ledger. | The manual says to give each job its own name, since the second is taken for an edit of the first. |
-| The manual and `erase` both give `withdraw --id ID` without the `--reason` that it needs. | The manual has it. The message is unchanged. |
+| The manual and `erase` both gave `withdraw --id ID` without the `--reason` that it needs. | Both have it now. Three refusals still leave it out. |
 
 ## The last reading
 
