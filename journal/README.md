@@ -30,6 +30,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 
 ## Whom to believe
 
+- [What nothing can tell from a sound case](what-nothing-can-tell.md)
 - [Pinned places](pinned-places.md)
 - [Evidence from stores, in place of guesses](evidence-from-stores.md)
 - [What a store or a node can still hide](what-a-store-can-hide.md) mends parts of that, and of [positive-news.md](positive-news.md).
@@ -213,6 +214,7 @@ product changes, so this index marks those that a later one has replaced. [The m
 ## The manual
 
 - [A manual by task](a-manual-by-task.md)
+- [A newcomer's trial, and the manual's last reading](a-newcomers-trial.md)
 - [Shortening the manual](shortening-the-manual.md) is **replaced** by [a-manual-by-task.md](a-manual-by-task.md).
 - [What became of the manual's false statements](false-statements.md)
 - [Refusals of two sentences, with a side and a path](short-refusals.md)

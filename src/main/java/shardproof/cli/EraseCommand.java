@@ -96,7 +96,8 @@ final class EraseCommand extends ActCommand {
                 : dryRun
                         ? List.of()
                         : List.of("Now " + (set.isEmpty() ? "delete" : "redact")
-                                + " those rows, at any pace. To take this back instead, run withdraw --reason TEXT --id " + act.id());
+                                + " those rows, at any pace. To take this back instead, run withdraw --reason TEXT --id "
+                                + act.id());
     }
 
     private static Selection.Value value(String assignment) {
