@@ -245,22 +245,28 @@ public final class DifferenceTable {
     }
 
     private void moveToCells() {
-        Stratum[] strata = dense;
+        for (int number = 0; number < dense.length; number++) {
+            int rarer = partition(number);
+            dense[number].addEntries(entries, rarer, used);
+            used = rarer;
+        }
+        settled = used;
+    }
+
+    /** Moves a stratum's new entries behind those of all rarer ones, and returns where they begin. A branch would be wrong for every other row. */
+    private int partition(int stratum) {
         long[] words = entries;
-        int kept = settled;
-        for (int at = settled, end = used; at < end; at += 2) {
+        int rarer = settled;
+        for (int at = settled, end = stratum < STRATA - 1 ? used : settled; at < end; at += 2) {
             long key = words[at];
             long weight = words[at + 1];
-            int number = stratumOf(key);
-            if (number < strata.length) {
-                strata[number].add(key, weight);
-            } else {
-                words[kept++] = key;
-                words[kept++] = weight;
-            }
+            words[at] = words[rarer];
+            words[at + 1] = words[rarer + 1];
+            words[rarer] = key;
+            words[rarer + 1] = weight;
+            rarer += 2 * (int) ((~key >>> stratum) & 1);
         }
-        settled = kept;
-        used = kept;
+        return rarer;
     }
 
     private static @Nullable Long sumOrNull(long left, long right) {

@@ -16,11 +16,16 @@ final class Stratum {
     /** A division leaves a bit of the key open for each trailing zero too many. So many bits are guessed. */
     private static final int MOST_GUESSED_BITS = 4;
 
+    private static final int CACHE_LINE_WORDS = 8;
+
     /** Each cell's sum of weights, and its sum of their products with the keys. */
     final long[] words;
 
     private final int number;
     private final int bits;
+
+    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads that fill the cache.
+    private long fetchedSum;
 
     Stratum(int number, int bits) {
         this.number = number;
@@ -33,6 +38,23 @@ final class Stratum {
         addTo(cell(key, 0), weight, product);
         addTo(cell(key, 1), weight, product);
         addTo(cell(key, 2), weight, product);
+    }
+
+    /**
+     * Adds keys, each followed by its weight. Decoding has pushed the cells out of the processor's cache since the last call. If
+     * the keys will touch a good part of them, reading all in order is far quicker than missing each at random.
+     */
+    void addEntries(long[] entries, int from, int to) {
+        if (4 * (to - from) >= words.length / CACHE_LINE_WORDS) {
+            long sum = 0;
+            for (int at = 0; at < words.length; at += CACHE_LINE_WORDS) {
+                sum += words[at];
+            }
+            fetchedSum = sum;
+        }
+        for (int at = from; at < to; at += 2) {
+            add(entries[at], entries[at + 1]);
+        }
     }
 
     /** A stratum of more cells is folded: each bit less joins neighbouring cells. */
