@@ -128,6 +128,7 @@ final class FileScans {
     private ScannedFile read(Split split, InputReader.Fetched fetched, FileRole.Data role, FileParser parser)
             throws IOException {
         StoredFile file = split.identity();
+        String sha256 = fetched.sha256();
         int serial = nextSerial++;
         summary.beginFile(file.size(), context.job.mapSha256() != null);
         RowScanner.Result result;
@@ -142,7 +143,6 @@ final class FileScans {
         } catch (FileBlocks.Failure failure) {
             throw new BadRead(failure.refusal);
         } catch (FileFault fault) {
-            String sha256 = fetched.sha256();
             faults.findings.read(file, sha256);
             faults.note(ChunkScan.refusal(file, fault), fault.liesInFile());
             // Its checksum is kept, since another job may have read other bytes.
@@ -150,8 +150,6 @@ final class FileScans {
                     new FileEntry(file, sha256, 0, FileEntry.ANY_SHARD),
                     summary.endFile(serial, false, BlockChecksums.NONE, null));
         }
-        // Asked for last, since another thread may have computed it meanwhile.
-        String sha256 = fetched.sha256();
         boolean sound =
                 result.unmapped().isEmpty() || (role.owner() == FileRole.ARCHIVE && context.job.ignoresUnmapped());
         FileRecord record = summary.endFile(serial, sound, fetched.blockChecksums(), deferredFault(file, role, result))
