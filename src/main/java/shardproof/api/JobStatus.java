@@ -42,44 +42,6 @@ public record JobStatus(
         @Nullable Audit lastAudit,
         @Nullable List<OpenErasure> erasures,
         @Nullable Long unmappedRows) {
-    /** One that is no audit's result. */
-    public JobStatus(
-            String job,
-            List<ShardStatus> shards,
-            @Nullable String comparedAt,
-            long finishedRun,
-            long notedRun,
-            @Nullable Progress progress,
-            @Nullable String note,
-            @Nullable String doubt,
-            @Nullable Boolean restored,
-            @Nullable List<String> warnings,
-            List<String> faults,
-            List<String> strays,
-            long strayCount,
-            Map<String, Long> counters,
-            @Nullable String auditedAt,
-            @Nullable Audit lastAudit) {
-        this(
-                job,
-                shards,
-                comparedAt,
-                finishedRun,
-                notedRun,
-                progress,
-                note,
-                doubt,
-                restored,
-                warnings,
-                faults,
-                strays,
-                strayCount,
-                counters,
-                auditedAt,
-                lastAudit,
-                null,
-                null);
-    }
 
     /** An audit that has ended. */
     public record Audit(String id, String by, String at, String archivePath, List<String> archiveAt, boolean passed) {}

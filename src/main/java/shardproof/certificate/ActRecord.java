@@ -42,20 +42,6 @@ public record ActRecord(
         unproved = List.copyOf(requireNonNullElse(unproved, List.of()));
     }
 
-    /** One that names no day. */
-    public ActRecord(
-            String id,
-            String job,
-            String by,
-            String at,
-            String act,
-            String reason,
-            List<String> obligations,
-            List<String> columns,
-            long rows) {
-        this(id, job, by, at, act, reason, obligations, columns, rows, null, null, List.of());
-    }
-
     public ActRecord withKeptUntil(LocalDate day) {
         return new ActRecord(id, job, by, at, act, reason, obligations, columns, rows, day, exact, unproved);
     }

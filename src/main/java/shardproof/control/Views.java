@@ -170,16 +170,14 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
                     0,
                     Map.of(),
                     null,
+                    null,
+                    null,
                     null);
         }
         boolean sameJob = job.equals(state.job());
-        int maxOffenders = maxOffenders(request, state, shards);
-        long lists = shards.stream()
-                .filter(shard -> shard < state.shards().size())
-                .map(shard -> state.shard(shard).decision())
-                .filter(decision -> decision != null && decision.offences() != null)
-                .count();
-        var limit = new ShardViews.Limit(maxOffenders, OffenderList.MAX_BYTES / Math.max(1, lists));
+        int[] sizes = listSizes(state, shards);
+        var limit =
+                new ShardViews.Limit(maxOffenders(request, sizes), OffenderList.MAX_BYTES / Math.max(1, sizes.length));
         return new JobStatus(
                 job.name(),
                 shards.stream()
@@ -203,12 +201,14 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
                 state.strays().count(),
                 state.counters(),
                 null,
+                null,
+                null,
                 null);
     }
 
-    /** The most keys that each shard may list, so that together they stay within the bound. Short lists stay whole. */
-    private static int maxOffenders(Request.Status request, JobState state, List<Integer> shards) {
-        int[] sizes = shards.stream()
+    /** How many keys each shard that has a list names, the fewest first. */
+    private static int[] listSizes(JobState state, List<Integer> shards) {
+        return shards.stream()
                 .filter(shard -> shard < state.shards().size())
                 .map(shard -> state.shard(shard).decision())
                 .filter(Objects::nonNull)
@@ -217,6 +217,10 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
                 .mapToInt(offences -> offences.listed().size())
                 .sorted()
                 .toArray();
+    }
+
+    /** The most keys that each shard may list, so that together they stay within the bound. Short lists stay whole. */
+    private static int maxOffenders(Request.Status request, int[] sizes) {
         int asked = Math.max(0, Objects.requireNonNullElse(request.maxOffenders(), Job.MAX_OFFENDER_CAP));
         int room = Request.Status.MAX_OFFENDERS;
         for (int index = 0; index < sizes.length; index++) {

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.ProviderNotFoundException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
@@ -39,6 +40,7 @@ import shardproof.control.export.JobExport;
 import shardproof.job.ShardSet;
 import shardproof.manifest.Node;
 import shardproof.manifest.Page;
+import shardproof.rules.Placing;
 import shardproof.rules.Release;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Obligation;
@@ -221,7 +223,7 @@ public final class Bundle implements AutoCloseable {
     }
 
     private static void copyEvidence(JobExport export, EvidenceExport target) throws IOException {
-        Set<String> earlierMaps = new HashSet<>();
+        List<@Nullable Placing> placings = new ArrayList<>();
         for (Map.Entry<Integer, List<Release>> shard : export.releases().entrySet()) {
             List<Release> releases = shard.getValue();
             for (int number = 1; number <= releases.size(); number++) {
@@ -237,11 +239,7 @@ public final class Bundle implements AutoCloseable {
                         number == releases.size() ? null : number,
                         new Reply.Signed(origin.certificate(), origin.receipt(), origin.publicKey()));
                 // After a restore, these show whether an edited map moves a released row.
-                String map =
-                        release.placing() == null ? null : release.placing().mapSha256();
-                if (map != null && !map.equals(export.job().mapSha256()) && earlierMaps.add(map)) {
-                    target.copyIfKept(map);
-                }
+                placings.add(release.placing());
             }
         }
         Custody custody = export.owed();
@@ -251,12 +249,14 @@ public final class Bundle implements AutoCloseable {
                 if (record.home().node() != null) {
                     target.copyArchive(record.home().node());
                 }
-                String map = record.terms().placing() == null
-                        ? null
-                        : record.terms().placing().mapSha256();
-                if (map != null && !map.equals(export.job().mapSha256()) && earlierMaps.add(map)) {
-                    target.copyIfKept(map);
-                }
+                placings.add(record.terms().placing());
+            }
+        }
+        Set<String> earlierMaps = new HashSet<>();
+        for (Placing placing : placings) {
+            String map = placing == null ? null : placing.mapSha256();
+            if (map != null && !map.equals(export.job().mapSha256()) && earlierMaps.add(map)) {
+                target.copyIfKept(map);
             }
         }
         for (VanishedSourceRule.Watched source : custody.watched()) {

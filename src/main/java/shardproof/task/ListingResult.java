@@ -40,16 +40,6 @@ public sealed interface ListingResult extends Result {
             ListingFindings findings,
             List<SortedRun> shared)
             implements ListingResult {
-        public Listed(
-                List<Task.Files> chunks,
-                Map<Integer, Digest> digests,
-                List<String> strays,
-                long strayCount,
-                List<PathRange> rest,
-                Map<Integer, Integer> dataFiles,
-                ListingFindings findings) {
-            this(chunks, digests, strays, strayCount, rest, dataFiles, findings, List.of());
-        }
 
         /** The same as the start of a longer range, which goes on with {@code later}. */
         public Listed followedBy(List<PathRange> later) {

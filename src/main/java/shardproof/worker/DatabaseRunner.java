@@ -101,7 +101,8 @@ final class DatabaseRunner {
                 0,
                 List.of(),
                 Map.of(shard, splits.size()),
-                ListingFindings.NONE);
+                ListingFindings.NONE,
+                List.of());
     }
 
     private static Result onServer(DatabaseTask.OnServer<?> any, TaskContext context) throws IOException {

@@ -89,7 +89,8 @@ record Auditor(Site site) implements Api {
                 "a test",
                 ids,
                 List.of(),
-                "{}");
+                "{}",
+                null);
         site.append(new CustodyCommand.End(act, List.of()));
     }
 

@@ -123,7 +123,8 @@ class ManyScansTest extends OnSite {
                 listed.strayCount(),
                 listed.rest(),
                 listed.dataFiles(),
-                listed.findings());
+                listed.findings(),
+                List.of());
         return new Report(given.id(), given.job(), given.revision(), overstated, 0, 0, 0);
     }
 }

@@ -322,8 +322,8 @@ class SessionTest extends OnSite {
         Task.Files chunk = files("/" + "x".repeat(1 << 20));
         List<Task.Files> chunks =
                 Collections.nCopies((int) (heapBytes / WorkingSets.bytes(List.of(chunk.chunk()))), chunk);
-        var listed =
-                new ListingResult.Listed(chunks, Map.of(), List.of(), 0, List.of(), Map.of(), ListingFindings.NONE);
+        var listed = new ListingResult.Listed(
+                chunks, Map.of(), List.of(), 0, List.of(), Map.of(), ListingFindings.NONE, List.of());
         CompletableFuture<Void> listing = new ListingPass(
                         session,
                         _ -> CompletableFuture.completedFuture(listed),

@@ -36,7 +36,8 @@ record SimulationScale(long factor) {
                         listed.strayCount(),
                         listed.rest(),
                         listed.dataFiles(),
-                        listed.findings());
+                        listed.findings(),
+                        List.of());
             case ListingResult.Parts parts -> new ListingResult.Parts(magnify(parts.chunks()));
             case Result other -> other;
         };

@@ -153,7 +153,8 @@ class ConversionTest {
 
         for (Obligation each : notes.custody().obligations()) {
             Act.Type type = each.kind() == Obligation.Kind.RELEASE ? Act.Type.RETIRE : Act.Type.WITHDRAW;
-            var act = new Act(each.id(), type, "notes", "ann", STAMP.at(), "why", List.of(each.id()), List.of(), "");
+            var act = new Act(
+                    each.id(), type, "notes", "ann", STAMP.at(), "why", List.of(each.id()), List.of(), "", null);
             ledger.apply(Ledger.encode(new CustodyCommand.End(act, List.of())));
         }
         ledger.apply(Ledger.encode(new Command.Remove("notes")));

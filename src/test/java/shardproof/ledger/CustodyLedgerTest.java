@@ -201,7 +201,16 @@ class CustodyLedgerTest {
         CustodyCommand.Owe plain = test.owing(NAME, 0, CHECK);
         String certificate = state().shard(0).statement();
         var waiver = new Act(
-                "w", Act.Type.WAIVE, NAME, "ann", STAMP.at(), "why", List.of(), List.of(Sha256.hex(certificate)), "");
+                "w",
+                Act.Type.WAIVE,
+                NAME,
+                "ann",
+                STAMP.at(),
+                "why",
+                List.of(),
+                List.of(Sha256.hex(certificate)),
+                "",
+                null);
 
         test.apply(new CustodyCommand.Owe(NAME, plain.shards(), plain.fence(), STAMP, waiver, Proofs.NONE, List.of()));
         verify(0, FILES);
@@ -386,7 +395,7 @@ class CustodyLedgerTest {
 
     private static Act act(Act.Type type, Obligation... obligations) {
         List<String> ids = Stream.of(obligations).map(Obligation::id).toList();
-        return new Act(type + " " + ids, type, NAME, "ann", STAMP.at(), "why", ids, List.of(), "");
+        return new Act(type + " " + ids, type, NAME, "ann", STAMP.at(), "why", ids, List.of(), "", null);
     }
 
     private Command.Restore bundle() {

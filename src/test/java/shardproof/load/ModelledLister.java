@@ -88,7 +88,8 @@ final class ModelledLister {
                 0,
                 room == 0 ? rest(start, stop) : List.of(),
                 dataFiles,
-                ListingFindings.NONE);
+                ListingFindings.NONE,
+                List.of());
     }
 
     private int nextKnown(int file, int limit) {

@@ -267,6 +267,13 @@ public final class TableSurveys {
 
     private static ListingResult.Listed nothing(List<ListingFindings.Objection> objections) {
         return new ListingResult.Listed(
-                List.of(), Map.of(), List.of(), 0, List.of(), Map.of(), new ListingFindings(objections, Map.of()));
+                List.of(),
+                Map.of(),
+                List.of(),
+                0,
+                List.of(),
+                Map.of(),
+                new ListingFindings(objections, Map.of()),
+                List.of());
     }
 }

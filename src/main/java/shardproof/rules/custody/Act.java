@@ -34,20 +34,6 @@ public record Act(
         verdicts = List.copyOf(Objects.requireNonNullElse(verdicts, List.of()));
     }
 
-    /** One that names no day. */
-    public Act(
-            String id,
-            Type type,
-            String job,
-            String by,
-            String at,
-            String reason,
-            List<String> obligations,
-            List<String> verdicts,
-            String statement) {
-        this(id, type, job, by, at, reason, obligations, verdicts, statement, null);
-    }
-
     /** The same act with the day and the statement of this record. */
     public Act stating(ActRecord record) {
         return new Act(id, type, job, by, at, reason, obligations, verdicts, record.statement(), record.keptUntil());

@@ -153,7 +153,10 @@ public final class ActRule {
                 decree.reason(),
                 ids,
                 columns.stream().distinct().toList(),
-                rows);
+                rows,
+                null,
+                null,
+                List.of());
         return new Act(
                 decree.id(),
                 decree.type(),
@@ -163,7 +166,8 @@ public final class ActRule {
                 decree.reason(),
                 ids,
                 certificates.stream().map(Sha256::hex).toList(),
-                record.statement());
+                record.statement(),
+                null);
     }
 
     /** How many rows these obligations owe. A certificate and its release owe the same ones. */

@@ -98,7 +98,18 @@ class ActRuleTest {
         assertThat(act.statement()).contains("\"urn:shardproof:act:v1\"");
         assertThat(ActRecord.parse(act.statement()))
                 .isEqualTo(new ActRecord(
-                        "a1", "notes", "ann", "now", "retire", "expired", ids, List.of("id", "year", "body"), 12));
+                        "a1",
+                        "notes",
+                        "ann",
+                        "now",
+                        "retire",
+                        "expired",
+                        ids,
+                        List.of("id", "year", "body"),
+                        12,
+                        null,
+                        null,
+                        List.of()));
     }
 
     /** Each word is a kind, and perhaps a colon and a state. */
