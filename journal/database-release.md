@@ -56,17 +56,18 @@ The scheduler gave a lost worker's task to another after 5 s, but that worker mi
 |---|---|
 | End the connection with the task's own lease of 5 s. | A poll may take 2 s, so any hitch of 3 s would start a count of half an hour again. |
 | Keep a lost worker's place until it reports. | A dead one never does. |
-| **A `ConnectionLease` of 10 s, which each answer to a poll renews** | Chosen. The worker aborts its connection when that ends, and the server is told to drop a client that is silent as long. |
+| **A `ConnectionLease` of 10 s, which each answer to a poll renews** | Chosen. The worker aborts its connection when that ends. |
 
 The leader counts a connection until its worker no longer names the task, or for one term after taking the task away. A new leader that has jobs waits one term. So a killed worker or leader now costs a table's read 10 s more.
-`DatabaseFaultsTest` cuts a worker off in mid-slice, and `DatabaseContract` pauses a reader on all three servers. **A count sends nothing until it ends,** so a paused worker's count still runs beside its successor's.
-PostgreSQL 14 and later on Linux is asked to look for a closed socket meanwhile. Only a connection limit on the database's user holds in every case.
+`DatabaseFaultsTest` cuts a worker off in mid-slice. **A paused worker still keeps its connection** until it wakes.
+We first had the server drop a client after 10 s of silence (9b4e7259). But a server also takes a client for silent while that drains its socket's buffers, so a read at 40 KB a second never ended.
+PostgreSQL 14 and later on Linux is asked to look for a closed socket during a count. Only a connection limit on the database's user holds in every case.
 
 ## An outage is waited out
 
 A worker tried a slice four times in 9 s, and a count or a scan once, so a restart refused the run. That loop is gone. The scheduler now postpones the task, as it does one whose store is down, so `status` and a gate's patience treat both alike.
 For S3 each worker decides whether the store is down or mistyped, by whether it has ever had an answer. That would not do here: with two connections, most workers have never met the server. So `ServerLimits` remembers it.
-The price is that an error which never passes, such as a damaged page, is retried for 10 minutes. A new leader gives the server only the 15 s of one that has never answered.
+A damaged row was at first read again every second, so the errors of damage now refuse at once. Any other error that never passes is retried for 10 minutes. A new leader gives the server only the 15 s of one that has never answered.
 
 ## A writable replica
 
@@ -101,6 +102,7 @@ Each needs an archive that lacks the same rows, as it does if the export also ca
 | **Guard the `DROP`, whose user has more rights.** | Chosen. It runs only in a session on the server that was read, so it drops the very table that was compared. On MySQL that server must have no channel, so every table that the `DROP` reaches through replication derives from that one. |
 
 The receipt's identifier now has the host's name and port beside the server's ids, since a restored copy may share those, and every MariaDB starts with the id 1.
+A tester (a model) still lost rows in another schema, and beside a clone with the same host name. So it also has the table's schema and name, and the server's start time.
 `ExchangePartitionTest` has a release pass on a real stopped replica of each product, and shows that the manual's statement then keeps the primary's later row.
 MariaDB 10.11 has no table of its channels, so there the second condition is left to the release. That misses only a member of a circular pair that has no replication position at all.
 

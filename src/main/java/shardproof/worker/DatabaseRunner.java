@@ -123,7 +123,7 @@ final class DatabaseRunner {
         if (script != null) {
             database.requireSafe(selection, script);
         }
-        ServerPosition server = database.position();
+        ServerPosition server = database.position(selection.table());
         return new DatabaseResult.TableCount(
                 selection,
                 database.count(selection),

@@ -71,6 +71,9 @@ class ExchangePartitionTest {
                             work,
                             environment)
                     .expect(0);
+            sql.execute("CREATE DATABASE unread; USE unread; CREATE TABLE revisions_2024 (id int PRIMARY KEY)");
+            assertThatThrownBy(() -> drop(sql, direct)).isInstanceOf(SQLSyntaxErrorException.class);
+            sql.execute("USE app");
             drop(sql, direct);
             assertThat(sql.executeQuery("SHOW TABLES LIKE 'revisions_2024'").next())
                     .isFalse();

@@ -18,6 +18,7 @@ import shardproof.common.Refusal;
 import shardproof.format.FileFault;
 import shardproof.input.InputException;
 import shardproof.job.DatabaseUrl;
+import shardproof.job.Engine;
 import shardproof.job.SourceDatabase;
 
 /**
@@ -54,10 +55,7 @@ public final class Database implements AutoCloseable {
         return new Database(source.address(), System.getenv(), ReadLimits.DEFAULT);
     }
 
-    /**
-     * Once the lease ends, so does the connection, and every step is cancelled. A process that is paused can end nothing, so
-     * the server is told to drop it after a silence of the same term.
-     */
+    /** Once the lease ends, so does the connection, and every step is cancelled. */
     public Database under(ConnectionLease granted) {
         lease = granted;
         return this;
@@ -82,6 +80,15 @@ public final class Database implements AutoCloseable {
 
     public ServerPosition position() throws InputException {
         return transaction(limits.statementTimeout(), dialect::position);
+    }
+
+    /** On MySQL the identifier also names the table, since the manual's guarded DROP may take no other. */
+    public ServerPosition position(DatabaseTable table) throws InputException {
+        ServerPosition server = position();
+        String identifier = url.engine() == Engine.MYSQL
+                ? String.join(" ", server.identifier(), table.schema(), table.name())
+                : server.identifier();
+        return new ServerPosition(server.version(), identifier, server.readOnly(), server.logPosition());
     }
 
     /** See {@link Dialect#whyMayLag}. */
@@ -220,7 +227,7 @@ public final class Database implements AutoCloseable {
                             Math.toIntExact(timeout.plus(CONNECT_TIMEOUT).toMillis()));
             dialect.begin(sql, limits.lockTimeout(), timeout);
             if (lease != null) {
-                dialect.limitSilence(sql, ConnectionLease.TERM);
+                dialect.watchSocket(sql);
             }
             T result = step.run(sql);
             sql.execute("COMMIT");

@@ -41,8 +41,8 @@ abstract sealed class Dialect permits PostgresDialect, MysqlDialect {
     /** Starts a read-only transaction in which each statement sees all that was committed before it. */
     abstract void begin(Sql sql, Duration lockTimeout, Duration statementTimeout) throws SQLException;
 
-    /** Has the server end the session if, within this transaction, the client takes no rows and asks nothing for so long. */
-    abstract void limitSilence(Sql sql, Duration silence) throws SQLException;
+    /** Has the server, if it can, notice a closed socket during a count, which sends nothing until it ends. */
+    void watchSocket(Sql sql) throws SQLException {}
 
     /** Finds a table by its name as SQL spells it, and describes it. */
     abstract DatabaseTable find(Sql sql, String name) throws SQLException, InputException;

@@ -39,9 +39,9 @@ final class MysqlDialect extends Dialect {
     private static final int LAST_YEAR = 9_999;
     private static final int FETCH_ROWS = 64;
 
-    /** The manual's guarded DROP computes the same. A restored copy may share the ids. MariaDB skips the comment. */
+    /** The manual's guarded DROP computes the same. Only the start time in UUID_SHORT tells a clone apart. MariaDB skips the comment. */
     private static final String IDENTIFIER =
-            "CONCAT_WS(' ', @@hostname, @@port, @@server_id /*!50700 , @@server_uuid */)";
+            "CONCAT_WS(' ', @@hostname, @@port, @@server_id /*!50700 , @@server_uuid */, UUID_SHORT() >> 24)";
 
     /** The server spells these, since drivers turn a zero date into NULL and move times between zones. */
     private static final Set<String> SPELLED =
@@ -101,11 +101,6 @@ final class MysqlDialect extends Dialect {
         MysqlReplication.readCausally(sql);
         sql.execute("SET TRANSACTION ISOLATION LEVEL READ COMMITTED");
         sql.execute("START TRANSACTION READ ONLY");
-    }
-
-    @Override
-    void limitSilence(Sql sql, Duration silence) throws SQLException {
-        sql.execute("SET SESSION net_write_timeout = %1$s, wait_timeout = %1$s".formatted(silence.toSeconds()));
     }
 
     @Override
@@ -239,6 +234,8 @@ final class MysqlDialect extends Dialect {
             // No access to the database, to the server, to a table or to a column; an expired password; a locked
             // account.
             case 1044, 1045, 1130, 1698, 1142, 1143, 1820, 1862, 3118, 4151 -> Code.CREDENTIALS;
+            // A damaged table or index does not mend with time.
+            case 1030, 1034, 1712, 1877 -> Code.FILE_UNREADABLE;
             // No such database or table, or no such name can exist.
             case 1049, 1146, 1102, 1103 -> Code.SOURCE_ABSENT;
             default ->

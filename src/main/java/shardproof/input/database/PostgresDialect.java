@@ -63,15 +63,13 @@ final class PostgresDialect extends Dialect {
     }
 
     @Override
-    void limitSilence(Sql sql, Duration silence) throws SQLException {
-        // A count sends nothing until it ends, so only the last setting shows it a closed socket. Not all servers have
-        // that.
+    void watchSocket(Sql sql) throws SQLException {
+        // Not all servers have this setting.
         sql.execute("""
-                SET LOCAL tcp_user_timeout = %1$s; SET LOCAL idle_in_transaction_session_timeout = %1$s;
                 SELECT pg_catalog.set_config('client_connection_check_interval', '1s', true)
                 WHERE pg_catalog.current_setting('client_connection_check_interval', true) IS NOT NULL
                   AND pg_catalog.version() OPERATOR(pg_catalog.~) 'linux'
-                """.formatted(silence.toMillis()));
+                """);
     }
 
     @Override
@@ -190,6 +188,8 @@ final class PostgresDialect extends Dialect {
             // The driver's own answer to a server that asks for a password.
             case "08004" -> hasPassword ? Code.STORE_UNAVAILABLE : Code.CREDENTIALS;
             case "3D000", "3F000", "42P01", "42601", "42602" -> Code.SOURCE_ABSENT;
+            // Damage and exceeded limits do not pass with time.
+            case "XX000", "XX001", "XX002", "58P01", "54000" -> Code.FILE_UNREADABLE;
             case "0A000", "42883" -> Code.DATABASE_UNSUPPORTED;
             default -> state.startsWith("22") ? Code.VALUE_INVALID : Code.STORE_UNAVAILABLE;
         };

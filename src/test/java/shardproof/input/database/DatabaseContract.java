@@ -330,21 +330,6 @@ abstract class DatabaseContract extends OnDatabase {
     }
 
     @Test
-    void theServerDropsAReaderThatIsPaused() throws Exception {
-        RowSelection selection = selectLarge();
-        database.close();
-        var outlasting =
-                new ConnectionLease(System.nanoTime() + Duration.ofHours(1).toNanos());
-        var paused = new FutureTask<>(this::awaitNoReader);
-
-        assertRefused(
-                Code.STORE_UNAVAILABLE,
-                () -> database.under(outlasting).read(selection, KeySlice.ALL, List.of(), _ -> paused.run()));
-
-        paused.get();
-    }
-
-    @Test
     void theServersCertificateIsVerifiedUnlessTheUrlSaysOtherwise() throws Exception {
         createNotes();
         String trusted = "?sslrootcert=" + server.certificate();
