@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -238,7 +239,7 @@ class EvidenceRemovalTest extends OnSite {
 
     /** Every node of every manifest that the job's history names. Each must be readable. */
     private Set<String> inHistory() throws IOException {
-        Set<String> nodes = new TreeSet<>();
+        Set<String> nodes = new ConcurrentSkipListSet<>();
         List<Event> events =
                 site.call(new Request.History(site.job().name(), null)).events();
         for (String root :

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -533,7 +534,7 @@ final class RandomOperator {
     /** Takes what {@code bundle} would put into its ZIP file. */
     private void bundle() {
         byte[] bytes = service.call(new Request.Export(job.name())).bytes();
-        Map<String, byte[]> nodes = new TreeMap<>();
+        Map<String, byte[]> nodes = Collections.synchronizedMap(new TreeMap<>());
         Manifest.Nodes copy = name -> nodes.computeIfAbsent(name, new ServiceEvidence(service)::read);
         try {
             JobExport export = JobExport.parse(bytes);

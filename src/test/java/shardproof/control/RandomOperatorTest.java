@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import shardproof.common.KnownBug;
 
 /** {@code -Doperator.seeds=N} and {@code -Doperator.first=N} choose other seeds. Each runs with its complement. */
 @Tag("slow")
@@ -158,6 +159,31 @@ class RandomOperatorTest {
     void aReleasedKeyInACopyWithOtherColumnsIsToBeKept() {
         String steps = "RANGE 1 48, SECOND_JOB 2 30, ARCHIVE_PATH 3 31, TEXT_COLUMN 1 71, RELEASE 0 72,"
                 + " DELETE_PRINTED 3 25, OTHER_JOB 5 84, COMPACT 5 56, RELEASE 4 81";
+
+        assertThat(failure(RandomOperatorStep.parse(steps), new HashMap<>())).isNull();
+    }
+
+    @Test
+    @KnownBug("owed rows that were compacted with uncompared ones are not found in a copy")
+    void aChainMovesRowsThatWereCompactedWithLateOnes() {
+        String steps = "TOP_UP 2 60, LATE_ROW 5 52, TEXT_COLUMN 2 10, COMPACT 0 99, TOP_UP 1 82, MOVE_BY_CHAIN 3 103";
+
+        assertThat(failure(RandomOperatorStep.parse(steps), new HashMap<>())).isNull();
+    }
+
+    @Test
+    @KnownBug("an erasure after an accepted loss fails its audit beside an uncompared row")
+    void anErasureFollowsAnAcceptedLossBesideALateRow() {
+        String steps = "MAP 2 87, MAP 2 21, EXPORT 4 109, TOP_UP 4 85, ACCEPT_GONE 0 40, LATE_ROW 0 74, ERASE 4 64";
+
+        assertThat(failure(RandomOperatorStep.parse(steps), new HashMap<>())).isNull();
+    }
+
+    @Test
+    @KnownBug("a rewritten copy lists a released key as extra, to be kept")
+    void aRewrittenCopyThatBecomesAHomeListsNoReleasedKey() {
+        String steps = "INSIST 3 103, MOVE_BY_CHAIN 5 0, REPARTITION 1 114, MOVE_BY_CHAIN 5 9, EXPORT 0 57,"
+                + " COMPACT 3 22, RELEASE 5 56";
 
         assertThat(failure(RandomOperatorStep.parse(steps), new HashMap<>())).isNull();
     }

@@ -235,6 +235,18 @@ class JudgeTest {
                 .isEqualTo(verdict);
     }
 
+    @ParameterizedTest
+    @CsvSource({"nothing, true", "objection, false", "misplaced, false", "released, false"})
+    void onlyDifferingDigestsMayStandInATopUpsWay(String spoilt, boolean may) {
+        archive = ROWS.plus(OTHER_ROWS);
+        unequal = 1;
+        objections = spoilt.equals("objection") ? List.of(HIDDEN) : List.of();
+        misplacedRows = spoilt.equals("misplaced") ? 1 : 0;
+        released = spoilt.equals("released") ? ROWS : null;
+
+        assertThat(facts().mayBeTopUp()).isEqualTo(may);
+    }
+
     private Judge.Facts facts() {
         return new Judge.Facts(
                 faults,
