@@ -38,9 +38,9 @@ final class NettyTransport implements HttpTransport {
 
     /** Made for the first connection, since most commands only work out where a store lies. */
     private static final class EventLoops {
-        /** Shared by the whole process. Each thread takes in about 1 GB a second, and fewer threads wake up less often. */
+        /** Shared by the whole process. Each competes with scans for a core, so fewer would leave cores idle (journal/idle-time.md). */
         static final EventLoopGroup ALL = new MultiThreadIoEventLoopGroup(
-                Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4),
+                Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2),
                 new DefaultThreadFactory("s3", true),
                 NioIoHandler.newFactory());
 
