@@ -62,3 +62,17 @@ difference tables of full size, which cost up to 16 bytes a row until a shard ha
 | `tiny` | 44 | 60 |
 
 With chunks of 4 GB, a table is about 1.5 bytes a row, by estimate.
+
+## Difference tables on wide rows
+
+On `wide`, adding a row to its table took about 28 ns in a profile, but 7 to 10 ns in a loop of its own. Decoding the pages between two calls evicts the cells, so each row missed the cache.
+
+| Three cold processes at once, on 19 million rows | The tables' share of the profile |
+|---|---|
+| Before | 1.8% |
+| Each stratum is first read in order | 1.4% |
+| **The same, after the rows are split by stratum without a branch** | 1.2% |
+
+The whole runs differed by less than the noise. The key indexes (1.5%) and digests (0.9%) have no method above 0.5%, and were left alone.
+
+Two loops over files were shortened from profiles alone, and not timed again. Looking for an export's table in each path was 8% of a `certificate`, and comparing paths in both orders was 3% of a repair.

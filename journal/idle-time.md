@@ -51,3 +51,19 @@ Handing back a listing's range after 1,000 files, and later 2,000, in place of 7
   so all 150 manifests and verdicts are written again, and the second listing alone takes 0.17 s.
 - **A local cluster's extra cost is fixed**, so its share grows as scans get faster. On 4 cores and 5 million rows, each of
   two workers spent 7 CPU seconds compiling the same code, and the three control nodes 11 on cold TLS, JSON and Ratis.
+
+## Event loops that get too little of a core
+
+We had believed that a warm worker over TLS is idle only at a job's two ends. The kernel's own counters showed its cores 7 to 8% idle in mid-scan too, with 24 tasks on 8 cores.
+Each of its two event loops needs 45% of a core, and our explanation is that the scheduler gives it a quarter beside three scans. Scans then wait for their files until so few can run that cores fall idle.
+
+| Event loops for 8 cores | Idle in mid-scan, about | CPU seconds of the second and third job | Wall seconds |
+|---|---|---|---|
+| 2 | 8%, 7% | 56.1, 51.0 | 9.9, 8.9 |
+| **4** | 4%, 3% | 52.4, 51.9 | 9.0, 8.7 |
+| 8 | 3% | 53.8 (the second only) | 9.2 |
+
+These are 19 million `wide` rows, in turn, on 8 reserved cores of a busy machine. Fewer loops had been chosen by races, in which other workers fill every idle core.
+
+What is left of such a job is fixed, and we did not shorten it: the client's start, 0.25 s to the first scan, and 1.1 s after the last. That is 0.3 to 0.5 s to merge, seal and compare, 0.15 for the drill-down,
+0.25 for the second listing, and 0.15 to commit and tidy.

@@ -38,3 +38,11 @@ Twelve jobs of 8 million wide rows on one worker with a 1 GB heap, before and af
 
 These jobs have small chunks, and did not reach the limit even before. The series that failed was not run again with the fix;
 `BuffersTest` holds that later jobs reuse the memory of earlier ones.
+
+## Huge pages, and memory that is dropped
+
+An 8-core worker with files of up to 26 MB later peaked at 9.0 GB. A buffer that the pool dropped stayed resident until a collection found it, so `madvise` now gives its pages back at once.
+The next run on real machines peaked at 5.3 to 6.2 GB, but it was half as long and on other hosts, so it does not prove the cause. `TrimNativeHeapInterval` changed nothing there.
+
+Buffers of 4 MB and more also take huge pages. In a race over TLS, three warm jobs took 57.1, 52.6 and 51.8 CPU seconds without them, and 56.0, 51.3 and 51.4 with them, which is 1.7% less and near the noise.
+A socket buffer of 2 MB on top of that gave nothing (57.2, 51.2, 50.2), and neither did ignoring the JVM's stored profiles in another race (56.2 against 56.8).

@@ -40,3 +40,17 @@ files at a time, and each lane advances at only 160 MB/s.
 
 About a third of the bytes went through lanes. Scaled by the codecs' time that saves 0.2 s, and the trial alone costs as much. It
 would be worth another try for a warm worker with chunks of gigabytes and files of a few megabytes, where at most 4% is to be had.
+
+## The other try: one pool for a worker
+
+`51dd7289` lets all 24 tasks of a worker offer each file as it arrives, and any thread advances the 16 oldest. `bc451d21` removes it. In a loop of its own, the
+kernel took 0.26 s a GB against the JDK's 0.61. Its rounds took 0.22, and the same in C took 0.25, so Java is not the limit. We expected 5% of a job.
+
+| A race on 19 million `wide` rows over TLS, warm | CPU seconds without the pool | With it | The checksums' share of the profiles |
+|---|---|---|---|
+| A file's owner starts a batch at 10 lanes | 52.2, 56.9 | 53.7, 57.4 | 11.0% against 12.8% |
+| At 13 lanes, with steps of 4 KB and chunks of 64 MB | 56.4, 59.0 | 56.6, 59.1 | 10.4% against 10.9% |
+
+Counters showed two causes. In the product a full batch takes 0.45 to 0.5 s a GB, a third of it for fetching 16 streams from memory. And over 40% of the bytes were needed
+before their batch ended, and were hashed again alone. That second cause may have been [the starved event loops](idle-time.md#event-loops-that-get-too-little-of-a-core), which we found later.
+The first alone limits the gain to about 3%.
