@@ -98,3 +98,7 @@ Tests were then added for these gaps, and the run was not repeated:
 - An audit could pass an archive that may be its own source, or drop the objection to a misread one.
 - Scopes could count as disjoint under another unit, another column's name, or a renamed shard column.
 - A list could keep other kinds of rows than its reason named.
+
+A later run had 3,117 mutants, of which 1,164 were left. The package's own tests do not run the code of 952 of them, mostly `Custody` and the rules of erasures, which only scenarios and the random operator reach.
+Of the other 212 we read only some of those in `Judge`, `LastCopyRule` and `DatabaseRule`. Three showed that no test of the package kept an objection, a misplaced row or a release from being tried as a top-up, and `JudgeTest` now does.
+So this says little about the rules of custody. Their evidence is the planted faults of [the random operator](random-operator.md).

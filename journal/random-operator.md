@@ -187,6 +187,17 @@ Of these 20,000 sequences, 16 failed. None passed a loss.
 | -2810, -7707, -8364 | The model did not know that a tenant which the map has dropped is accepted with its former shard, that a hidden duplicate stops a top-up, or that a count of 0 can end a blank. | The model was mended. |
 | -5287, -8304 | The operator damaged an empty text, and crashed. | The operator was mended. |
 
+## The last 20,000
+
+The model lost its exception for copies together with the product, and `--despite-source` is gone. On `7913a91c` and the few commits after it, the same 20,000 sequences took 15 minutes on 6 threads, and 3 failed.
+None deleted a last copy or passed a loss. Each is now a test that is expected to fail.
+
+| Seed | Fault |
+|---|---|
+| -4466 | As above: the audit fails a sound archive after a chain. |
+| -5514 | As above: a released key is listed as `extra`, to be kept. The same command releases the shard that moves the home into that copy. |
+| -6560 | New in this run. A certificate's loss was accepted, an uncompared row arrived, and an erasure was carried out. The audit then called the sound archive `unaccounted`. We did not find the cause. |
+
 ## What it leaves out
 
 - Rows that were never VERIFIED and that the operator's own export drops, and rows that are deleted without passing the gate and then lost by the

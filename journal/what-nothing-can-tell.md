@@ -22,6 +22,9 @@ a precaution. This entry names that sound twin for each risk in [the manual](../
 The last two are weaker than the rest. The gate could catch them by proving every obligation of every job at its home before each release. That would make each gate depend on all
 other archives, so that one unreachable archive would refuse every unrelated table. They are impossible to tell only from the job's own two sides.
 
+Two tables in sibling folders, with the same key and ranges that do not overlap, look exactly like two months of one table, but for the words in their folders' names.
+That one is a choice too: an erasure could reach no other month, at the price of one `erase` for each. See [erasures](erasures.md#two-archives-below-one-top-folder).
+
 ## Cases that lose no row
 
 | Case | Why it looks sound |

@@ -19,6 +19,8 @@ A later check, at a load of 68 to 220, saw eight such silences of 21 to 45 s.
 was restarted beside a dead one took 8 s to load, 8 s to open and 12 s to lead, which made 29 s. Nine more such restarts each, on two cores, gave no violation before or after
 [the change to connections](forgotten-log-connections.md). The longest silences of those six runs were 20 to 23 s and 18 to 22 s, of which some seconds without a majority are excused. So that test has little margin on two cores. Its limit was left alone.
 
+That margin was later used up, and then won back: see [the suite on two cores](../two-cores.md).
+
 **On six cores** of a machine at a load of about 80, a run of `tools/faults` with 25 faults and seed 41 had one silence of 21.6 s. A node was rolled back beside a cut-off one, just after the third had
 restarted empty. The five elections up to its floor took 16 s, where the whole of four similar outages in that run took 8 to 11 s. We guess that the slow round trips of two cold nodes
 [lengthened each election](k43-no-election-on-a-busy-machine.md), and did not confirm it. That run was not repeated.
