@@ -300,6 +300,11 @@ final class Round {
                         .reduce(Digest.EMPTY, Digest::plus));
     }
 
+    /** Whether any job has gained an obligation since this round began, for which the ledger drops its lists of keys. */
+    boolean isFenced() {
+        return obligations != session.ledger.fence().obligations();
+    }
+
     private void phase(String name, int shards) {
         meter.phase(name);
         JobLog.phase(session.job, name + ", shards: " + shards);

@@ -292,7 +292,9 @@ public final class Verification {
         } else if (round.failures.anyLost() && ++lossRounds > MAX_LOSS_ROUNDS) {
             note = "the work store keeps losing objects; check that all nodes share it, and verify again";
         } else if (!round.failures.anyLost() && ++changedRounds > MAX_CHANGED_ROUNDS) {
-            note = "files keep changing; pause the writers, and verify again";
+            note = round.isFenced()
+                    ? "files keep changing, or other shards keep passing the gate; verify again once those have paused"
+                    : "files keep changing; pause the writers, and verify again";
         } else {
             return session.forgetObjects(round.failures.lost).thenCompose(forgotten -> round(Futures::done));
         }
