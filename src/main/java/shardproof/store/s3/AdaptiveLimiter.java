@@ -17,6 +17,9 @@ final class AdaptiveLimiter {
     private static final double STEP_UP = 1.0 / 8;
     private static final double STEP_DOWN = 1.0 / 2;
 
+    /** One more request is a large share of so few, so a lower bound rises more slowly, and fewer are turned away. */
+    private static final double CAUTIOUS_BELOW = 32;
+
     /** A fall that stray errors do not reach. */
     private static final double LASTING_FALL = 8;
 
@@ -54,7 +57,7 @@ final class AdaptiveLimiter {
         double least = load == Load.LATE ? Math.min(bound, LEAST_IF_LATE) : LEAST;
         if (load == Load.FINE) {
             fall = Math.max(0, fall - STEP_UP);
-            bound += STEP_UP;
+            bound += STEP_UP * Math.min(1, bound / CAUTIOUS_BELOW);
         } else if (load != Load.UNKNOWN) {
             fall = Math.min(LASTING_FALL, fall + STEP_DOWN);
             if (load == Load.LATE || fall == LASTING_FALL) {

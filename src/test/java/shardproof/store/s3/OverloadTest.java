@@ -117,6 +117,20 @@ class OverloadTest {
     }
 
     @Test
+    void aStoreThatBearsFewRequestsIsSeldomAskedForMore() throws IOException {
+        AdaptiveLimiter limiter = new AdaptiveLimiter(10);
+        int turnedAway = 0;
+        for (int request = 0; request < 1000; request++) {
+            boolean tooMany = limiter.bound() > 9;
+            answer(limiter, tooMany ? 503 : 200);
+            turnedAway += tooMany ? 1 : 0;
+        }
+
+        assertThat(turnedAway).isLessThan(100);
+        assertThat(limiter.bound()).isGreaterThanOrEqualTo(9);
+    }
+
+    @Test
     void lastingErrorsDropTheUnusedPartOfTheBoundAtOnce() throws IOException {
         AdaptiveLimiter limiter = new AdaptiveLimiter(1000);
         answer(limiter, 200);
