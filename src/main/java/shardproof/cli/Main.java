@@ -118,6 +118,15 @@ public final class Main {
             // Left to the JVM this would exit with 1, which means MISMATCH.
             crash.printStackTrace(System.err);
         } finally {
+            exit(status);
+        }
+    }
+
+    /** Lets the JVM end by itself where that comes to the same, since {@code System.exit} first searches every jar for a logger. */
+    private static void exit(int status) {
+        if (status != ExitCode.OK
+                || Thread.getAllStackTraces().keySet().stream()
+                        .anyMatch(thread -> !thread.isDaemon() && !thread.equals(Thread.currentThread()))) {
             System.exit(status);
         }
     }

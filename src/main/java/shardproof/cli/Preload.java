@@ -3,7 +3,12 @@ package shardproof.cli;
 import java.security.GeneralSecurityException;
 import java.security.KeyPairGenerator;
 import java.util.Collections;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.ValueLayout;
 import java.util.List;
+import java.util.Set;
+import shardproof.certificate.SigningKey;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import shardproof.api.JobStatus;
@@ -17,6 +22,8 @@ import shardproof.ledger.VerdictCommand;
 
 /** A short command mostly sets up libraries. This sets up those for JSON and TLS while its options and job file are read. */
 final class Preload {
+    private static final Set<String> WRITING_COMMANDS = Set.of("verify", "certificate", "check", "release", "audit");
+
     private Preload() {}
 
     static void startFor(List<String> arguments) {
@@ -30,6 +37,9 @@ final class Preload {
             threads.start(Preload::requests);
         } else if (control || arguments.stream().anyMatch(argument -> argument.startsWith("--state"))) {
             threads.start(Preload::entries);
+            if (WRITING_COMMANDS.contains(arguments.getFirst())) {
+                threads.start(Preload::writing);
+            }
         }
     }
 
@@ -38,18 +48,26 @@ final class Preload {
         Json.MAPPER.readerFor(JobStatus.class);
     }
 
-    /** In the order of a ledger's first run, since Jackson sets up one reader at a time, and a replay waits behind this. */
     private static void entries() {
-        List.of(
+entryTypes().forEach(Json.MAPPER::readerFor);
+        List.of(Job.class, JobStatus.class).forEach(Json.MAPPER::writerFor);
+    }
+
+    @SuppressWarnings("restricted")
+    private static void writing() {
+        var _ = SigningKey.generate();
+        var _ = Linker.nativeLinker().downcallHandle(FunctionDescriptor.of(ValueLayout.JAVA_LONG, ValueLayout.ADDRESS, ValueLayout.JAVA_LONG));
+        entryTypes().forEach(Json.MAPPER::writerFor);
+    }
+
+    /** In the order of a ledger's first run, since Jackson sets up one reader at a time, and a replay waits behind this. */
+    private static List<Class<?>> entryTypes() { return List.of(
                         Entry.class,
                         Command.Submit.class,
                         TaskCommand.RecordResults.class,
                         TaskCommand.Plan.class,
                         ListingCommand.Observe.class,
-                        VerdictCommand.Decide.class)
-                .forEach(Json.MAPPER::readerFor);
-        List.of(Job.class, JobStatus.class).forEach(Json.MAPPER::writerFor);
-    }
+                        VerdictCommand.Decide.class); }
 
     private static void tls() {
         try {
