@@ -18,7 +18,7 @@ final class AdaptiveLimiter {
     private static final double STEP_DOWN = 1.0 / 2;
 
     /** One more request is a large share of so few, so a lower bound rises more slowly, and fewer are turned away. */
-    private static final double CAUTIOUS_BELOW = 32;
+    private static final double CAUTIOUS_BELOW = 24;
 
     /** A fall that stray errors do not reach. */
     private static final double LASTING_FALL = 8;
