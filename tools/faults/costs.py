@@ -60,9 +60,9 @@ class Bench:
             return f"a status after {time.monotonic() - began:.1f} s"
 
     def restart_among_busy_threads(self) -> str:
-        # The kernel shares a core between sessions first.
+        # They stay in this session. The kernel divides a core among sessions first, and all the nodes are only one.
         loops = [
-            subprocess.Popen(["sh", "-c", "while kill -0 $PPID; do :; done"], start_new_session=True)
+            subprocess.Popen(["sh", "-c", "while kill -0 $PPID; do :; done"])
             for _ in range(3 * len(os.sched_getaffinity(0)))
         ]
         try:
