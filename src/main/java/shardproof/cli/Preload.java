@@ -3,12 +3,7 @@ package shardproof.cli;
 import java.security.GeneralSecurityException;
 import java.security.KeyPairGenerator;
 import java.util.Collections;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.ValueLayout;
 import java.util.List;
-import java.util.Set;
-import shardproof.certificate.SigningKey;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import shardproof.api.JobStatus;
@@ -22,8 +17,6 @@ import shardproof.ledger.VerdictCommand;
 
 /** A short command mostly sets up libraries. This sets up those for JSON and TLS while its options and job file are read. */
 final class Preload {
-    private static final Set<String> WRITING_COMMANDS = Set.of("verify", "certificate", "check", "release", "audit");
-
     private Preload() {}
 
     static void startFor(List<String> arguments) {
@@ -37,9 +30,6 @@ final class Preload {
             threads.start(Preload::requests);
         } else if (control || arguments.stream().anyMatch(argument -> argument.startsWith("--state"))) {
             threads.start(Preload::entries);
-            if (WRITING_COMMANDS.contains(arguments.getFirst())) {
-                threads.start(Preload::writing);
-            }
         }
     }
 
@@ -51,13 +41,6 @@ final class Preload {
     private static void entries() {
 entryTypes().forEach(Json.MAPPER::readerFor);
         List.of(Job.class, JobStatus.class).forEach(Json.MAPPER::writerFor);
-    }
-
-    @SuppressWarnings("restricted")
-    private static void writing() {
-        var _ = SigningKey.generate();
-        var _ = Linker.nativeLinker().downcallHandle(FunctionDescriptor.of(ValueLayout.JAVA_LONG, ValueLayout.ADDRESS, ValueLayout.JAVA_LONG));
-        entryTypes().forEach(Json.MAPPER::writerFor);
     }
 
     /** In the order of a ledger's first run, since Jackson sets up one reader at a time, and a replay waits behind this. */
