@@ -62,6 +62,34 @@ Control nodes now skip the trial and have the higher thresholds, for the CPU tim
 4.5 to 5.3 s in one series and 5.6 to 6.6 s in another, beside 5.4 to 5.9 s with the old thresholds. Whether Jetty or the machine made the difference was not found. The case of three busy threads a core (`busy-restart`) has no
 figure, for want of cores without other work. The next things to try are loading the log while the HTTP server starts, and keeping Bouncy Castle from the nodes.
 
+## The restart, profiled by class
+
+"No part stands out" was wrong. A profile that kept the class initialisers showed work that nothing needed. It had 1,502 samples of one node up to its first answer.
+
+| Change | Its own gain |
+|---|---|
+| `X509Certificates` leaves `Authority`, whose check of a name had verified Bouncy Castle's signed jars | 57 samples |
+| Bouncy Castle is off the nodes' class path, so Netty builds no provider | 89 → 17 samples |
+| Jetty gets a plain queue, since its own starts JMX | 31 samples |
+| [Records are built by reflection](short-commands.md#a-second-profile), and their readers are preloaded | The replay's parsing, 130 → 66 samples; part of that moved to another thread |
+| The log loads while Jetty starts, and the build's training has a real job | Not measured apart |
+| The node with the best log stands at once, by the usual pre-vote | One election timer of 0.5 s, by reasoning |
+| A small ledger gets a snapshot after 2 MiB, not 16 | Not measured. The timed ledger is smaller. |
+
+| Under a running job, on eight cores | `74c7fc02` | Now | Goal | Load |
+|---|---|---|---|---|
+| A restart, in turn | 4.9, 4.8 s | 3.6, 3.4, 3.1 s | 5 s | 64 to 72 |
+| With three busy threads a core, side by side | 19.4, 24.7 s | 11.2, 13.3 s | 15 s | 29 to 57 |
+| Idle workers after the leader's death, in turn | 1.4, 1.4, 1.1 s | 1.0, 1.3, 1.2 s | 2 s | 31 to 62 |
+
+Nothing was changed for the last row: its 2.5 s had come from shared cores. The other rows were timed once each, at a load of 22 to 38, and are in [the manual](../docs/faults.md#what-a-fault-costs).
+**A slow worker still misses its goal for the job,** with 6.0 s against 4.3, and had no further attempt.
+
+On crowded cores, `74c7fc02` took 5.7 to 6.4 CPU seconds a node. An ahead-of-time cache again gave the same, and the JVM's unscaled thresholds 6.3 to 7.1, so the flags stayed. The quick compiler alone gave 4.4 to 4.7.
+
+**`busy-restart` was changed before it gave a figure.** Each busy loop had a session of its own, and the kernel divides cores among sessions first. By that arithmetic nine nodes and the store shared a third of one core, and
+no run ended within our 85 to 150 s. The loops now run in the nodes' session, which is the milder reading of three busy threads a core. The harsher one has no figure.
+
 ## The waits that stay
 
 The four cases of `OpenSilencesTest` each have [two histories that the nodes cannot tell apart](marks-that-cannot-mislead.md#the-silences-that-stay), so none has a safe cure.

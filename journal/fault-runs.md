@@ -46,6 +46,19 @@ Seven planted bugs show that these rules bite. The first two runs, of 19 faults,
 
 `DatabaseFaultsTest` first demanded that a run outlasts a crash of PostgreSQL. It does not: the shard is refused as `store-unavailable`, which the fourth promise allows, and the next run verifies it. A cut stream and a fail-over cost only time.
 
+## On S3, tables and a database
+
+`run --servers` keeps the inputs in MinIO. Three more custodians release PostgreSQL tables or exports into Iceberg, Delta and plain archives, and a table is compacted during each audit. They take the same writes of whole files,
+so the checker needed no new rule. The work store stays local, and MySQL, delete files and a database's fail-over are not covered. Both runs were of `74c7fc02`, with three control nodes, at a load of 80 to 150.
+
+| Seed | Faults | Replies | Whole stories on servers | Violations |
+|---|---|---|---|---|
+| 1 | 32 | 5,411 | 3, but most of their acts came after the faults. So a fault now waits for a step. | None |
+| 2 | 24 | 16,778 | 6 | No wrong answer. One `verify` did not end within 300 s. |
+
+**That violation is not cured, and has no test.** The run ended undecided after 330 s, and blamed files that had been still for four minutes. By reading, each obligation of any job raises the fence, for which the ledger drops a list of
+archive rows, and the custodians passed a gate during each of its rounds. The note now names that cause. Holding the gates during a round would stall releases, and a fence for each archive would need to know which archives are copies.
+
 ## What the runs found
 
 The first two runs, of 52 and 44 faults, had one violation each. Both were in released shards whose source was half

@@ -37,6 +37,19 @@ A bound of 2 with larger steps used two thirds of the rate in `AmazonTest`, and 
 So the bound matters little. **The goal is met once the workers have found the limit, and missed by a short job that has to find it.** Starting with few requests would cure that, at a cost to every job on a sound store.
 One first job made 9,500 requests, about one more read of its archive's only chunk. A straggler is therefore no longer copied between two workers that are both throttled.
 
+## A low bound rises more slowly
+
+One worker reads the archive's only chunk, and a lone limiter settled where a sixth of its requests were turned away. Its step up now shrinks in proportion below a bound of 24. Each run had eight cores.
+
+| Design | First job | Second job | Load |
+|---|---|---|---|
+| `74c7fc02` | 32, 32 and 31, at 92% | 19, as above | 33 to 60 |
+| Smaller steps below 32 | 23, 23, 24 and 23, at 91% | 8, 94% | 22 to 62 |
+| **Below 24** | 24, 93% | 8, 92% | 30 |
+
+With 32 the bound did not come back within the thousand answers that `OverloadTest` allows. The price of either is that, after a real overload, stray errors of over one in 25 keep the bound at its least.
+**The first job still misses the goal of 20.** Its 1,000 further refusals are the cost of finding the limit. A pause that grows faster than by a tenth is the next thing to try.
+
 ## A store that hangs
 
 `status` named no cause for 151 s, because a worker said nothing until a request had used up its attempts. The notice that each poll carries for throttling now also tells of the first request that times out, after 15 s.

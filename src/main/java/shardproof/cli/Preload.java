@@ -39,18 +39,20 @@ final class Preload {
     }
 
     private static void entries() {
-entryTypes().forEach(Json.MAPPER::readerFor);
+        entryTypes().forEach(Json.MAPPER::readerFor);
         List.of(Job.class, JobStatus.class).forEach(Json.MAPPER::writerFor);
     }
 
     /** In the order of a ledger's first run, since Jackson sets up one reader at a time, and a replay waits behind this. */
-    private static List<Class<?>> entryTypes() { return List.of(
-                        Entry.class,
-                        Command.Submit.class,
-                        TaskCommand.RecordResults.class,
-                        TaskCommand.Plan.class,
-                        ListingCommand.Observe.class,
-                        VerdictCommand.Decide.class); }
+    private static List<Class<?>> entryTypes() {
+        return List.of(
+                Entry.class,
+                Command.Submit.class,
+                TaskCommand.RecordResults.class,
+                TaskCommand.Plan.class,
+                ListingCommand.Observe.class,
+                VerdictCommand.Decide.class);
+    }
 
     private static void tls() {
         try {
