@@ -46,3 +46,7 @@ The load's readers had also carried the delay of their own start into the run, a
 - **The tail** is 9 s of comparing, 25 s of drilling down and 27 s of listing. A profile of the leader showed no step of more than a second. The last two wait for the 5,500 requests a second that the model gives a prefix.
 - **List requests.** A store that is not Amazon's [is listed three times](work-follows-the-change.md). By arithmetic, ranges half as large again would bring one listing to 0.9 requests, and make each take 0.6 s longer. We kept the time.
 - **A repair of a frozen archive** gives every shard a new manifest, because each names all of the archive's files. A live archive's manifests name only the shard's own.
+
+## A fail-over, and the release of every shard
+
+The sizing lacked two figures: **what do a fail-over and the release of all shards cost at full size?**
