@@ -50,3 +50,9 @@ The load's readers had also carried the delay of their own start into the run, a
 ## A fail-over, and the release of every shard
 
 The sizing lacked two figures: **what do a fail-over and the release of all shards cost at full size?**
+
+One run of `8b9a3645` with `--damaged 0 --lose --release`, on a VM of AMD family 26, lost its leader and 100 workers halfway. The new leader was scanning again after 6 s, and the last scan came after 186 s, against 178 without faults.
+One request then released all 150 shards in 108 s, without the client's printing. No node passed 1.8 GB.
+
+**`status` did worse than above.** Its 99th percentile was 1.6 s outside the fail-over, from the first ten seconds and the last of the backlog. During the fail-over the readers fell up to 11 s behind, 47 reads went unanswered, and they caught up after 17 s.
+We did not find out how much of that is the new leader's cold code. In every other span the figure was 22 ms or less.
