@@ -83,3 +83,9 @@ These were changed by their authors after a failure.
 
 `CatchUpTest.aFollowerCountsTheBytesOfASnapshotThatIsStillOnItsWay` failed in 37 of 40 repeats on a crowded machine. We suspected a reload that resets the count, but the logs showed none. The test's machine drops the padding of its entries, so the
 snapshot had under 2 KB, and the test passed only on padded entries that followed it. Its snapshot now has 800 KB, of which over 256 KB must be counted on the way.
+
+## A follower that was stopped too early
+
+`LeaderLosesInputTest.aFollowerThatIsDownHoldsUpNoPin` failed once, after control nodes had begun to hold their first election at once. It waited for a leader, and then stopped a follower.
+The third node had not yet joined, so it had an empty disk and no mark, and rightly waited for the stopped one: nothing tells it from a node that has lost its disk. Two of three nodes were thus out, where the test means one.
+It now waits until every node is healthy. Its fault, its assertions and its limits are unchanged, and the manual says when a new cluster can lose a node.

@@ -38,7 +38,7 @@ class LeaderLosesInputTest extends OnSite {
     @BeforeEach
     void start() throws IOException {
         controls = new InProcessControls(site.path("cluster"), stores);
-        var _ = controls.leader();
+        Site.await(controls::haveAllJoined);
         Api api = controls.api(Role.OPERATOR);
         site.use(api);
         for (String name : List.of("first", "second")) {
