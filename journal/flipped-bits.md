@@ -34,7 +34,7 @@ forbids and pyarrow rejects. DuckDB's ENUM has [false exact bounds](bugs/loose-e
   not: there a flip drops an annotation, or makes Polars fail.
 - Dremio once used the numbers of the Bloom filter's fields for a list. An exception for it was dropped, since Polars fails on such a field.
 - Arrow's Java library verifies nothing, so `FlatTable` does what the engines' verifiers do.
-- libdeflate takes streams that zlib rejects, so an archive's gzip pages go through the JDK, which is about half as fast.
+- libdeflate takes streams that zlib rejects, so an archive's gzip pages go through [a strict decoder](other-codecs.md), and the JDK's zlib decides the rest.
 
 ## Cost and limits
 

@@ -59,7 +59,7 @@ Milliseconds for 150,000 mixed rows from pyarrow, on one warm thread. Polars rea
 | gzip | 43 | **88** | 62 |
 | Brotli | **160** | **265** | 114 |
 
-An archive's gzip goes through zlib, since libdeflate takes codes that query engines refuse. Brotli's decoder is in Java, and a native one is the next thing to try.
+An archive's gzip then went through zlib, since libdeflate takes codes that query engines refuse, and Brotli's decoder was in Java. Both have [faster decoders](other-codecs.md) now.
 On `wide`, the codecs are two thirds of the reader's time, the row hash 8%, the read-back checks 4%, and footers 3%.
 
 ## The goals are missed
