@@ -119,11 +119,16 @@ class AcceptedLossTest extends OnErasures {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void norDoesAJobThatLeavesTheDamagedColumnOut(boolean sameSource) throws Exception {
-        site.verifyAndRelease();
+    @CsvSource({"released,false", "released,true", "certified,true", "rewritten,true"})
+    void norDoesAJobThatLeavesTheDamagedColumnOut(String first, boolean sameSource) throws Exception {
+        site.verify();
+        var _ = first.equals("certified") ? site.fetch(0) : site.release(0, null);
         site.write(archive(3), Row.altered(3));
         accept(false);
+        if (first.equals("rewritten")) {
+            site.write(source(0), Row.all(0).reversed());
+            site.write(source(3), Row.all(3).reversed());
+        }
         site.write("export/shard=0/part.parquet", Row.range(3, 7, 9));
         site.write("second/workspace=3/part.parquet", Row.range(3, 7, 9).reversed());
         String narrow = Site.JOB

@@ -271,19 +271,20 @@ class ErasureUnderChangeTest extends OnErasures {
         assertThat(new Auditor(site).findings()).containsExactly("0 released-rows-differ");
     }
 
-    @Test
-    void anExportInASkippedFolderMovesNoHomeAndNoErasure() throws Exception {
-        site.write("job.yaml", Site.JOB.replace("archive:\n", "archive:\n  skip: [_exports]\n"));
+    @ParameterizedTest
+    @ValueSource(strings = {"archive/_exports/", "archive/_exports-"})
+    void anExportInASkippedFolderMovesNoHomeAndNoErasure(String start) throws Exception {
+        site.write("job.yaml", Site.JOB.replace("archive:\n", "archive:\n  skip: [_exports*]\n"));
         releaseAll();
         erase(tenants(3));
 
         for (int workspace : List.of(0, 3)) {
-            site.write("archive/_exports/shard=0/" + workspace + ".parquet", Row.all(workspace));
+            site.write(start + "shard=0/" + workspace + ".parquet", Row.all(workspace));
             site.write(
                     "second/workspace=" + workspace + "/part.parquet",
                     Row.all(workspace).reversed());
         }
-        releaseShard(another("second/").replace("export/", "archive/_exports/"));
+        releaseShard(another("second/").replace("export/", start));
         site.delete("second/workspace=3");
 
         assertThat(new Auditor(site).findings()).containsExactly("0 released-rows-differ");

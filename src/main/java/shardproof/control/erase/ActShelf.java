@@ -35,7 +35,8 @@ record ActShelf(Session session) {
         // The gate needs the first act that states each obligation's loss.
         Set<String> losing = new HashSet<>();
         List<Act> closed = custody.acts().stream()
-                .filter(act -> act.type() == Act.Type.ERASE && custody.erasure(act.id()) == null)
+                .filter(act -> act.type() == Act.Type.ERASE
+                        && session.ledger.custodies().stream().allMatch(any -> any.erasure(act.id()) == null))
                 .filter(act -> !losing.addAll(Statements.record(act).unproved()))
                 .toList();
         if (closed.size() < 2 * KEPT_ACTS) {

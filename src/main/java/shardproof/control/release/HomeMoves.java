@@ -2,6 +2,7 @@ package shardproof.control.release;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -18,6 +19,7 @@ import java.util.stream.Collectors;
 import shardproof.control.runtime.Futures;
 import shardproof.control.tasks.Session;
 import shardproof.job.Job;
+import shardproof.job.Layout;
 import shardproof.job.Locations;
 import shardproof.manifest.Page;
 import shardproof.rules.custody.Home;
@@ -80,6 +82,7 @@ final class HomeMoves {
                             || pages.stream().anyMatch(page -> page.span().mayHoldFilesOf(home))));
             List<Owed> owed = open.keySet().stream()
                     .filter(each -> folders.contains(each.home().folder()))
+                    .filter(each -> !pages.stream().allMatch(page -> each.home().skips(folderOf(page))))
                     .map(each -> new Owed(each, List.of(each.home()), true, owing.lifetime(each)))
                     .filter(each -> waived || rule.keepsLongEnough(each))
                     .toList();
@@ -92,6 +95,12 @@ final class HomeMoves {
                                     .toList(),
                             Owing.foldersOf(source, folders)));
         });
+    }
+
+    /** The deepest folder that holds all of a page's files. */
+    private static String folderOf(Page page) {
+        return Layout.folderOf(
+                Strings.commonPrefix(page.span().first(), page.span().last()));
     }
 
     /** Those that their homes no longer hold without these folders. Each is looked for once. */

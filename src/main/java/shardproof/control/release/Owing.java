@@ -139,7 +139,7 @@ public final class Owing {
                 .toList();
     }
 
-    /** The open releases, of any job, from which {@code erase --gone} has accepted a loss. */
+    /** The open obligations, of any job, from which {@code erase --gone} has accepted a loss. */
     Set<Obligation> withLosses() {
         return custodies.stream()
                 .flatMap(custody -> GoneRule.withLosses(custody, LossStep.unproved(custody), custody.open()))

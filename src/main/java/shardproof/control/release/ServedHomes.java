@@ -62,20 +62,20 @@ record ServedHomes(Candidates candidates, List<Integer> shards) {
                                 new HomeProofs.AtHomes(Sets.difference(found.lasting(), lost), found.fleeting()));
     }
 
-    /** The ids of the releases with an accepted loss whose own files are among these sources. Their homes lack what those hold. */
+    /** The ids of the obligations with an accepted loss whose own files are among these sources. Their homes lack what those hold. */
     private CompletableFuture<Set<String>> lostInto(Owing owing, List<Obligation> owed) {
         Set<String> ids = new TreeSet<>();
         return Futures.each(owed.stream().filter(owing.withLosses()::contains).toList(), release -> {
                     Decision.Source released = requireNonNull(release.basis()).source();
                     var task = new CustodyTask.Recognize(
                             released.pages(), List.of(), filesOf(sourcePages()), CustodyTask.Recognize.By.CONTENT);
-                    // A slice's checksum depends on the columns that a job reads.
-                    boolean sameTable = released.export().readsDatabase()
+                    // Another job may read other columns of a table, or files that were rewritten.
+                    boolean samePath = !release.job().equals(candidates.session.job.name())
                             && shards.stream()
                                     .anyMatch(shard -> Objects.equals(
                                             released.export().path(),
                                             candidates.export(shard).path()));
-                    return (sameTable ? completedFuture(true) : findsAny(task))
+                    return (samePath ? completedFuture(true) : findsAny(task))
                             .thenAccept(shared -> ids.addAll(shared ? Set.of(release.id()) : Set.of()));
                 })
                 .thenApply(done -> ids);

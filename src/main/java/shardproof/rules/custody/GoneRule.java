@@ -67,7 +67,8 @@ public final class GoneRule {
      */
     public static @Nullable Loss lossOf(Custody custody, Set<String> unproved, int shard, Decision.Source verified) {
         // Each repeat of a release is another obligation on the same source.
-        Set<Digest> incomplete = withLosses(custody, unproved, custody.of(shard))
+        Set<Digest> incomplete = withLosses(
+                        custody, unproved, releases(custody.of(shard)).toList())
                 .map(GoneRule::exported)
                 .collect(Collectors.toSet());
         List<Obligation> open = releases(custody.open(shard)).toList();
@@ -84,9 +85,10 @@ public final class GoneRule {
         return losing.isEmpty() ? null : new Loss(losing, archived);
     }
 
-    /** The releases among these obligations that have lost rows, by the ids that the job's acts state as {@code unproved}. */
+    /** Those of these obligations that have lost rows, by the ids that the job's acts state as {@code unproved}. */
     public static Stream<Obligation> withLosses(Custody custody, Set<String> unproved, List<Obligation> among) {
-        return releases(among).filter(owed -> unproved.contains(owed.id()) && !isRestored(custody, owed));
+        return among.stream()
+                .filter(owed -> owed.basis() != null && unproved.contains(owed.id()) && !isRestored(custody, owed));
     }
 
     private static Stream<Obligation> releases(List<Obligation> all) {

@@ -1,11 +1,13 @@
 package shardproof.rules.custody;
 
+import com.google.common.base.Splitter;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Shared;
 import shardproof.job.Job;
 import shardproof.job.Locations;
 import shardproof.job.SideSettings;
+import shardproof.job.SkipGlobs;
 import shardproof.rules.Terms;
 
 /**
@@ -38,6 +40,15 @@ public record Home(
 
     public String folder() {
         return Locations.topFolder(path);
+    }
+
+    /** Whether a path lies below the top folder, under a name that the archive skips. */
+    public boolean skips(String file) {
+        return file.startsWith(folder())
+                && Splitter.on('/')
+                        .omitEmptyStrings()
+                        .splitToStream(file.substring(folder().length()))
+                        .anyMatch(new SkipGlobs(settings.skip())::matches);
     }
 
     public Home withNode(@Nullable String other) {
