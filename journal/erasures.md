@@ -73,7 +73,7 @@ For a while a second rule stood beside that one: a job whose *source* was the ho
 Each time the other table's audit passed the loss of the selected tenant. A fourth guess, matching the source against the archive's pattern, was not built, and the rule was deleted instead.
 A release already moves a home when the owed rows are *proved* in the new archive. The gate now only counts the moves that it is about to record, so the one rule covers a migration, and only digests carry an erasure.
 Writing the test for that showed that a home also moved to a second archive whose export merely lay beside it. Asking whether the released files' paths may lie in the home was not enough: a tester put the export into a folder that the archive skips.
-A home now moves only if its rows are also *no longer proved there* without that source. That costs no read when the whole home is released.
+A home now moves only if its rows are also *no longer proved there* without that source. That costs no read when the whole home is released. The next tester gave the export the home's own top folder, `_export-{shard}/`, so a source that lies wholly in skipped folders is also left out beforehand.
 
 The price is that a copy of only some rows, or one that has only a certificate, owes the selected rows until `erase` is repeated there. That is what the design says, and it errs toward an alarm.
 The random operator's model had the same exception, and has lost it too.
@@ -83,6 +83,10 @@ The random operator's model had the same exception, and has lost it too.
 The same tester showed that the announcement itself still went by the top folder, and so took `table=b` with `table=a`, and a `_hold/` with its `_live/`. Reaching only the files that the erasing job sees would have closed that, but then a request would need one `erase` for each of 36 monthly jobs, against the design.
 So two jobs that each see files which the other does not share an erasure only if they are waves: they have the same key, and ranges without a common row (`Scopes.areSeparateArchives`).
 Two tables with the same key, in sibling folders, whose jobs happen to cover different months still pass for waves. Only the words in their folders' names tell them from two months.
+
+**This rule is still a guess from patterns, and a further tester showed that it errs both ways.** Two copies that both have months 1 and 2 share an erasure, since the first's month 1 and the second's month 2 look like waves. After two tables have been migrated into sibling folders, `erase` is refused under both,
+or takes the other's old job if their rows are equal. And `year=1/month=1/` and `year=1/month={*}/` count as separate, although they read the same files, which the rule by top folder had got right. These are open, and have no tests.
+The closed rule would be for the operator to name the jobs of an erasure.
 
 ### One state for all jobs
 
