@@ -84,3 +84,74 @@ the gaps, so a processor without such threads might gain 2%. Calling the JDK's i
 
 Sampled every 0.2 s on an otherwise idle machine, the worker's cores were mostly over 90% busy from the first scan to the last. The rest is about 3 s for a job of any size: 2 s for one client's end, the next one's start
 and the first page of the listing, and 1 s for the drill-down, the second listing and the commit. So only a job of 40 s or more can be 92% busy.
+
+## The last figures
+
+`bf020084` and `f134082b` with the change of `936907b4` ran in turn, three times each, on a VM of 32 cores. Both TLS series and the cold runs ran side by side, on their own 8 cores.
+The host was noisier than before: the VM waited 1 to 45 s a turn for its processors. The peers ran four at a time, on all cores, which probably slowed them more than our runs were slowed. So the leads are flattered.
+
+| CPU seconds for 48 million rows | 0.6.0 | Now | Ratio of the medians | Goal |
+|---|---|---|---|---|
+| A worker's second job over TLS, with a CRC | 182, 171, 180 | 156, 179, 176 | **1.03, within the noise** | 1.25 |
+| Its busy cores | 79, 85, 82% | 84, 84, 83% | | 92% |
+| Its first job | 250, 205, 219 | 183, 199, 193 | 1.14 | |
+| The second job without checksums | 216, 201, 214 | 174, 199, 194 | 1.10 | 1.3 |
+| Cold `wide`; ClickHouse 187, 206, 182 | 210, 167, 178 | 137, 149, 144 | A lead of 1.30 | 1.3 |
+| Cold `wide-time`; ClickHouse 223, 252, 211 | 221, 171, 185 | 159, 170, 166 | A lead of 1.34 | 1.4 |
+| The repair cycle | 220, 209, 219 | 180, 201, 195 | A lead of 1.92 | 2.5 |
+
+Cold `wide` took 146 in the earlier series, and ClickHouse 165, so nearly all of the larger lead is ClickHouse's loss. We do not count that goal as met. The further event loops did not show in the busy share with a CRC.
+
+| 20 million generated rows on 32 cores | The baseline, `8641ca5` | 0.6.0 | Now |
+|---|---|---|---|
+| `verify`, wall seconds | 12.2, 12.2, 13.2 | 5.8, 5.8, 6.7 | 5.9, 6.8, 6.2 |
+| Its CPU seconds | 255, 252, 273 | 103, 101, 115 | 100, 107, 106 |
+| 20 certificates, wall seconds | | 1.9, 2.0, 2.2 | 2.0, 2.2, 2.3 |
+| Their CPU seconds | | 5.6, 5.9, 6.5 | 6.7, 7.0, 7.4 |
+
+The profile explains the miss. The codecs take 42 to 45%, the transport 16%, decoding and the row hash 13%, and SHA-256 10%. The only change that gained over 2% was [BLAKE3](file-hash.md), which we could not keep.
+
+### The workloads, as the manual described them
+
+| Workload | Table | Writers of source and archive | Damage |
+|---|---|---|---|
+| `wide` | Revisions of 550 bytes, sorted | pyarrow: gzip, zstd | A few rows in 5 of 150 shards |
+| `wide-clean`, `wide-time`, `wide-48` | The same in time order | The same | None; 1 to 3 rows in every shard; 48 |
+| `wide-clusters` | The same, one source file a shard | The same | Clusters of rows |
+| `wide-by-day` | The same, archived by day | The same | 12 rows |
+| `whale` | Narrow shuffled rows, 75% of one tenant | The same | 6 rows |
+| `tiny` | 11 wide rows for each archive file | The same | A few rows |
+| `invoices` | Timestamps and decimals as text | parquet-java: gzip, Snappy | A few rows in every shard |
+| `readings` | 4 columns, 1,000 shards by a map | Polars: zstd; parquet-java: LZ4, delta | Clusters |
+| `audit` | Repetitive JSON, archived by period | DuckDB, Polars: zstd | Clusters |
+| `nested` | Lists and structs | pyarrow: Snappy; DuckDB: zstd | A few rows |
+| `columns` | 100 columns | DuckDB, pyarrow: Snappy | A few rows |
+| `pages` | Text of up to megabytes, one source file a shard | pyarrow, DuckDB: Snappy | Clusters |
+| `blobs` | Random bytes | pyarrow: none; DuckDB: Snappy | None |
+| `counters` | Narrow numbers | Polars: LZ4; DuckDB: zstd | A few rows |
+| `documents` | JSON of 4 KB | pyarrow: LZ4; DuckDB: zstd | A few rows |
+| `embeddings` | Lists of 384 floats | Polars, pyarrow: Snappy | A few rows |
+| `small` | 1,000 wide rows | pyarrow | A few rows |
+| `messages` | Chat messages; held out of all tuning | DuckDB: Snappy; Polars: zstd | Clusters |
+| `payments` | 24 mixed columns; held out too | parquet-java, pyarrow: Snappy | A few rows |
+
+### All tables at the time of the earlier series
+
+| Workload | GB | Cold | Warm | 0.6.0, cold | DuckDB 1.5 | Polars 1.44 | ClickHouse 26.7 | Floor | Cold lead | Warm lead | Cold peak GB |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `wide` | 20 | 136 |  | 158 | 196 | 208 | 154 | 78 | **1.13** |  | 1.1 |
+| `wide-time` | 20 | 140 | 123 |  | 224 | 283 | 193 | 75 | **1.38** | **1.57** | 1.1 |
+| `tiny` | 4 | 111 | 73 |  | 254 | 271 | 236 | 22 | **2.12** | **3.24** | 1.2 |
+| `whale` | 10 | 153 | 105 |  | 334 |  | 314 | 40 | **2.05** | **2.99** | 1.7 |
+| `readings` | 2 | 103 |  |  | 184 | 138 | 223 | 7 | **1.35** |  | 3.1 |
+| `counters` | 7 | 74 (72–76) | 49 | 91 | 104 | 97 | 110 | 22 | **1.31** | **1.96** | 2.1 |
+| `audit` | 3 | 82 | 65 |  |  |  | 105 | 22 | **1.27** | **1.61** | 1.6 |
+| `invoices` | 10 | 115 | 87 |  | 142 | 183 | 145 | 43 | **1.23** | **1.62** | 1.7 |
+| `messages` | 10 | 93 | 57 |  | 80 | 87 | 95 | 33 | **0.86** | **1.41** | 2.7 |
+| `payments` | 9 | 75 |  |  | 58 | 74 | 57 | 31 | **0.76** |  | 1.9 |
+| `nested` | 9 | 120 (114–120) | 74 | 132 | 112 | 106 | 92 | 30 | **0.76** | **1.23** | 1.5 |
+| `columns` | 10 | 102 (93–103) | 60 | 127 | 76 | 100 | 78 | 34 | **0.74** | **1.26** | 3.6 |
+| `documents` | 9 | 72 (61–75) | 48 | 128 | 52 | 47 |  | 26 | **0.65** | **0.98** | 2.8 |
+| `embeddings` | 10 | 52 (52–57) | 38 | 81 | 40 | 54 | 33 | 13 | **0.62** | **0.86** | 1.0 |
+| `pages` | 11 | 74 (71–75) | 51 | 96 | 41 | 46 | 31 | 42 | **0.42** | **0.61** | 2.0 |
+| `blobs` | 10 | 35 (30–37) | 22 | 44 | 12 | 17 | 17 | 13 | **0.35** | **0.56** | 2.4 |
