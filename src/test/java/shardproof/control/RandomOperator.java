@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,6 +34,8 @@ import shardproof.control.export.JobExport;
 import shardproof.evidence.ServiceEvidence;
 import shardproof.job.Job;
 import shardproof.manifest.Manifest;
+import shardproof.manifest.Node;
+import shardproof.manifest.Page;
 import shardproof.reconcile.Offender;
 import shardproof.reconcile.Verdict;
 import shardproof.rules.custody.Custody;
@@ -534,15 +535,19 @@ final class RandomOperator {
     /** Takes what {@code bundle} would put into its ZIP file. */
     private void bundle() {
         byte[] bytes = service.call(new Request.Export(job.name())).bytes();
-        Map<String, byte[]> nodes = Collections.synchronizedMap(new TreeMap<>());
+        Map<String, byte[]> nodes = new TreeMap<>();
         Manifest.Nodes copy = name -> nodes.computeIfAbsent(name, new ServiceEvidence(service)::read);
         try {
             JobExport export = JobExport.parse(bytes);
             for (var release :
                     export.releases().values().stream().flatMap(List::stream).toList()) {
-                Manifest manifest = new Manifest(release.basis().manifest(), copy);
-                manifest.forEachSourceFile(_ -> {});
-                manifest.forEachArchiveFile(_ -> {});
+                // A Manifest would read on threads of its own, which the simulation does not drive.
+                for (String node :
+                        List.of(release.basis().manifest(), release.basis().archiveNode())) {
+                    for (Page page : Node.parse(copy.readChecked(node)).pages()) {
+                        copy.readChecked(page.sha256());
+                    }
+                }
                 if (release.placing() != null && release.placing().mapSha256() != null) {
                     var _ = copy.read(release.placing().mapSha256());
                 }

@@ -205,7 +205,15 @@ record RandomOperatorCustody(
 
     private List<String> printed(Reply.Outcome outcome) {
         try {
-            return new ServiceEvidence(service).deletableFiles(outcome);
+            // One page at a time, since the simulation serves only one request at once.
+            List<FileEntry> files = new ArrayList<>();
+            for (String page : outcome.deletable()) {
+                files.addAll(FileEntry.parsePage(new ServiceEvidence(service).readChecked(page)));
+            }
+            return files.stream()
+                    .filter(file -> file.sha256() != null)
+                    .map(FileEntry::path)
+                    .toList();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
