@@ -44,8 +44,11 @@ public record Entry(
     /** Since this format, an erasure stays open for all of its jobs until each has finished it. */
     static final int JOINT = 9;
 
+    /** Since this format, custody keeps the id of every act, and a restore never mixes two histories of acts. */
+    static final int UNMIXED = 10;
+
     /** Of what is written today, entries and snapshots alike. All earlier formats are read too. */
-    static final int VERSION = JOINT;
+    static final int VERSION = UNMIXED;
 
     /** Small entries keep the log's heartbeats flowing. */
     public static final int PART_BYTES = Log.MAX_ENTRY_BYTES / 8;

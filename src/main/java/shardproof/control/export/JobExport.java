@@ -54,10 +54,11 @@ public record JobExport(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Permit> certified,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Refusal> unaccounted) {
     /**
-     * Format 1 has only each shard's last release, and no envelopes. Format 3 added {@link Release#certifiedSince}. Format 6 signs the job too. Format 7 names watched sources, and format 8 the erasures that the job has finished. A
-     * later version that adds anything by which an audit could fail must write a higher number.
+     * Format 1 has only each shard's last release, and no envelopes. Format 3 added {@link Release#certifiedSince}.
+     * Format 6 signs the job too. Format 7 names watched sources, format 8 the erasures that the job has finished, and
+     * format 9 all of its acts. A later version that adds anything by which an audit could fail must write a higher number.
      */
-    private static final int VERSION = 8;
+    private static final int VERSION = 9;
 
     private static final int FIRST_WITH_CUSTODY = 5;
 
