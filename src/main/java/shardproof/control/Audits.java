@@ -227,7 +227,13 @@ final class Audits {
                     for (int shard : Iterables.filter(shards, releases::containsKey)) {
                         Release release =
                                 Objects.requireNonNull(releases.get(shard)).getLast();
-                        String difference = AuditTerms.difference(shard, release, kept.job(), asked, moves);
+                        String difference = AuditTerms.difference(
+                                shard,
+                                release,
+                                kept.job(),
+                                asked,
+                                moves,
+                                kept.custody().fills(shard));
                         if (difference != null) {
                             throw new BadInputException(
                                     "the job file differs from the release of shard " + shard + " in " + difference);

@@ -2,14 +2,11 @@ package shardproof.job;
 
 import static shardproof.job.FileRole.ARCHIVE;
 
-import com.google.common.base.CharMatcher;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
@@ -118,29 +115,10 @@ final class FolderValues {
         return new FileRole.Data(shard, shard, supplied, expected, false, fault);
     }
 
-    /** How many folders of a source file's path are neither spelt out in the pattern nor compared as a column. */
-    int countUnread(String path) {
-        Set<Integer> compared = NamedFolder.in(path).stream()
-                .filter(folder -> !isLeftOut(folder) && column(folder.name()) != null)
-                .map(NamedFolder::depth)
-                .collect(Collectors.toSet());
-        return (int) IntStream.range(0, CharMatcher.is('/').countIn(path))
-                .filter(depth -> !pattern.spellsOut(depth) && !compared.contains(depth))
-                .count();
-    }
-
     private String text(NamedFolder folder, Column column) {
         return NamedFolder.decoded(folder.text()).equals(nulls.get(column.name()))
                 ? FolderText.NULL_FOLDER
                 : folder.text();
-    }
-
-    /** In lower case, the names of a source file's folders {@code name=value} that are not compared as a column. */
-    Set<String> uncomparedNames(String path) {
-        return NamedFolder.in(path).stream()
-                .filter(folder -> isLeftOut(folder) || column(folder.name()) == null)
-                .map(folder -> folder.name().toLowerCase(Locale.ROOT))
-                .collect(Collectors.toSet());
     }
 
     private boolean isLeftOut(NamedFolder folder) {

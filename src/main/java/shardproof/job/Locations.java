@@ -1,6 +1,5 @@
 package shardproof.job;
 
-import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
@@ -16,7 +15,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.BadInputException;
-import shardproof.row.Column;
 
 /** Gives each folder that an operator can type one spelling, so that overlap shows in the text. */
 public final class Locations {
@@ -72,13 +70,6 @@ public final class Locations {
         return source != null && !job.sources().get(shard).readsDatabase() && (path + "/").startsWith(topFolder(source))
                 ? "source"
                 : null;
-    }
-
-    /** The columns whose values an archive's folder names hold. */
-    public static Set<String> columnsInFolders(String archivePattern, List<Column> columns) {
-        return PathPattern.archive(
-                        renamed(archivePattern, Maps.toMap(Column.names(columns), name -> name), true), columns)
-                .columns();
     }
 
     /** The names of the folders {@code name={column}} in an archive's pattern. */

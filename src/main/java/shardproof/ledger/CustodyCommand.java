@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import shardproof.job.Job;
 import shardproof.rules.custody.Act;
 import shardproof.rules.custody.AuditReport;
 import shardproof.rules.custody.Obligation;
@@ -83,7 +84,15 @@ public sealed interface CustodyCommand extends Command
     @JsonTypeName("End")
     record End(Act act, List<Listed> voids) implements CustodyCommand {}
 
-    /** Records an audit that has ended, once for each id. */
+    /**
+     * Records an audit that has ended, once for each id.
+     *
+     * @param readAs the audit's job file, if it has the kept job's archive but is another
+     */
     @JsonTypeName("RecordAudit")
-    record RecordAudit(String job, AuditReport report, Proofs proofs) implements CustodyCommand, OfCustody {}
+    record RecordAudit(
+            String job,
+            AuditReport report,
+            Proofs proofs,
+            @Nullable Job readAs) implements CustodyCommand, OfCustody {}
 }

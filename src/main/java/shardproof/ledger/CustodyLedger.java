@@ -76,6 +76,9 @@ final class CustodyLedger {
                 decisions,
                 found,
                 Suppliers.memoize(() -> isReleasedSource(state.home(null).folder())));
+        if (version >= Entry.UNMIXED) {
+            job.custody.noteVerified(shards);
+        }
         if (!job.isTemporary() && decisions.stream().anyMatch(Fence.fencedLists(version))) {
             fence = new Fence(fence.obligations(), fence.lists() + 1);
         }
@@ -136,7 +139,7 @@ final class CustodyLedger {
                 job.custody.prove(command.proofs());
             }
             case CustodyCommand.RecordAudit command ->
-                jobs.get(command.job()).custody.recordAudit(command.report(), command.proofs());
+                jobs.get(command.job()).custody.recordAudit(command.report(), command.proofs(), command.readAs());
         }
         return Outcome.APPLIED;
     }

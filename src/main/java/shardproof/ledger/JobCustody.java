@@ -26,6 +26,7 @@ import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Erasure;
 import shardproof.rules.custody.Heir;
 import shardproof.rules.custody.Home;
+import shardproof.rules.custody.Lifetime;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.ProofRule;
 import shardproof.rules.custody.Proofs;
@@ -69,6 +70,18 @@ final class JobCustody {
         if (waiver != null && !granted.isEmpty()) {
             record(waiver, granted);
         }
+    }
+
+    /** Records what the job has promised so far, and what it promises as {@code edited}. */
+    void beforeEdit(Job edited) {
+        Job job = definition.context.job();
+        noteVerified(job.shards());
+        owed = Lifetime.afterEdit(owed, job, edited);
+    }
+
+    /** Records what the job's defaults say of the released rows, for those of these shards that are VERIFIED. */
+    void noteVerified(List<Integer> candidates) {
+        owed = owed.passedUnder(definition.context.job(), Set.copyOf(shards.verifiedAmong(candidates)));
     }
 
     void prove(Proofs proofs) {
@@ -170,7 +183,7 @@ final class JobCustody {
                         .toList());
     }
 
-    void recordAudit(AuditReport report, Proofs proofs) {
+    void recordAudit(AuditReport report, Proofs proofs, @Nullable Job readAs) {
         if (audits.stream().noneMatch(kept -> kept.id().equals(report.id()))) {
             audits = Stream.concat(audits.stream(), Stream.of(report))
                     .skip(Math.max(0, audits.size() + 1 - KEPT_AUDITS))
@@ -178,6 +191,14 @@ final class JobCustody {
             auditedAt = report.countsAsLast() ? report.startedAt() : auditedAt;
             shards.history.addAudit(report);
             prove(proofs);
+            if (readAs != null) {
+                owed = owed.passedUnder(
+                        readAs,
+                        report.shards().stream()
+                                .filter(finding -> finding.verdict() == Verdict.VERIFIED)
+                                .map(AuditReport.Finding::shard)
+                                .collect(Collectors.toSet()));
+            }
         }
     }
 

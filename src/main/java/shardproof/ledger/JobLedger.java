@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Event;
@@ -22,6 +23,7 @@ import shardproof.ledger.upgrade.OldJob;
 import shardproof.ledger.upgrade.OldPermissions;
 import shardproof.rules.Decision;
 import shardproof.rules.EditRule;
+import shardproof.rules.Fill;
 import shardproof.rules.InvalidationRule;
 import shardproof.rules.PinRule;
 import shardproof.rules.Placing;
@@ -409,7 +411,13 @@ final class JobLedger {
             SortedMap<Integer, Release> releases = shards.lastReleases();
             releases.replaceAll((shard, release) -> Migration.withTerms(release, shard, job));
             Ledger.refuseIf(EditRule.refusal(before, job, releases, moves));
-            Ledger.refuseIf(version >= Entry.FENCED ? EditRule.readingRefusal(before, job, releases) : null);
+            IntFunction<List<Fill>> fills = shard -> version >= Entry.UNMIXED
+                    ? EditRule.fills(before, requireNonNull(releases.get(shard)), owed().fills(shard))
+                    : List.of();
+            Ledger.refuseIf(version >= Entry.FENCED ? EditRule.readingRefusal(before, job, releases, fills) : null);
+        }
+        if (version >= Entry.UNMIXED) {
+            custody.beforeEdit(job);
         }
         for (int shard = 0; shard < before.shardCount(); shard++) {
             if (version >= Entry.FENCED && old != null) {

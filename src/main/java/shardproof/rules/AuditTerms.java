@@ -42,13 +42,17 @@ public final class AuditTerms {
      * digest; null if they can.
      *
      * @param moves from the placings of the kept job and of its releases to that of {@code asked}
+     * @param recorded what the shard's released rows have been seen to hold in later columns
      */
     public static @Nullable String difference(
-            int shard, Release release, Job kept, Job asked, List<Placing.Move> moves) {
+            int shard, Release release, Job kept, Job asked, List<Placing.Move> moves, List<Fill> recorded) {
         if (shard >= asked.shardCount()) {
             return "the number of shards";
         }
         String terms = EditRule.difference(release, asked);
+        terms = terms != null
+                ? terms
+                : EditRule.otherReading(shard, release, kept, asked, EditRule.fills(kept, release, recorded));
         if (terms != null) {
             return terms;
         }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,32 +46,64 @@ public final class EditRule {
                         + " (if the work store has lost the former map, verify once with that map first)";
             }
             if (change != null) {
-                return "shard " + shard + " of the job " + after.name() + " has been released, and this edit changes "
-                        + change + ". Undo the edit, or give the job another name";
+                return refusal(shard, after, change);
             }
         }
         return null;
     }
 
     /**
-     * Why the job may not become {@code after}, though it keeps its columns; null if it may. An optional column whose values
-     * are passed over reads as NULL, so unchanged files would seem to hold released rows that nothing compares any more.
+     * Why the job may not become {@code after}, though its releases' digests still apply; null if it may.
+     *
+     * @param fills by shard, see {@link #otherReading}
      */
-    public static @Nullable String readingRefusal(Job before, Job after, SortedMap<Integer, Release> releases) {
+    public static @Nullable String readingRefusal(
+            Job before, Job after, SortedMap<Integer, Release> releases, IntFunction<List<Fill>> fills) {
         for (Map.Entry<Integer, Release> entry : releases.entrySet()) {
             int shard = entry.getKey();
-            Terms terms = entry.getValue().terms();
-            for (String column : terms == null ? List.<String>of() : Column.names(terms.columns())) {
-                if (passesOver(after, column, shard, entry.getValue(), before)
-                        && !passesOver(before, column, shard, entry.getValue(), before)) {
-                    return "shard " + shard + " of the job " + after.name() + " has been released with the column "
-                            + column
-                            + ", and after this edit its values would be passed over and read as NULL or a default."
-                            + " Undo the edit, or give the job another name";
-                }
+            String change = otherReading(shard, entry.getValue(), before, after, fills.apply(shard));
+            if (change != null) {
+                return refusal(shard, after, change);
             }
         }
         return null;
+    }
+
+    /**
+     * What {@code after} reads otherwise than {@code before}, so that changed rows could give the released digest; null if
+     * nothing. It holds for an edit and for an audit's job file alike.
+     *
+     * @param fills what the shard's released rows are known to hold in later columns
+     */
+    static @Nullable String otherReading(int shard, Release release, Job before, Job after, List<Fill> fills) {
+        Terms terms = release.terms();
+        if (terms == null) {
+            return null;
+        }
+        for (String column : Column.names(terms.columns())) {
+            if (passesOver(after, column, shard, release, before)
+                    && !passesOver(before, column, shard, release, before)) {
+                return "the column " + column + ", whose values would be passed over and read as NULL or a default";
+            }
+        }
+        return Fill.of(after, terms).stream()
+                .filter(fill -> fill.contradicts(fills))
+                .map(fill -> "the default of " + fill.name())
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** What a shard's released rows hold in later columns, by the kept job and by what has been {@code recorded}. */
+    public static List<Fill> fills(Job kept, Release release, List<Fill> recorded) {
+        return Stream.concat(
+                        recorded.stream(),
+                        Stream.ofNullable(release.terms()).flatMap(terms -> Fill.of(kept, terms).stream()))
+                .toList();
+    }
+
+    private static String refusal(int shard, Job job, String change) {
+        return "shard " + shard + " of the job " + job.name() + " has been released, and this edit changes " + change
+                + ". Undo the edit, or give the job another name";
     }
 
     /** Whether the job passes over the place where an optional column's values lay, at the release or under {@code since}. */

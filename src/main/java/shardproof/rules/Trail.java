@@ -23,8 +23,14 @@ public record Trail(
      * How many files a release of one source would print, at a listing of {@code dataFiles} files.
      *
      * @param files with {@code rows}, the source's digests, which name it and its range
+     * @param listing the digest of that listing; null if an earlier version counted
      */
-    public record Deletable(Digest files, Digest rows, long dataFiles, long count) {}
+    public record Deletable(
+            Digest files,
+            Digest rows,
+            long dataFiles,
+            long count,
+            @Nullable Digest listing) {}
 
     /** After a listing that showed {@code dataFiles}, of a shard that was as {@code before}. */
     public Trail listed(@Nullable String path, ShardState before, long dataFiles) {
@@ -60,15 +66,23 @@ public record Trail(
     /**
      * How many of the source's files may be deleted once it is released; null if that is not known. Files with rows
      * outside the range never count, since they must stay.
+     *
+     * @param listing the digest of the listing that showed {@code dataFiles} files
      */
-    public @Nullable Long deletableFiles(Decision.Source source, @Nullable Long dataFiles) {
+    public @Nullable Long deletableFiles(Decision.Source source, @Nullable Long dataFiles, @Nullable Digest listing) {
         if (dataFiles == null || dataFiles == 0 || source.outsideRows() == 0) {
             return dataFiles;
         }
         return deletable != null
-                        && deletable.equals(new Deletable(source.files(), source.rows(), dataFiles, deletable.count()))
+                        && deletable.equals(
+                                new Deletable(source.files(), source.rows(), dataFiles, deletable.count(), listing))
                 ? deletable.count()
                 : null;
+    }
+
+    /** The same for a report, which has no listing of its own and shows the last count. */
+    public @Nullable Long deletableFiles(Decision.Source source, @Nullable Long dataFiles) {
+        return deletableFiles(source, dataFiles, deletable == null ? null : deletable.listing());
     }
 
     private static long lastCount(ShardState state) {

@@ -81,9 +81,9 @@ public sealed interface CustodyTask<R extends Result> extends Task<R> {
         }
     }
 
-    /** Finds what some of an export's files hold beside the compared columns: by their paths, and if asked by their footers. */
+    /** Finds which of the job's columns some of an export's files lack, by their paths and footers. */
     @JsonTypeName("find-traits")
-    record FindTraits(Job.Source export, List<Page> pages, boolean footers)
+    record FindTraits(Job.Source export, List<Page> pages)
             implements CustodyTask<CustodyResult.Traits>, Kept<CustodyResult.Traits> {}
 
     /** Finds the database tables whose exports are the files of {@code pages}, and of every {@code parts}th page of a node. */

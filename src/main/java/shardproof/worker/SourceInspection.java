@@ -1,6 +1,5 @@
 package shardproof.worker;
 
-import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -23,7 +22,6 @@ import shardproof.manifest.FileEntry;
 import shardproof.manifest.Node;
 import shardproof.manifest.Page;
 import shardproof.row.Column;
-import shardproof.row.ColumnType;
 import shardproof.store.FileChangedException;
 import shardproof.store.StoreAccessException;
 import shardproof.store.StoredFile;
@@ -31,37 +29,30 @@ import shardproof.task.CustodyResult;
 import shardproof.task.CustodyTask;
 import shardproof.workstore.ReadAhead;
 
-/** Finds what the files of a manifest hold beside their compared rows. It reads no row. */
+/** Finds which columns the files of a manifest lack, and of which tables they are exports. It reads no row. */
 record SourceInspection(TaskContext context, Manifests manifests) {
     /** A footer in memory is taken to be no larger. */
     private static final long FOOTER_BYTES = 1 << 20;
-
-    private static final Set<ColumnType> TEXT = Set.of(ColumnType.STRING, ColumnType.JSON, ColumnType.BYTES);
 
     CustodyResult.Traits traits(CustodyTask.FindTraits task) throws IOException {
         Function<String, SourceTraits> byPath = SourceTraits.byPath(context.job, task.export());
         Set<SourceTraits> distinct = new HashSet<>();
         AtomicBoolean whole = new AtomicBoolean(true);
         for (Page page : task.pages()) {
-            List<StoredFile> files = filesWithRows(page);
-            if (task.footers()) {
-                ReadAhead.forPath(page.span().first())
-                        .within(context.budgetBytes / 2)
-                        .forEach(
-                                files,
-                                file -> Math.min(file.size(), FOOTER_BYTES),
-                                file -> withFooter(
-                                        byPath.apply(file.path()),
-                                        file,
-                                        task.export().settings(),
-                                        () -> whole.set(false)),
-                                (_, traits) -> {
-                                    context.counters.listed(1);
-                                    distinct.add(traits);
-                                });
-            } else {
-                files.forEach(file -> distinct.add(byPath.apply(file.path())));
-            }
+            ReadAhead.forPath(page.span().first())
+                    .within(context.budgetBytes / 2)
+                    .forEach(
+                            filesWithRows(page),
+                            file -> Math.min(file.size(), FOOTER_BYTES),
+                            file -> withFooter(
+                                    byPath.apply(file.path()),
+                                    file,
+                                    task.export().settings(),
+                                    () -> whole.set(false)),
+                            (_, traits) -> {
+                                context.counters.listed(1);
+                                distinct.add(traits);
+                            });
         }
         return new CustodyResult.Traits(distinct.stream().reduce(SourceTraits.NONE, SourceTraits::and), whole.get());
     }
@@ -98,17 +89,15 @@ record SourceInspection(TaskContext context, Manifests manifests) {
             throws StoreAccessException {
         try {
             Set<String> present = new HashSet<>();
-            boolean parses = false;
             for (FileDescription.FileColumn stored : ParquetReader.describe(new RangedContent(context.store, file))
                     .columns()) {
                 for (Column column : context.job.columns()) {
                     if (side.namesInFiles(column.name()).contains(stored.name())) {
                         present.add(column.name());
-                        parses |= stored.column() == null || parses(stored.column(), column);
                     }
                 }
             }
-            return byPath.withFooters(present, parses);
+            return byPath.having(present);
         } catch (FileFault e) {
             onUnread.run();
             return byPath;
@@ -119,15 +108,5 @@ record SourceInspection(TaskContext context, Manifests manifests) {
             onUnread.run();
             return e.getCause() instanceof FileChangedException ? SourceTraits.NONE : byPath;
         }
-    }
-
-    /** Whether text is read as another type, at any depth, so that two spellings of one value are equal. */
-    private static boolean parses(Column stored, Column read) {
-        if (TEXT.contains(stored.type())) {
-            return !TEXT.contains(read.type());
-        }
-        return stored.children().size() != read.children().size()
-                || Streams.zip(stored.children().stream(), read.children().stream(), SourceInspection::parses)
-                        .anyMatch(Boolean::booleanValue);
     }
 }

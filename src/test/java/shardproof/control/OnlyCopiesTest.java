@@ -661,7 +661,7 @@ class OnlyCopiesTest extends OnSite {
     }
 
     @Test
-    void anArchiveThatHasExpiredStopsNoNarrowerTable() throws IOException {
+    void anArchiveThatHasExpiredStopsANarrowerTableUntilItIsRetired() throws IOException {
         site.verifyAndRelease();
         site.delete("source");
         site.delete("archive");
@@ -669,7 +669,9 @@ class OnlyCopiesTest extends OnSite {
         site.write("cold/all", withoutBody(7));
 
         assertThat(release(job("titles", COLUMNS, "path: export/", "path: cold/")))
-                .isNull();
+                .isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+        SiteActs.retire(site, "notes", 0, 1, 2);
+        assertThat(site.release(0, null).code()).isNull();
     }
 
     @Test

@@ -14,7 +14,7 @@ import shardproof.format.TestColumn;
 import shardproof.format.TestFile;
 import shardproof.reconcile.Verdict;
 
-/** Sound work needs no act, and its gates list no other table's archive unless a source leaves something out. */
+/** Sound work needs no act, and each gate lists another table's archive once. */
 class OrdinaryFlowsTest extends OnSite {
     private static final int TABLES = 30;
 
@@ -56,14 +56,14 @@ class OrdinaryFlowsTest extends OnSite {
         }
 
         // The certificate and the release each prove the first table's rows once.
-        assertThat(listings.get()).isEqualTo(export == Export.LOSSY ? 2 : 0);
+        assertThat(listings.get()).isEqualTo(2);
     }
 
     @Test
     void aTableThatIsNamedAgainIsNoOtherTable() throws IOException {
         release(table("notes", Export.RDS));
-        site.delete("kept/notes");
         release(table("prices", Export.RDS));
+        site.delete("kept/notes");
 
         String narrower = table("notes", Export.RDS)
                 .replace("name: notes", "name: narrower")

@@ -78,6 +78,35 @@ class OwedLifetimeTest extends OnSite {
         assertThat(site.release(0, null).code()).isEqualTo(refused ? Code.RELEASED_ROWS_AT_RISK : null);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noEditTakesAnExtensionBack(boolean afterARetirement) throws IOException {
+        releaseFirstJob(afterARetirement ? null : "2090-01-01");
+        if (afterARetirement) {
+            shortenTo("2090-01-01");
+            site.verifyAs(firstJob("2090-01-01"));
+        }
+        site.verifyAs(firstJob("2095-01-01"));
+        site.verifyAs(firstJob("2090-01-01"));
+        site.close();
+        verifyCopy("archive/", ", body: string", "", "2091-01-01");
+
+        Site.assertRefused(site.release(0, null), Code.RELEASED_ROWS_AT_RISK, "until 2095-01-01");
+        shortenTo("2090-01-01");
+        assertThat(site.release(0, null).code()).isNull();
+    }
+
+    @Test
+    void anEditBeforeTheJobFollowsARetirementExtendsNothing() throws IOException {
+        releaseFirstJob(null);
+        shortenTo("2090-01-01");
+        site.verifyAs(firstJob("2095-01-01"));
+        site.verifyAs(firstJob("2090-01-01"));
+        verifyCopy("archive/", ", body: string", "", "2091-01-01");
+
+        assertThat(site.release(0, null).code()).isNull();
+    }
+
     @Test
     void aHomeInMemoryKeepsNothing() throws IOException {
         releaseFirstJob(null);
@@ -160,6 +189,12 @@ class OwedLifetimeTest extends OnSite {
         Site.await(() -> site.call(result).finishedRun() >= audit.run());
 
         assertThat(site.call(result).shards()).map(ShardStatus::code).containsExactly(Code.ARCHIVE_EXPIRES, null, null);
+    }
+
+    private void shortenTo(String day) {
+        var retirement =
+                new Request.Retire("notes", List.of(0, 1, 2), List.of(), "a new policy", false, LocalDate.parse(day));
+        assertThat(site.call(retirement).refusal()).isNull();
     }
 
     private void silence(String file) {

@@ -179,12 +179,15 @@ class PartitionedAnewTest extends OnSite {
             other/batch/1     | other/batch/1/ | title
             other             | other/         | author, topic
             """)
-    void orOneWithNoSuchFolderOrWithOtherColumns(String folder, String path, String columns) throws IOException {
+    void oneWithNoSuchFolderOrWithOtherColumnsNeedsAWaiver(String folder, String path, String columns)
+            throws IOException {
         releaseAndLose("");
         write(folder, "cold", columns);
 
         assertThat(release("other", columns, "path: '" + path + "'", "cold", ""))
-                .isNull();
+                .isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+        SiteActs.waive(site, 0);
+        assertThat(site.release(0, null).code()).isNull();
     }
 
     @Test
@@ -337,7 +340,9 @@ class PartitionedAnewTest extends OnSite {
         String job = job("move", "content", "path: moved/", "cold", "");
 
         assertThat(release(job.replace("content: string", "content: int"))).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
-        assertThat(release(job)).isNull();
+        assertThat(release(job)).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
+        SiteActs.waive(site, 0);
+        assertThat(site.release(0, null).code()).isNull();
     }
 
     @Test

@@ -215,8 +215,8 @@ class CustodyLedgerTest {
         test.apply(new CustodyCommand.Owe(NAME, plain.shards(), plain.fence(), STAMP, waiver, Proofs.NONE, List.of()));
         verify(0, FILES);
 
-        assertThat(custody().isWaived(certificate)).isTrue();
-        assertThat(custody().isWaived(state().shard(0).statement())).isFalse();
+        assertThat(custody().waivers().anyFor(certificate)).isTrue();
+        assertThat(custody().waivers().anyFor(state().shard(0).statement())).isFalse();
     }
 
     @Test
@@ -427,7 +427,7 @@ class CustodyLedgerTest {
                 List.of(),
                 List.of(),
                 Map.of());
-        test.apply(new CustodyCommand.RecordAudit(NAME, report, Proofs.NONE));
+        test.apply(new CustodyCommand.RecordAudit(NAME, report, Proofs.NONE, null));
     }
 
     private static Job moved(Job job, String archive) {

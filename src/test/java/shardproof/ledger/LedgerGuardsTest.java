@@ -87,7 +87,7 @@ class LedgerGuardsTest {
                         "CloseErasures[ids, spared]",
                         "KeepTallies[tallies]",
                         "ShelveActs[job, ids, earlier, volume]",
-                        "RecordAudit[job, report, proofs]",
+                        "RecordAudit[job, report, proofs, readAs]",
                         "Recover[cause, stamp]",
                         "AdmitWorker[name]",
                         "Revoke[name, stamp]",

@@ -71,6 +71,6 @@ class AuditTermsTest {
     }
 
     private static @Nullable String difference(Job released, Job kept, Job asked, Placing.Move... moves) {
-        return AuditTerms.difference(1, release(released), kept, asked, List.of(moves));
+        return AuditTerms.difference(1, release(released), kept, asked, List.of(moves), List.of());
     }
 }

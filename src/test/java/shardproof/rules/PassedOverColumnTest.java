@@ -71,12 +71,14 @@ class PassedOverColumnTest {
         Release release = Samples.release(JOB);
         var withoutTerms = new Release(release.basis(), release.certificate(), release.receipt(), null, null);
 
-        assertThat(EditRule.readingRefusal(JOB, optional(JOB), new TreeMap<>(Map.of(1, withoutTerms, 2, release))))
+        assertThat(EditRule.readingRefusal(
+                        JOB, optional(JOB), new TreeMap<>(Map.of(1, withoutTerms, 2, release)), _ -> List.of()))
                 .isNull();
     }
 
     private static @Nullable String refusal(Job released, Job before, Job after) {
-        return EditRule.readingRefusal(before, after, new TreeMap<>(Map.of(1, Samples.release(released))));
+        return EditRule.readingRefusal(
+                before, after, new TreeMap<>(Map.of(1, Samples.release(released))), _ -> List.of());
     }
 
     private static Job archive(String path, SideSettings settings) {

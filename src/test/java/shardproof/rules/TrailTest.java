@@ -55,11 +55,13 @@ class TrailTest {
         assertThat(Trail.NONE.deletableFiles(ranged, null)).isNull();
         assertThat(Trail.NONE.deletableFiles(ranged, 3L)).isNull();
 
-        Trail counted = Trail.NONE.counted(new Trail.Deletable(FILES, ROWS, 3, 1));
+        Trail counted = Trail.NONE.counted(new Trail.Deletable(FILES, ROWS, 3, 1, FILES));
+        assertThat(counted.deletableFiles(ranged, 3L, FILES)).isOne();
+        assertThat(counted.deletableFiles(ranged, 3L, OTHER_FILES)).isNull();
         assertThat(counted.deletableFiles(ranged, 3L)).isOne();
         assertThat(counted.deletableFiles(ranged, 2L)).isNull();
         assertThat(Trail.NONE
-                        .counted(new Trail.Deletable(OTHER_FILES, ROWS, 3, 1))
+                        .counted(new Trail.Deletable(OTHER_FILES, ROWS, 3, 1, FILES))
                         .deletableFiles(ranged, 3L))
                 .isNull();
     }

@@ -26,6 +26,7 @@ import shardproof.control.runtime.TaskFailures;
 import shardproof.control.scans.ScanStage;
 import shardproof.control.tasks.Session;
 import shardproof.job.FileRole;
+import shardproof.job.Job;
 import shardproof.job.Locations;
 import shardproof.ledger.CustodyCommand;
 import shardproof.ledger.JobState;
@@ -129,7 +130,8 @@ public final class AuditStage {
             // An earlier leader may have got this far.
             return kept.audits().stream().anyMatch(report -> report.id().equals(id))
                     ? Futures.done()
-                    : session.commit(new CustodyCommand.RecordAudit(kept.job().name(), report(run, note), states()));
+                    : session.commit(new CustodyCommand.RecordAudit(
+                            kept.job().name(), report(run, note), states(), readAs(kept)));
         });
     }
 
@@ -251,6 +253,14 @@ public final class AuditStage {
     /** An audit of a copy says nothing of the obligations' home. */
     private Proofs states() {
         return seen == null || session.state().temporary() ? Proofs.NONE : seen.learnt();
+    }
+
+    private @Nullable Job readAs(JobState kept) {
+        return session.state().temporary()
+                        && session.job.archivePath().equals(kept.job().archivePath())
+                        && elsewhere().isEmpty()
+                ? session.job
+                : null;
     }
 
     private static SortedSet<Integer> shardsOf(Run run, Custody custody) {

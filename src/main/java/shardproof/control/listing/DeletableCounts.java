@@ -37,7 +37,8 @@ public final class DeletableCounts {
                     Long dataFiles = job.shard(shard).dataFiles();
                     if (source == null
                             || dataFiles == null
-                            || job.trails().of(shard).deletableFiles(source, dataFiles) != null) {
+                            || job.trails().of(shard).deletableFiles(source, dataFiles, listing.digest(shard))
+                                    != null) {
                         return Futures.done();
                     }
                     var task = new CustodyTask.CountDeletable(
@@ -46,7 +47,11 @@ public final class DeletableCounts {
                                     .thenAccept(counted -> counts.put(
                                             shard,
                                             new Trail.Deletable(
-                                                    source.files(), source.rows(), dataFiles, counted.files()))))
+                                                    source.files(),
+                                                    source.rows(),
+                                                    dataFiles,
+                                                    counted.files(),
+                                                    listing.digest(shard)))))
                             .thenRun(() -> {});
                 })
                 .thenCompose(counted -> counts.isEmpty()

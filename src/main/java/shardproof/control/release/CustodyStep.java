@@ -66,7 +66,7 @@ final class CustodyStep {
         request = candidates.request;
         tables = new TableNames(session);
         moves = new HomeMoves(candidates);
-        lastCopies = new LastCopyStep(candidates, tables, moves);
+        lastCopies = new LastCopyStep(candidates, moves);
         losses = new LossStep(candidates, databases);
         lists = new StaleLists(candidates, tables);
     }
@@ -116,7 +116,6 @@ final class CustodyStep {
      * @param passing the claims that pass now; it throws if their caller gets no answer
      */
     CompletableFuture<Void> record(ListingSnapshot listing, Supplier<List<Request.Claim>> passing) {
-        losses.inspect(listing.state());
         return session.grants.take(() -> attempt(listing, passing));
     }
 
@@ -125,7 +124,7 @@ final class CustodyStep {
         ShardState state = now.shard(claim.shard());
         String certificate = requireNonNull(state.statement());
         return now.custody().recorded(claim.shard(), kind(), certificate) != null
-                && (request.waive() == null || now.custody().isWaived(certificate))
+                && !needsWaiver(claim.shard(), now.custody())
                 && (!request.release()
                         || (state.receipt() != null
                                 && !Statements.isOutdated(
@@ -136,6 +135,7 @@ final class CustodyStep {
         Fence fence = session.ledger.fence();
         return inspect().thenCompose(inspected -> {
             JobState now = session.state();
+            losses.inspect(now.custody(), listing);
             List<Request.Claim> claims = passing.get();
             Command.Stamp stamp = session.environment.stamp(candidates.caller);
             List<CustodyCommand.Grant> grants = claims.stream()
@@ -197,24 +197,33 @@ final class CustodyStep {
         return Statements.release(owed, state, claim.liveRows(), databases.table(shard), stamp);
     }
 
+    /** Whether the caller gives a waiver, and those that are recorded for the shard do not name all that it puts at risk. */
+    private boolean needsWaiver(int shard, Custody custody) {
+        String certificate = candidates.certificate(shard);
+        return request.waive() != null
+                && !(custody.waivers().anyFor(certificate)
+                        && Stream.concat(lastCopies.toName(shard), losses.toName(shard))
+                                .allMatch(custody.waivers().namedFor(certificate)));
+    }
+
     private @Nullable Act waiver(List<Integer> shards, Command.Stamp stamp) {
         Custody own = session.state().custody();
-        List<Integer> waived = shards.stream()
-                .filter(shard -> !own.isWaived(candidates.certificate(shard)))
-                .toList();
-        if (request.waive() == null || waived.isEmpty()) {
+        List<Integer> waived =
+                shards.stream().filter(shard -> needsWaiver(shard, own)).toList();
+        if (waived.isEmpty()) {
             return null;
         }
         SetMultimap<Obligation, String> atRisk = lastCopies.atRisk(waived);
-        return ActRule.act(
+        return ActRule.waiver(
                 new ActRule.Decree(
                         session.environment.randomId(),
                         Act.Type.WAIVE,
                         session.job.name(),
                         stamp.by(),
                         stamp.at(),
-                        request.waive()),
+                        requireNonNull(request.waive())),
                 Sets.union(atRisk.keySet(), losses.atRisk(waived)),
+                waived.stream().flatMap(losses::toName).distinct().toList(),
                 Stream.concat(
                                 atRisk.values().stream(),
                                 waived.stream()

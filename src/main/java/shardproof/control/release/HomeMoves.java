@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import shardproof.control.runtime.Futures;
 import shardproof.control.tasks.Session;
@@ -26,6 +27,7 @@ import shardproof.rules.custody.Home;
 import shardproof.rules.custody.LastCopyRule;
 import shardproof.rules.custody.LastCopyRule.Owed;
 import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.Waivers;
 
 /**
  * When a home is itself released as a source, its obligations move to the new archive. Rows decide that, and not paths:
@@ -50,10 +52,13 @@ final class HomeMoves {
 
     /** The new homes, by id, of the obligations that a release of these shards moves. */
     CompletableFuture<Map<String, Home>> ofRelease(Owing owing, Collection<Integer> shards) {
-        boolean waived = candidates.request.waive() != null
-                || shards.stream()
-                        .map(candidates::certificate)
-                        .anyMatch(session.state().custody()::isWaived);
+        Waivers waivers = session.state().custody().waivers();
+        List<Predicate<String>> named = shards.stream()
+                .map(candidates::certificate)
+                .map(waivers::namedFor)
+                .toList();
+        Predicate<Obligation> waived =
+                owed -> candidates.request.waive() != null || named.stream().anyMatch(ids -> ids.test(owed.id()));
         List<Page> pages = shards.stream()
                 .flatMap(shard -> candidates.basis(shard).source().pages().stream())
                 .toList();
@@ -70,7 +75,7 @@ final class HomeMoves {
     }
 
     private CompletableFuture<List<Obligation>> leaving(
-            Owing owing, Job.Source export, List<Page> pages, boolean waived) {
+            Owing owing, Job.Source export, List<Page> pages, Predicate<Obligation> waived) {
         Map<Obligation, List<Home>> open = Maps.transformValues(owing.open(), homes -> List.of(homes.getFirst()));
         String source = Locations.topFolder(requireNonNull(export.path()));
         LastCopyRule rule = LastCopyRule.of(session.job, export.settings());
@@ -83,8 +88,8 @@ final class HomeMoves {
             List<Owed> owed = open.keySet().stream()
                     .filter(each -> folders.contains(each.home().folder()))
                     .filter(each -> !pages.stream().allMatch(page -> each.home().skips(folderOf(page))))
-                    .map(each -> new Owed(each, List.of(each.home()), true, owing.lifetime(each)))
-                    .filter(each -> waived || rule.keepsLongEnough(each))
+                    .map(each -> new Owed(each, List.of(each.home()), owing.lifetime(each)))
+                    .filter(each -> rule.keepsLongEnough(each) || waived.test(each.obligation()))
                     .toList();
             return find(owing, rule, owed)
                     .thenCompose(homes -> notAtHome(

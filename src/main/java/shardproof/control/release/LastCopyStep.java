@@ -10,7 +10,6 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -19,14 +18,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import shardproof.control.runtime.Futures;
 import shardproof.control.tasks.Session;
 import shardproof.job.Job;
 import shardproof.job.Locations;
 import shardproof.job.SourceTraits;
-import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.LastCopyRule;
 import shardproof.rules.custody.LastCopyRule.Owed;
@@ -37,14 +36,13 @@ import shardproof.task.CustodyTask;
 
 /**
  * Gathers the facts for the {@link LastCopyRule}, the cheapest first, and only while some obligation is still in
- * question: where the source lies, its paths and status files, its footers, and at last a proof at each home.
+ * question: the job's settings, the source's footers, and at last a proof at each home.
  */
 final class LastCopyStep {
     private static final int PAGES_PER_TASK = 16;
 
     private final Candidates candidates;
     private final Session session;
-    private final TableNames tables;
     private final HomeMoves moves;
     private final Map<CustodyTask.FindTraits, CompletableFuture<CustodyResult.Traits>> traits = new HashMap<>();
 
@@ -57,15 +55,21 @@ final class LastCopyStep {
     /** Obligations that the rule cannot tell apart. A job has thousands, so the rule is asked only about the first. */
     private record Alike(Owed first, List<Obligation> all) {
         Owed each(Obligation obligation) {
-            return new Owed(obligation, first.homes(), first.overlaps(), first.lifetime());
+            return new Owed(obligation, first.homes(), first.lifetime());
         }
     }
 
-    /** A shard, what is known of its source, and the obligations that this does not excuse. */
-    private record Question(int shard, LastCopyRule rule, List<Alike> open) {
+    /**
+     * A shard, what is known of its source, and the obligations that this does not excuse.
+     *
+     * @param concerns passes over the obligations that a waiver names, and those of the shard's very verdict, whose rows the
+     *     gate itself sees in the archive
+     */
+    private record Question(int shard, Predicate<Obligation> concerns, LastCopyRule rule, List<Alike> open) {
         Question knowing(LastCopyRule known) {
             return new Question(
                     shard,
+                    concerns,
                     known,
                     open.stream().filter(alike -> !known.excuses(alike.first())).toList());
         }
@@ -74,18 +78,15 @@ final class LastCopyStep {
     /** Obligations that are not proved, and the columns that they could lose. */
     private record Risk(List<Obligation> obligations, List<String> columns) {}
 
-    LastCopyStep(Candidates candidates, TableNames tables, HomeMoves moves) {
+    LastCopyStep(Candidates candidates, HomeMoves moves) {
         this.candidates = candidates;
-        this.tables = tables;
         this.moves = moves;
         session = candidates.session;
     }
 
-    /** Holds each candidate's source against these obligations, unless a waiver of its verdict has been recorded. */
+    /** Holds each candidate's source against these obligations. */
     CompletableFuture<?> inspect(Owing owing, Map<Obligation, List<Home>> obligations) {
-        Custody own = session.state().custody();
         Map<Job.Source, List<Integer>> byExport = candidates.shards().stream()
-                .filter(shard -> !own.isWaived(candidates.certificate(shard)))
                 .collect(Collectors.groupingBy(candidates::export, LinkedHashMap::new, Collectors.toList()));
         List<Alike> alike = group(owing, obligations);
         return Futures.each(byExport.entrySet(), export -> inspect(owing, alike, export.getKey(), export.getValue()));
@@ -101,7 +102,13 @@ final class LastCopyStep {
         return found;
     }
 
-    /** Each group is taken to overlap the source, until it is known not to. */
+    /** The ids that a waiver for this shard has to name. */
+    Stream<String> toName(int shard) {
+        return waived.get(shard).stream()
+                .flatMap(risk -> risk.obligations().stream())
+                .map(Obligation::id);
+    }
+
     private static List<Alike> group(Owing owing, Map<Obligation, List<Home>> obligations) {
         Map<List<?>, Alike> groups = new LinkedHashMap<>();
         obligations.forEach((owed, homes) -> {
@@ -109,8 +116,8 @@ final class LastCopyStep {
                     homes.stream().map(home -> home.withNode(null)).distinct().toList();
             Lifetime lifetime = owing.lifetime(owed);
             groups.computeIfAbsent(
-                            Arrays.asList(owed.terms(), archives, owed.tables(), lifetime),
-                            _ -> new Alike(new Owed(owed, archives, true, lifetime), new ArrayList<>()))
+                            List.of(owed.terms(), archives, lifetime),
+                            _ -> new Alike(new Owed(owed, archives, lifetime), new ArrayList<>()))
                     .all()
                     .add(owed);
         });
@@ -121,79 +128,43 @@ final class LastCopyStep {
         LastCopyRule rule = LastCopyRule.of(session.job, export.settings());
         List<Alike> doubtful =
                 all.stream().filter(alike -> !rule.excuses(alike.first())).toList();
-        if (doubtful.isEmpty()) {
-            return Futures.done();
-        }
         String folder = Locations.topFolder(requireNonNull(export.path()));
-        return Owing.overlapping(
-                        session,
-                        folder,
-                        Lists.transform(doubtful, alike -> alike.first().homes()))
-                .thenCompose(overlapping -> {
-                    List<Alike> located = doubtful.stream()
-                            .map(alike -> locate(alike, overlapping))
-                            .toList();
-                    List<String> without = Owing.foldersOf(folder, overlapping);
-                    return Futures.each(
-                                    shards,
-                                    shard -> narrow(new Question(
-                                            shard,
-                                            rule,
-                                            located.stream()
-                                                    .filter(alike -> firstOther(shard, alike.all()) != null)
-                                                    .toList())))
-                            .thenCompose(questions -> prove(owing, questions, without));
-                });
+        return Futures.each(
+                        doubtful.isEmpty() ? List.of() : shards, shard -> byFooters(question(shard, rule, doubtful)))
+                .thenCompose(questions -> questions.stream()
+                                .allMatch(question -> question.open().isEmpty())
+                        ? Futures.done()
+                        : Owing.overlapping(
+                                        session,
+                                        folder,
+                                        Lists.transform(
+                                                doubtful, alike -> alike.first().homes()))
+                                .thenCompose(
+                                        overlapping -> prove(owing, questions, Owing.foldersOf(folder, overlapping))));
     }
 
-    private static Alike locate(Alike alike, Set<String> overlapping) {
-        Owed first = alike.first();
-        boolean overlaps = first.homes().stream().map(Home::folder).anyMatch(overlapping::contains);
-        return new Alike(new Owed(first.obligation(), first.homes(), overlaps, first.lifetime()), alike.all());
-    }
-
-    /** Passes over those of the shard's very verdict, whose rows the gate itself sees in the archive. */
-    private @Nullable Obligation firstOther(int shard, List<Obligation> obligations) {
+    private Question question(int shard, LastCopyRule rule, List<Alike> doubtful) {
         String certificate = candidates.certificate(shard);
-        return obligations.stream()
-                .filter(owed -> !certificate.equals(owed.certificate()))
-                .findFirst()
-                .orElse(null);
-    }
-
-    private CompletableFuture<Question> narrow(Question first) {
-        return byTables(first).thenCompose(this::byPaths).thenCompose(this::byFooters);
-    }
-
-    private CompletableFuture<Question> byTables(Question question) {
-        return question.open().isEmpty()
-                ? completedFuture(question)
-                : tables.ofWholeSource(candidates.basis(question.shard()).source())
-                        .thenApply(names -> question.knowing(question.rule().withTables(names)));
-    }
-
-    private CompletableFuture<Question> byPaths(Question question) {
-        return mayExcuse(question, SourceTraits.NONE) ? findTraits(question, false) : completedFuture(question);
+        Predicate<String> named = session.state().custody().waivers().namedFor(certificate);
+        Predicate<Obligation> concerns = owed -> !certificate.equals(owed.certificate()) && !named.test(owed.id());
+        return new Question(
+                shard,
+                concerns,
+                rule,
+                doubtful.stream()
+                        .filter(alike -> alike.all().stream().anyMatch(concerns))
+                        .toList());
     }
 
     private CompletableFuture<Question> byFooters(Question question) {
-        return mayExcuse(question, question.rule().traits().atBest())
-                ? findTraits(question, true)
-                : completedFuture(question);
-    }
-
-    private static boolean mayExcuse(Question question, SourceTraits atBest) {
-        return question.open().stream()
-                .map(Alike::first)
-                .anyMatch(question.rule().with(atBest)::excuses);
-    }
-
-    private CompletableFuture<Question> findTraits(Question question, boolean footers) {
+        if (question.open().stream().map(Alike::first).noneMatch(question.rule()::comparesColumns)) {
+            return completedFuture(question);
+        }
         int shard = question.shard();
         return Futures.each(
                         Lists.partition(candidates.basis(shard).source().pages(), PAGES_PER_TASK),
                         pages -> traits.computeIfAbsent(
-                                new CustodyTask.FindTraits(candidates.export(shard), pages, footers),
+                                new CustodyTask.FindTraits(candidates.export(shard), pages),
                                 task -> findOnce(shard, task)))
                 .thenApply(parts -> question.knowing(question.rule()
                         .with(parts.stream()
@@ -241,7 +212,8 @@ final class LastCopyStep {
     }
 
     private void putAtRisk(Question question, Alike alike, List<Obligation> unproved) {
-        Obligation named = firstOther(question.shard(), unproved);
+        Obligation named =
+                unproved.stream().filter(question.concerns()).findFirst().orElse(null);
         if (named == null) {
             return;
         }

@@ -1,12 +1,15 @@
 package shardproof.control.release;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import java.util.Collection;
+import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import shardproof.control.scans.ListingSnapshot;
 import shardproof.ledger.JobState;
 import shardproof.rules.Decision;
 import shardproof.rules.custody.Act;
@@ -19,6 +22,7 @@ final class LossStep {
     private final Candidates candidates;
     private final DatabaseStep databases;
     private final SetMultimap<Integer, Obligation> waived = LinkedHashMultimap.create();
+    private final SetMultimap<Integer, String> waivedLosses = LinkedHashMultimap.create();
 
     LossStep(Candidates candidates, DatabaseStep databases) {
         this.candidates = candidates;
@@ -27,28 +31,47 @@ final class LossStep {
 
     /** The ids of the obligations whose loss an act has accepted. */
     static Set<String> unproved(Custody custody) {
-        return custody.acts().stream()
-                .filter(act -> act.type() == Act.Type.ERASE)
-                .flatMap(act -> Statements.record(act).unproved().stream())
-                .collect(Collectors.toSet());
+        return acceptances(custody).keySet();
     }
 
-    /** {@code listed} is the job after the gate's own listing. */
-    void inspect(JobState listed) {
-        Custody custody = listed.custody();
-        Set<String> unproved = unproved(custody);
-        for (int shard : unproved.isEmpty() ? Set.<Integer>of() : candidates.shards()) {
+    /** By the id of an obligation, those of the acts that have accepted a loss from it. */
+    private static SetMultimap<String, String> acceptances(Custody custody) {
+        return custody.acts().stream()
+                .filter(act -> act.type() == Act.Type.ERASE)
+                .collect(ImmutableSetMultimap.flatteningToImmutableSetMultimap(
+                        Act::id, act -> Statements.record(act).unproved().stream()))
+                .inverse();
+    }
+
+    /** {@code listing} is the gate's own. */
+    void inspect(Custody custody, ListingSnapshot listing) {
+        SetMultimap<String, String> acceptances = acceptances(custody);
+        for (int shard : acceptances.isEmpty() ? Set.<Integer>of() : candidates.shards()) {
             GoneRule.Loss loss = GoneRule.lossOf(
-                    custody, unproved, shard, candidates.standing(shard).source());
-            if (loss == null || custody.isWaived(candidates.certificate(shard)) || !letsGo(listed, shard, loss)) {
+                    custody,
+                    acceptances.keySet(),
+                    shard,
+                    candidates.standing(shard).source());
+            List<String> acts = custody.of(shard).stream()
+                    .flatMap(owed -> acceptances.get(owed.id()).stream())
+                    .toList();
+            if (loss == null
+                    || acts.stream().allMatch(custody.waivers().namedFor(candidates.certificate(shard)))
+                    || !letsGo(listing, shard, loss)) {
                 continue;
             }
             if (candidates.request.waive() == null) {
                 candidates.object(shard, loss.refusal());
             } else {
                 waived.putAll(shard, loss.releases());
+                waivedLosses.putAll(shard, acts);
             }
         }
+    }
+
+    /** The ids of the acts of {@code erase --gone} that a waiver for this shard has to name. */
+    Stream<String> toName(int shard) {
+        return waivedLosses.get(shard).stream();
     }
 
     /** The releases whose sources a waiver for these shards gives up. */
@@ -58,12 +81,13 @@ final class LossStep {
     }
 
     /** Whether the gate would license any row that was not compared after the loss. */
-    private boolean letsGo(JobState listed, int shard, GoneRule.Loss loss) {
+    private boolean letsGo(ListingSnapshot listing, int shard, GoneRule.Loss loss) {
         Decision.Source source = candidates.standing(shard).source();
-        Long files = listed.shard(shard).dataFiles();
-        boolean noneLeft = files != null
-                && (files == 0
-                        || Long.valueOf(0).equals(listed.trails().of(shard).deletableFiles(source, files)));
+        JobState listed = listing.state();
+        boolean noneLeft = Long.valueOf(0)
+                .equals(listed.trails()
+                        .of(shard)
+                        .deletableFiles(source, listed.shard(shard).dataFiles(), listing.digest(shard)));
         return (!noneLeft && loss.mayBeIn(source.rows())) || loss.mayBeIn(databases.rowsOf(shard));
     }
 }

@@ -57,14 +57,10 @@ public final class TableNames {
                                 session.job.name(), session.revision, Proofs.ofTables(found))));
     }
 
-    /** The tables of which the source is one; none unless it is read directly, or status files name the folder of all its files. */
-    CompletableFuture<Set<String>> ofWholeSource(Decision.Source source) {
-        return ofSource(source).thenApply(found -> found.all() ? found.names() : Set.of());
-    }
-
-    /** The same, or none if the status files cannot be read. */
+    /** The tables of which the source is one; none unless it is read directly, or readable status files name the folder of all its files. */
     public CompletableFuture<Set<String>> ifKnown(Decision.Source source) {
-        return TaskFailures.ignore(ofWholeSource(source), Set.of());
+        return TaskFailures.ignore(
+                ofSource(source).thenApply(found -> found.all() ? found.names() : Set.of()), Set.of());
     }
 
     /** An archive can be a copy of an export, so an obligation records the names of both sides. */

@@ -1,15 +1,12 @@
 package shardproof.rules.custody;
 
-import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Lists;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.certificate.ActRecord;
@@ -107,25 +104,6 @@ public final class ActRule {
         }
     }
 
-    /**
-     * The SHA-256 of each certificate's statement for which a waiver holds. A withdrawal ends it, since the files that it
-     * uncovers may become the home of rows that the waiver never meant.
-     *
-     * @param acts oldest first
-     */
-    static ImmutableSet<String> waived(List<Act> acts, Function<String, @Nullable Obligation> byId) {
-        Set<String> waived = new HashSet<>();
-        for (Act act : acts) {
-            waived.addAll(act.verdicts());
-            if (act.type() == Act.Type.WITHDRAW && !waived.isEmpty()) {
-                act.obligations().stream()
-                        .flatMap(id -> Optional.ofNullable(byId.apply(id)).map(Obligation::certificate).stream())
-                        .forEach(certificate -> waived.remove(Sha256.hex(certificate)));
-            }
-        }
-        return ImmutableSet.copyOf(waived);
-    }
-
     /** Who decides what, when and why. */
     public record Decree(String id, Act.Type type, String job, String by, String at, String reason) {}
 
@@ -134,15 +112,30 @@ public final class ActRule {
         List<String> columns = ended.stream()
                 .flatMap(owed -> Column.names(owed.terms().columns()).stream())
                 .toList();
-        return act(decree, ended, columns, List.of());
+        return act(decree, Lists.transform(ended, Obligation::id), columns, rows(ended), List.of());
+    }
+
+    /**
+     * The act that gives up what may be the last copy of these obligations' rows.
+     *
+     * @param losses the ids of the acts that have accepted a loss of such rows
+     */
+    public static Act waiver(
+            Decree decree,
+            Collection<Obligation> owed,
+            List<String> losses,
+            List<String> columns,
+            List<String> certificates) {
+        return act(
+                decree,
+                Stream.concat(owed.stream().map(Obligation::id), losses.stream())
+                        .toList(),
+                columns,
+                rows(owed),
+                certificates);
     }
 
     /** Any act. {@code certificates} are the statements of the verdicts for which a waiver holds. */
-    public static Act act(Decree decree, Collection<Obligation> owed, List<String> columns, List<String> certificates) {
-        return act(decree, owed.stream().map(Obligation::id).toList(), columns, rows(owed), certificates);
-    }
-
-    /** The same for an act that counts its own rows. */
     public static Act act(Decree decree, List<String> ids, List<String> columns, long rows, List<String> certificates) {
         var record = new ActRecord(
                 decree.id(),

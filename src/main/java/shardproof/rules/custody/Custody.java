@@ -13,7 +13,6 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
-import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -32,7 +31,9 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import shardproof.common.Sha256;
+import shardproof.job.Job;
+import shardproof.row.Column;
+import shardproof.rules.Fill;
 import shardproof.rules.Release;
 import shardproof.rules.custody.Obligation.State;
 
@@ -45,8 +46,8 @@ public final class Custody {
     private final ImmutableMap<String, Heir> heirsById;
     private final ImmutableListMultimap<Integer, Obligation> byShard;
     private final ImmutableListMultimap<String, Heir> heirsOf;
-    private final ImmutableSet<String> waived;
-    private final ImmutableListMultimap<String, LocalDate> shortenings;
+    private final Waivers waivers;
+    private final ImmutableListMultimap<String, Act> shortenings;
     private final ImmutableMap<String, Counted> tallies;
 
     /**
@@ -119,11 +120,10 @@ public final class Custody {
         stored.heirs.forEach(heir -> heir.of().forEach(id -> heirs.put(id, heir)));
         heirsOf = heirs.build();
         tallies = Maps.uniqueIndex(stored.tallies, Counted::rows);
-        waived = ActRule.waived(stored.acts, this::find);
-        var days = ImmutableListMultimap.<String, LocalDate>builder();
-        for (Act act : stored.acts) {
-            Optional.ofNullable(act.keptUntil())
-                    .ifPresent(day -> act.obligations().forEach(id -> days.put(id, day)));
+        waivers = new Waivers(stored.acts, this::find);
+        var days = ImmutableListMultimap.<String, Act>builder();
+        for (Act act : select(stored.acts, each -> each.keptUntil() != null)) {
+            act.obligations().forEach(id -> days.put(id, act));
         }
         shortenings = days.build();
     }
@@ -204,9 +204,26 @@ public final class Custody {
         return new Custody(stored.withWatched(sources));
     }
 
-    /** The days to which acts have shortened the obligation's {@link Lifetime}. */
-    List<LocalDate> shortenings(Obligation obligation) {
+    /** The acts that have shortened the obligation's {@link Lifetime}. */
+    List<Act> shortenings(Obligation obligation) {
         return shortenings.get(obligation.id());
+    }
+
+    /** What a shard's released rows have been seen to hold in columns that came later. */
+    public List<Fill> fills(int shard) {
+        return open(shard).stream()
+                .flatMap(owed -> Amendments.of(owed).fills().stream())
+                .toList();
+    }
+
+    /** After the archive has passed for these shards, read as this job says. */
+    public Custody passedUnder(Job job, Set<Integer> shards) {
+        return Column.names(job.columns()).stream().noneMatch(job::mayLack)
+                ? this
+                : replacing(owed ->
+                        owesRows(owed) && owed.kind() == Obligation.Kind.RELEASE && shards.contains(owed.shard())
+                                ? owed.amendedBy(new Amendments(Fill.of(job, owed.terms()), List.of()))
+                                : owed);
     }
 
     public @Nullable Obligation find(String id) {
@@ -299,8 +316,8 @@ public final class Custody {
                         && release.certificate().equals(each.certificate()));
     }
 
-    public boolean isWaived(String certificate) {
-        return waived.contains(Sha256.hex(certificate));
+    public Waivers waivers() {
+        return waivers;
     }
 
     /** Whether this has an obligation that {@code earlier} lacks, has found any rows in another archive, or has other open erasures. */
@@ -538,7 +555,9 @@ public final class Custody {
     private static Obligation united(Obligation own, Obligation given) {
         boolean ends = given.state() == State.RETIRED || (own.isOpen() && !given.isOpen());
         Obligation fuller = own.digest() == null && given.digest() != null ? given : own;
-        return fuller.with(own.home(), united(own.tables(), given.tables()), ends ? given.state() : own.state());
+        return fuller.with(own.home(), united(own.tables(), given.tables()), ends ? given.state() : own.state())
+                .amendedBy(own.amendments())
+                .amendedBy(given.amendments());
     }
 
     private static @Nullable Set<String> united(@Nullable Set<String> own, @Nullable Set<String> given) {

@@ -4,9 +4,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -20,46 +18,40 @@ import shardproof.job.SourceTraits;
 import shardproof.job.Unit;
 import shardproof.row.Column;
 import shardproof.rules.Placing;
-import shardproof.rules.Terms;
 
 /**
  * Whether a source may go although some rows are owed. Any source may be an earlier archive that was moved or rewritten,
  * and then it holds the only copy of each column that its job does not compare, or of all if its job keeps them
- * for a shorter time than they are owed. An obligation is safe from the deletion if one of four conditions holds. This rule decides the first three, and the fourth is a proof of the obligation elsewhere.
+ * for a shorter time than they are owed. Nothing about a source rules that out, since a rewrite may rename a table or its
+ * columns, or move a column into the names of files. So each obligation that the job does not keep whole has to be proved elsewhere.
  *
  * @param side the settings under which the source was read
- * @param tables the database tables of which the source is one; empty unless that is known of all its files
  */
-public record LastCopyRule(Job job, SideSettings side, SourceTraits traits, Set<String> tables) {
+public record LastCopyRule(Job job, SideSettings side, SourceTraits traits) {
     /**
      * An open obligation, and where its rows were last found.
      *
      * @param homes its own, and those of its heirs
-     * @param overlaps whether the source overlaps one of them, or may do so
      */
-    public record Owed(Obligation obligation, List<Home> homes, boolean overlaps, Lifetime lifetime) {}
+    public record Owed(Obligation obligation, List<Home> homes, Lifetime lifetime) {}
 
     /** For a source of which nothing but its settings is known yet. */
     public static LastCopyRule of(Job job, SideSettings side) {
-        return new LastCopyRule(job, side, SourceTraits.unknown(job), Set.of());
+        return new LastCopyRule(job, side, SourceTraits.unknown(job));
     }
 
     public LastCopyRule with(SourceTraits found) {
-        return new LastCopyRule(job, side, found, tables);
-    }
-
-    public LastCopyRule withTables(Set<String> found) {
-        return new LastCopyRule(job, side, traits, found);
+        return new LastCopyRule(job, side, found);
     }
 
     /** Whether the obligation is safe without a proof. To know less of the source never makes it so. */
     public boolean excuses(Owed owed) {
-        return keepsColumns(owed) || (!owed.overlaps() && (!leavesOut(owed) || isAnotherTable(owed.obligation())));
+        return lostColumns(owed).isEmpty();
     }
 
     /** Whether the job compares each owed column as it was compared then, in those files that have it. */
     public boolean comparesColumns(Owed owed) {
-        return with(traits.atBest()).keepsColumns(owed);
+        return with(SourceTraits.NONE).excuses(owed);
     }
 
     /** Whether the job undertakes to keep its archive for as long as the rows are owed. */
@@ -133,10 +125,6 @@ public record LastCopyRule(Job job, SideSettings side, SourceTraits traits, Set<
                 null);
     }
 
-    private boolean keepsColumns(Owed owed) {
-        return lostColumns(owed).isEmpty();
-    }
-
     private boolean keeps(Column own, Column owed) {
         return own.typeText().equals(owed.typeText())
                 && !traits.lacking().contains(own.name())
@@ -158,74 +146,9 @@ public record LastCopyRule(Job job, SideSettings side, SourceTraits traits, Set<
         return unit == null || units(column, owed).allMatch(unit::equals);
     }
 
-    private boolean leavesOut(Owed owed) {
-        return !keepsLongEnough(owed)
-                || !side.uncompared().isEmpty()
-                || !side.nulls().isEmpty()
-                || traits.unreadFolder()
-                || traits.parsesText()
-                || job.columns().stream().anyMatch(own -> merges(own, owed))
-                || mayMisreadUnit(owed)
-                || fillsInOtherValue(owed)
-                || liesInOwedFolder(owed)
-                || lacksOnlyFolderColumns(owed);
-    }
-
-    private boolean mayMisreadUnit(Owed owed) {
-        List<String> lost = side.units().isEmpty() ? List.of() : lostColumns(owed);
-        return owed.obligation().terms().columns().stream()
-                .anyMatch(column -> lost.contains(column.name())
-                        && units(column, owed).findAny().isPresent());
-    }
-
-    /** A file that lacks an owed column holds the obligation's default there, or NULL. */
-    private boolean fillsInOtherValue(Owed owed) {
-        Terms terms = owed.obligation().terms();
-        return terms.columns().stream()
-                .filter(column -> mayLack(terms, column))
-                .anyMatch(column -> readers(column, owed)
-                        .anyMatch(own -> traits.lacking().contains(own.name())
-                                && !Objects.equals(own.defaultValue(), column.defaultValue())));
-    }
-
     private static Stream<Unit> units(Column column, Owed owed) {
         return owed.homes().stream()
                 .flatMap(home -> Stream.ofNullable(home.settings().units().get(column.name())));
-    }
-
-    /** A pattern that spells a folder out compares no column with its name. */
-    private boolean liesInOwedFolder(Owed owed) {
-        return owed.obligation().terms().columns().stream()
-                .filter(column -> isAbsent(column, owed))
-                .flatMap(column -> names(column, owed).stream())
-                .anyMatch(name -> traits.folderNames().contains(name.toLowerCase(Locale.ROOT)));
-    }
-
-    /** Such a source may be the home's files, taken out of their folders. */
-    private boolean lacksOnlyFolderColumns(Owed owed) {
-        Terms terms = owed.obligation().terms();
-        List<Column> absent = terms.columns().stream()
-                .filter(column -> isAbsent(column, owed))
-                .toList();
-        return owed.homes().stream()
-                .map(home -> Locations.columnsInFolders(home.path(), terms.columns()))
-                .anyMatch(inFolders -> !Collections.disjoint(inFolders, Column.names(absent))
-                        && absent.stream()
-                                .allMatch(column -> inFolders.contains(column.name()) || mayLack(terms, column)));
-    }
-
-    /** Whether some source file may give the job no value of an owed column. */
-    private boolean isAbsent(Column column, Owed owed) {
-        return readers(column, owed).allMatch(own -> traits.lacking().contains(own.name()));
-    }
-
-    private static boolean mayLack(Terms terms, Column column) {
-        return column.defaultValue() != null || terms.optional().contains(column.name());
-    }
-
-    /** An obligation from before names were recorded may be of any table. */
-    private boolean isAnotherTable(Obligation obligation) {
-        return !tables.isEmpty() && obligation.tables() != null && TableIdentity.differ(tables, obligation);
     }
 
     private Stream<Column> readers(Column column, Owed owed) {

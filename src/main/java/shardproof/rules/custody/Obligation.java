@@ -28,6 +28,7 @@ import shardproof.rules.Terms;
  * @param formerCover the source files, where an earlier version did not keep the whole {@code basis}
  * @param certificate the statement of the certificate that passed the gate, if it is known
  * @param tables the database tables that either side is an export of; null until somebody has looked
+ * @param amendments null if there are none
  */
 public record Obligation(
         String id,
@@ -43,7 +44,8 @@ public record Obligation(
         @Nullable Cover formerCover,
         @Nullable String certificate,
         @Nullable Set<String> tables,
-        State state)
+        State state,
+        @Nullable Amendments amendments)
         implements Provable {
 
     private static final int ID_DIGITS = 32;
@@ -59,6 +61,41 @@ public record Obligation(
         basis = basis == null ? null : Shared.copyOf(basis);
         certificate = certificate == null ? null : Shared.copyOf(certificate);
         tables = tables == null ? null : ImmutableSortedSet.copyOf(tables);
+        amendments = amendments == null || amendments.equals(Amendments.NONE) ? null : Shared.copyOf(amendments);
+    }
+
+    /** One as the gate records it. */
+    public Obligation(
+            String id,
+            Kind kind,
+            String job,
+            int shard,
+            Terms terms,
+            String hashKey,
+            @Nullable Digest digest,
+            int reader,
+            Home home,
+            Decision.@Nullable Basis basis,
+            @Nullable Cover formerCover,
+            @Nullable String certificate,
+            @Nullable Set<String> tables,
+            State state) {
+        this(
+                id,
+                kind,
+                job,
+                shard,
+                terms,
+                hashKey,
+                digest,
+                reader,
+                home,
+                basis,
+                formerCover,
+                certificate,
+                tables,
+                state,
+                null);
     }
 
     /** The command whose gate recorded it. */
@@ -165,7 +202,30 @@ public record Obligation(
                 formerCover,
                 certificate,
                 names,
-                next);
+                next,
+                amendments);
+    }
+
+    public Obligation amendedBy(@Nullable Amendments more) {
+        Amendments all = Amendments.of(this).and(more);
+        return all.equals(Amendments.of(this))
+                ? this
+                : new Obligation(
+                        id,
+                        kind,
+                        job,
+                        shard,
+                        terms,
+                        hashKey,
+                        digest,
+                        reader,
+                        home,
+                        basis,
+                        formerCover,
+                        certificate,
+                        tables,
+                        state,
+                        all);
     }
 
     /** After a reader's own reading has given the digest. */
@@ -186,7 +246,8 @@ public record Obligation(
                         formerCover,
                         certificate,
                         tables,
-                        state);
+                        state,
+                        amendments);
     }
 
     /** For a release of an earlier version, whose terms have become known. */
@@ -205,7 +266,8 @@ public record Obligation(
                 formerCover,
                 certificate,
                 tables,
-                state);
+                state,
+                amendments);
     }
 
     /** Leaves out the hash key. */

@@ -30,55 +30,37 @@ class LastCopyRuleTest {
             "retyped", "id: int, year: int, body: jsonb",
             "other", "id: int, price: int");
 
-    /** The source's traits are words: see {@link #traits}. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            # Condition 1 excuses a job that compares every owed column, whatever else it does.
-            all     |                         | /kept/                   | overlaps folder text | true
-            more    | uncompared: [x]         | /kept/                   | overlaps             | true
-            renamed | names: {content: body}  | /kept/                   | overlaps             | true
-            renamed |                         | /kept/, names: {body: content} | overlaps       | true
-            renamed |                         | '/kept/content={body}/'  | overlaps             | true
-            all     | names: {body: content}  | /kept/                   | overlaps             | false
-            retyped |                         | /kept/                   | overlaps             | false
-            all     | nulls: {body: ''}       | /kept/                   | overlaps             | false
-            all     |                         | /kept/                   | overlaps lacks-body  | false
-            fewer   |                         | /kept/                   | overlaps             | false
-            all     | uncompared: [text]      | /kept/, names: {body: text} | overlaps          | false
-            all     |                         | /kept/, names: {body: text, year: body} | overlaps | false
-            all     | names: {body: text, year: body} | /kept/, names: {body: text, year: body} | overlaps | true
-            # Condition 2 excuses one that leaves nothing out, away from the home.
-            fewer   |                         | /kept/                   |                      | true
-            other   |                         | /kept/                   |                      | true
-            all     |                         | /kept/                   | lacks-body           | true
-            other   |                         | /kept/                   | named-month          | true
-            other   |                         | '/kept/{body}/'          |                      | true
-            other   | uncompared: [x]         | /kept/                   |                      | false
-            other   | nulls: {price: ''}      | /kept/                   |                      | false
-            other   |                         | /kept/                   | folder               | false
-            other   |                         | /kept/                   | text                 | false
-            other   |                         | /kept/                   | named-body           | false
-            fewer   |                         | '/kept/{body}/'          |                      | false
-            all     |                         | '/kept/{body}/'          | lacks-body           | false
-            retyped |                         | /kept/{body}/            |                      | true
-            fewer   |                         | /kept/                   | named-year           | true
-            # Condition 3 excuses another database table, away from the home.
-            other   | uncompared: [x]         | /kept/                   | table-prices folder  | true
-            other   | uncompared: [x]         | /kept/                   | table-notes          | false
-            other   | uncompared: [x]         | /kept/                   | table-*.prices       | true
-            other   | uncompared: [x]         | /kept/                   | table-*.Notes        | false
-            other   | uncompared: [x]         | /kept/                   | table-prices table-notes | false
-            other   |                         | /kept/                   | table-prices overlaps | false
-            other   | uncompared: [x]         | /kept/                   | table-prices unrecorded | false
+            # A job that compares every owed column needs no proof, whatever else it does.
+            all     |                         | /kept/                   |            | true
+            more    | uncompared: [x]         | /kept/                   |            | true
+            renamed | names: {content: body}  | /kept/                   |            | true
+            renamed |                         | /kept/, names: {body: content} |      | true
+            renamed |                         | '/kept/content={body}/'  |            | true
+            all     | names: {body: text, year: body} | /kept/, names: {body: text, year: body} | | true
+            all     | names: {body: content}  | /kept/                   |            | false
+            retyped |                         | /kept/                   |            | false
+            all     | nulls: {body: ''}       | /kept/                   |            | false
+            all     |                         | /kept/                   | lacks-body | false
+            all     |                         | '/kept/{body}/'          | lacks-body | false
+            fewer   |                         | /kept/                   |            | false
+            fewer   |                         | '/kept/{body}/'          |            | false
+            all     | uncompared: [text]      | /kept/, names: {body: text} |         | false
+            all     |                         | /kept/, names: {body: text, year: body} | | false
+            # Other columns do not show that the source is another table.
+            other   |                         | /kept/                   |            | false
+            other   | uncompared: [x]         | /kept/                   |            | false
+            other   | nulls: {price: ''}      | /kept/                   |            | false
             """)
     void whichObligationNeedsNoProof(
             String columns, @Nullable String settings, String home, @Nullable String words, boolean excused) {
         List<String> facts = Splitter.on(' ').omitEmptyStrings().splitToList(Strings.nullToEmpty(words));
         Job job = job(columns, settings);
         LastCopyRule unknown = LastCopyRule.of(job, job.settingsOf(0));
-        Owed owed = owed(home, facts);
+        Owed owed = owed(home);
 
-        LastCopyRule rule = unknown.with(traits(facts)).withTables(after("table-", facts));
+        LastCopyRule rule = unknown.with(traits(facts));
 
         assertThat(rule.excuses(owed)).isEqualTo(excused);
         assertThat(unknown.excuses(owed) && !excused && !facts.contains("lacks-body"))
@@ -90,25 +72,25 @@ class LastCopyRuleTest {
     void aColumnThatFilesMayLackCountsOnlyOnceTheyAreSeenToHaveIt() {
         Job job = Owings.job("move", Owings.COLUMNS, "path: '/kept/{shard}/'", "path: /cold/", "optional: [body]");
         LastCopyRule rule = LastCopyRule.of(job, job.settingsOf(0));
-        Owed owed = owed("/kept/", List.of("overlaps"));
+        Owed owed = owed("/kept/");
 
         assertThat(rule.excuses(owed)).isFalse();
         assertThat(rule.comparesColumns(owed)).isTrue();
         assertThat(LastCopyRule.of(job("fewer", ""), SideSettings.NONE).comparesColumns(owed))
                 .isFalse();
-        assertThat(rule.with(rule.traits().withFooters(Set.of("body"), true)).excuses(owed))
+        assertThat(rule.with(rule.traits().having(Set.of("body"))).excuses(owed))
                 .isTrue();
     }
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             at   | units: {at: millis}   | units: {at: millis} | true
-            when |                       | units: {at: millis} | true
+            when |                       | units: {at: millis} | false
             at   |                       | units: {at: millis} | true
             at   | units: {at: micros}   |                     | true
             at   | units: {at: micros}   | units: {at: millis} | false
             when | units: {when: micros} | units: {at: millis} | false
-            when | units: {when: micros} |                     | true
+            when | units: {when: micros} |                     | false
             """)
     void aMovedArchiveIsReadInItsOwnUnit(
             String column, @Nullable String units, @Nullable String homeUnits, boolean excused) {
@@ -128,19 +110,19 @@ class LastCopyRuleTest {
 
         LastCopyRule rule = LastCopyRule.of(job, job.settingsOf(0)).with(SourceTraits.NONE);
 
-        assertThat(rule.excuses(new Owed(owed, List.of(owed.home()), false, new Lifetime(null))))
+        assertThat(rule.excuses(new Owed(owed, List.of(owed.home()), new Lifetime(null))))
                 .isEqualTo(excused);
     }
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            defaults: {year: 5} | defaults: {year: 5} | true  | true
+            defaults: {year: 5} | defaults: {year: 5} | true  | false
             defaults: {year: 0} | defaults: {year: 5} | true  | false
             defaults: {year: 0} | defaults: {year: 5} | false | true
             optional: [year]    | defaults: {year: 5} | true  | false
             defaults: {year: 0} | optional: [year]    | true  | false
-            optional: [year]    | optional: [year]    | true  | true
-            defaults: {year: 0} |                     | true  | true
+            optional: [year]    | optional: [year]    | true  | false
+            defaults: {year: 0} |                     | true  | false
             """)
     void aMovedArchivesAbsentValuesStayWhatTheyWere(
             String now, @Nullable String then, boolean lacking, boolean excused) {
@@ -150,13 +132,13 @@ class LastCopyRuleTest {
         LastCopyRule rule =
                 LastCopyRule.of(job, job.settingsOf(0)).with(traits(lacking ? List.of("lacks-year") : List.of()));
 
-        assertThat(rule.excuses(new Owed(owed, List.of(owed.home()), false, new Lifetime(null))))
+        assertThat(rule.excuses(new Owed(owed, List.of(owed.home()), new Lifetime(null))))
                 .isEqualTo(excused);
     }
 
     @ParameterizedTest
-    @CsvSource({"debit, true, false", "debit, false, false", "former, true, true", "former, false, true"})
-    void oneColumnStandsForOnlyOneOwedColumn(String secondName, boolean overlaps, boolean excused) {
+    @CsvSource({"debit, false", "former, true"})
+    void oneColumnStandsForOnlyOneOwedColumn(String secondName, boolean excused) {
         String columns = "id: int, credit: int, debit: int";
         Obligation owed = Owings.owed(
                 Owings.job("notes", columns, "path: '/export/{shard}/'", "path: /kept/", "optional: [credit, debit]"),
@@ -170,16 +152,17 @@ class LastCopyRuleTest {
                 "");
         LastCopyRule rule = LastCopyRule.of(job, job.settingsOf(0)).with(SourceTraits.NONE);
 
-        assertThat(rule.excuses(new Owed(owed, List.of(owed.home()), overlaps, new Lifetime(null))))
+        assertThat(rule.excuses(new Owed(owed, List.of(owed.home()), new Lifetime(null))))
                 .isEqualTo(excused);
     }
 
     @ParameterizedTest
     @CsvSource({
         "/kept/{year}/, lacks-year lacks-body, false",
-        "/kept/, lacks-year named-year, false",
-        "/kept/{year}/, lacks-body, true",
-        "/kept/, lacks-year lacks-body, true"
+        "/kept/, lacks-year, false",
+        "/kept/{year}/, lacks-body, false",
+        "/kept/, lacks-year lacks-body, false",
+        "/kept/{year}/, whole, true"
     })
     void anAbsentOptionalColumnHidesNoColumnOfAFolder(String home, String facts, boolean excused) {
         Obligation owed = Owings.owed(
@@ -196,7 +179,7 @@ class LastCopyRuleTest {
         LastCopyRule rule = LastCopyRule.of(job, job.settingsOf(0))
                 .with(traits(Splitter.on(' ').splitToList(facts)));
 
-        assertThat(rule.excuses(new Owed(owed, List.of(owed.home()), false, new Lifetime(null))))
+        assertThat(rule.excuses(new Owed(owed, List.of(owed.home()), new Lifetime(null))))
                 .isEqualTo(excused);
     }
 
@@ -211,7 +194,7 @@ class LastCopyRuleTest {
         Job job = job("renamed", "");
         LastCopyRule rule = LastCopyRule.of(job, job.settingsOf(0)).with(SourceTraits.NONE);
 
-        assertThat(rule.excuses(new Owed(owed, List.of(owed.home()), true, new Lifetime(null))))
+        assertThat(rule.excuses(new Owed(owed, List.of(owed.home()), new Lifetime(null))))
                 .isEqualTo(excused);
     }
 
@@ -219,7 +202,7 @@ class LastCopyRuleTest {
     void aRefusalNamesTheObligationAndTheColumn() {
         Job job = job("fewer", "uncompared: [body]");
 
-        Refusal refusal = LastCopyRule.of(job, job.settingsOf(0)).refusal(owed("/kept/", List.of()), null);
+        Refusal refusal = LastCopyRule.of(job, job.settingsOf(0)).refusal(owed("/kept/"), null);
 
         assertThat(refusal.code()).isEqualTo(Code.RELEASED_ROWS_AT_RISK);
         assertThat(refusal.reason()).contains("notes-release-0", "column body", "--waive");
@@ -234,8 +217,7 @@ class LastCopyRuleTest {
                 "path: '/cold/{shard}/p={period:04}/{added}/', names: {content: text}",
                 "");
 
-        Home home = LastCopyRule.of(job, job.settingsOf(0))
-                .newHome(owed("/kept/", List.of()), Home.of(job, "here", "node"));
+        Home home = LastCopyRule.of(job, job.settingsOf(0)).newHome(owed("/kept/"), Home.of(job, "here", "node"));
 
         assertThat(home.path()).isEqualTo("/cold/{shard}/p={year:04}/{*}/");
         assertThat(home.settings().names()).isEqualTo(Map.of("year", List.of("period"), "body", List.of("text")));
@@ -251,7 +233,7 @@ class LastCopyRuleTest {
                 "");
     }
 
-    private static Owed owed(String home, List<String> facts) {
+    private static Owed owed(String home) {
         Job job = Owings.job(
                 "notes",
                 Owings.COLUMNS,
@@ -259,13 +241,11 @@ class LastCopyRuleTest {
                 "path: " + (home.contains("{body}") ? "'" + home + "'" : home),
                 "");
         Obligation owed = Owings.owed(job, Obligation.Kind.RELEASE, 0);
-        owed = owed.with(owed.home(), facts.contains("unrecorded") ? null : Set.of("notes"), owed.state());
-        return new Owed(owed, List.of(owed.home()), facts.contains("overlaps"), new Lifetime(null));
+        return new Owed(owed, List.of(owed.home()), new Lifetime(null));
     }
 
     private static SourceTraits traits(List<String> facts) {
-        return new SourceTraits(
-                facts.contains("folder"), after("named-", facts), after("lacks-", facts), facts.contains("text"));
+        return new SourceTraits(after("lacks-", facts));
     }
 
     private static Set<String> after(String prefix, List<String> facts) {

@@ -1,0 +1,117 @@
+package shardproof.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static shardproof.control.Site.archive;
+import static shardproof.control.Site.source;
+import static shardproof.control.Site.verdicts;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.common.Code;
+import shardproof.format.TestColumn;
+import shardproof.format.TestFile;
+import shardproof.reconcile.Verdict;
+
+/** No name of a folder, a column or a table shows that a source is not an earlier archive. Only the owed rows at their home do. */
+class DisguisedArchiveTest extends OnSite {
+    private static final TestColumn ID = TestColumn.longs("id", 1L);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOwedColumnMayBeLeftInASpeltOutFolder(boolean homeIsGone) throws IOException {
+        releaseFirstJob("first");
+        verifySecondJob("moved/emea/", "part", "text");
+
+        assertGate(homeIsGone);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void orInFileNames(boolean homeIsGone) throws IOException {
+        releaseFirstJob("first");
+        verifySecondJob("moved/", "emea.parquet", "body");
+
+        assertGate(homeIsGone);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void orInTheNameOfATable(boolean homeIsGone) throws IOException {
+        releaseFirstJob("first");
+        site.write("rds/export_info_a.json", "{\"status\": \"COMPLETE\"}");
+        site.write(
+                "rds/export_tables_info_a_from_1_to_1.json",
+                "{\"perTableStatus\": [{\"status\": \"COMPLETE\", \"target\": \"app.public.emea\"}]}");
+        verifySecondJob("rds/app/public.emea/", "1/all", "body");
+
+        assertGate(homeIsGone);
+    }
+
+    @Test
+    void aWaiverThatNamedNothingFreesNoLastCopy() throws IOException {
+        releaseFirstJob("first");
+        verifySecondJob("moved/", "emea.parquet", "body");
+        assertThat(SiteActs.waive(site, 0).obligations()).isEmpty();
+
+        assertGate(true);
+    }
+
+    @Test
+    void aWaiverExcusesNoLaterObligation() throws IOException {
+        releaseFirstJob("first");
+        site.delete("kept/first");
+        String second = verifySecondJob("moved/", "emea.parquet", "body");
+        assertThat(SiteActs.waive(site, 0).obligations()).hasSize(1);
+        assertThat(site.check(0, null).code()).isNull();
+
+        releaseFirstJob("later");
+        site.delete("kept/later");
+        site.write("job.yaml", second);
+
+        Site.assertRefused(site.release(0, null), Code.RELEASED_ROWS_AT_RISK, "later");
+        SiteActs.waive(site, 0);
+        assertThat(site.deletable(0)).hasSize(1);
+    }
+
+    private void assertGate(boolean homeIsGone) throws IOException {
+        if (homeIsGone) {
+            site.delete("kept");
+            Site.assertRefused(site.fetch(0), Code.RELEASED_ROWS_AT_RISK, "first");
+            Site.assertRefused(site.release(0, null), Code.RELEASED_ROWS_AT_RISK, "first");
+            SiteActs.waive(site, 0);
+        }
+        assertThat(site.deletable(0)).hasSize(1);
+    }
+
+    private void releaseFirstJob(String name) throws IOException {
+        TestColumn body = TestColumn.text("body", name);
+        TestColumn region = TestColumn.text("region", "emea");
+        site.write("export/" + name + "/all", new TestFile(ID, body, region).bytes());
+        site.write("kept/" + name + "/all", new TestFile(region, body, ID).bytes());
+        site.verifyAs(job(name, "body: string, region: string", "export/" + name + "/", "kept/" + name + "/"));
+        assertThat(site.deletable(0)).hasSize(1);
+        site.delete("export");
+    }
+
+    private String verifySecondJob(String folder, String file, String column) throws IOException {
+        TestColumn body = TestColumn.text(column, "first");
+        site.write(folder + file, new TestFile(ID, body).bytes());
+        site.write("cold/all", new TestFile(body, ID).bytes());
+        String job = job("second", column + ": string", folder, "cold/");
+        assertThat(verdicts(site.verifyAs(job))).containsExactly(Verdict.VERIFIED);
+        return job;
+    }
+
+    private static String job(String name, String columns, String source, String archive) {
+        return """
+                name: %s
+                columns: {id: int, %s}
+                key: [id]
+                shards: {count: 1, column: id, rule: modulo}
+                source: {path: %s}
+                archive: {path: %s}
+                """.formatted(name, columns, source, archive);
+    }
+}
