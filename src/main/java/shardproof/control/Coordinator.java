@@ -298,12 +298,10 @@ final class Coordinator implements Service {
 
     private CompletableFuture<Reply.Done> finding(Request.Finding request) {
         JobState state = ledger.find(request.job());
-        if (state != null) {
-            drivers.current(request.job())
-                    .findings
-                    .report(request.chunk(), request.finding(), state.revision().equals(request.revision()));
+        if (state == null) {
+            return CompletableFuture.completedFuture(new Reply.Done());
         }
-        return CompletableFuture.completedFuture(new Reply.Done());
+        return drivers.current(request.job()).findings.report(request).thenApply(committed -> new Reply.Done());
     }
 
     private Views views() {

@@ -68,23 +68,26 @@ final class ChunkScan {
     static ScanResult.ScanOutcome run(TaskContext context, TaskStores stores, InputReader reader, ScanTask.Scan task)
             throws IOException {
         List<Split> splits = FileLists.splits(stores.scratch(), task.files());
+        ScanFindings findings = new ScanFindings(context, stores, task);
         for (int attempt = 1; ; attempt++) {
             try (SpillDirectory own = context.newOwnDisk();
                     Draft runs = context.newDraft(stores.scratch())) {
-                return new ChunkScan(context, stores, task, own, runs).run(reader, splits);
+                return new ChunkScan(context, stores, task, own, runs).run(reader, splits, findings);
             } catch (FileScans.BadRead bad) {
                 if (attempt == ATTEMPTS) {
+                    findings.tell(bad.refusal);
                     throw new RefusalException(Result.Refused.of(bad.refusal));
                 }
             }
         }
     }
 
-    private ScanResult.ScanOutcome run(InputReader reader, List<Split> splits) throws IOException {
+    private ScanResult.ScanOutcome run(InputReader reader, List<Split> splits, ScanFindings findings)
+            throws IOException {
         Set<StoredFile> listed = splits.stream().map(Split::identity).collect(Collectors.toSet());
         Map<StoredFile, ScannedFile> inherited = task.base() == null ? Map.of() : inherit(task.base(), listed);
         skipped.findAmong(Sets.difference(listed, inherited.keySet()), context);
-        ScanFaults faults = new ScanFaults(new ScanFindings(context, stores, task));
+        ScanFaults faults = new ScanFaults(findings);
         TenantDigests tenants = task.tallies() && inherited.isEmpty() ? new TenantDigests(context.job) : null;
         List<ScannedFile> all =
                 new FileScans(context, reader, summary, index, tenants, faults).scan(splits, inherited, skipped);

@@ -86,6 +86,7 @@ final class FileScans {
             reader.forEachConfirmed(
                     List.copyOf(toRead.entrySet()),
                     each -> splits.get(each.getKey()).file(),
+                    faults.findings,
                     (each, fetched) -> done[each.getKey()] = fetched.failure() != null
                             ? withoutRows(splits.get(each.getKey()), fetched.failure())
                             : read(splits.get(each.getKey()), fetched, each.getValue(), parser));

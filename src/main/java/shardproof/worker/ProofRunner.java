@@ -108,7 +108,7 @@ record ProofRunner(TaskContext context, TaskStores stores, InputReader reader) {
                         task.layout(),
                         task.pick().erasing(List.of()),
                         task.pick().erased())) {
-            reader.forEachConfirmed(files, StoredFile::physical, (file, fetched) -> {
+            reader.forEachConfirmed(files, StoredFile::physical, _ -> {}, (file, fetched) -> {
                 Split split = requireNonNull(splits.get(file));
                 try {
                     if (fetched.failure() == null && Arrays.binarySearch(twins, markOf(fetched.sha256())) < 0) {

@@ -29,6 +29,7 @@ import shardproof.reconcile.SecondTables;
 import shardproof.reconcile.Side;
 import shardproof.reconcile.Uniqueness;
 import shardproof.reconcile.Wanted;
+import shardproof.task.Chunk;
 import shardproof.task.CompareResult;
 import shardproof.task.CompareTask;
 import shardproof.task.Result;
@@ -87,7 +88,7 @@ record SecondRead(TaskContext context, TaskStores stores, InputReader reader) {
             List<FileEntry> files = FileEntry.parsePage(stores.evidence().get(page.sha256())).stream()
                     .filter(entry -> entry.sha256() != null)
                     .toList();
-            reader.forEach(files, FileEntry::file, (entry, fetched) -> {
+            reader.forEach(files, FileEntry::file, _ -> {}, (entry, fetched) -> {
                 if (reader.isAsScanned(fetched, requireNonNull(entry.sha256()))) {
                     return;
                 }
@@ -104,13 +105,17 @@ record SecondRead(TaskContext context, TaskStores stores, InputReader reader) {
     }
 
     void read(List<Target> targets, Parse parse) throws IOException {
-        reader.forEach(targets.stream().filter(Target::isFetchedWhole).toList(), Target::file, (target, fetched) -> {
-            // The blocks' checksums cost a tenth of the SHA-256.
-            if (fetched.failure() != null || !target.checksums().equals(fetched.blockChecksums())) {
-                requireSameSha256(target, fetched);
-            }
-            parse(target, fetched::content, parse);
-        });
+        reader.forEach(
+                targets.stream().filter(Target::isFetchedWhole).toList(),
+                Target::file,
+                this::tell,
+                (target, fetched) -> {
+                    // The blocks' checksums cost a tenth of the SHA-256.
+                    if (fetched.failure() != null || !target.checksums().equals(fetched.blockChecksums())) {
+                        requireSameSha256(target, fetched);
+                    }
+                    parse(target, fetched::content, parse);
+                });
         readInBlocks(targets.stream().filter(target -> !target.isFetchedWhole()).toList(), parse);
     }
 
@@ -157,10 +162,20 @@ record SecondRead(TaskContext context, TaskStores stores, InputReader reader) {
     }
 
     /** Unless the file has merely changed, a failure also discards the scan, so that the file counts as unread. */
-    private static RefusalException contradiction(Target target, Refusal failure) {
+    private RefusalException contradiction(Target target, Refusal failure) {
+        tell(failure);
         return new RefusalException(
                 failure.code() == Code.FILE_CHANGED
                         ? Result.Refused.finding(failure)
                         : new Result.Lost(List.of(target.page()), failure));
+    }
+
+    /** The task's own report counts only while a run waits for it. */
+    private void tell(Refusal failure) {
+        String path = failure.path();
+        if (failure.code() != Code.FILE_CHANGED && path != null && context.places.isUnmoved()) {
+            int owner = path.startsWith(context.layout.archiveRoot()) ? FileRole.ARCHIVE : FileRole.NO_SHARD;
+            context.tell(Chunk.ofFile(owner, path), failure);
+        }
     }
 }

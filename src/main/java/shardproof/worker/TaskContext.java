@@ -8,12 +8,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import shardproof.api.Api;
 import shardproof.api.Reply;
 import shardproof.api.Request;
-import shardproof.api.UnavailableException;
 import shardproof.common.Refusal;
 import shardproof.format.Meanings;
 import shardproof.input.Input;
@@ -74,7 +72,7 @@ public final class TaskContext {
     final int capacity;
 
     /** Is told of a bad file at once, while the task that met it goes on. */
-    volatile BiConsumer<Chunk, Refusal> findings = (_, _) -> {};
+    volatile Consumer<Request.Finding> findings = _ -> {};
 
     private final Input<?> folders;
     private final Input<?> archive;
@@ -169,14 +167,8 @@ public final class TaskContext {
         return context.revision();
     }
 
-    void tellFindings(Api leader) {
-        findings = (chunk, finding) -> {
-            try {
-                leader.call(new Request.Finding(job.name(), revision(), chunk, finding));
-            } catch (UnavailableException e) {
-                // The task's report has the finding too, and is repeated until a leader takes it.
-            }
-        };
+    void tell(Chunk chunk, Refusal finding) {
+        findings.accept(new Request.Finding(job.name(), revision(), chunk, finding));
     }
 
     SpillDirectory newOwnDisk() {

@@ -63,6 +63,7 @@ public final class Worker implements AutoCloseable {
     private final int slots;
     private final ExecutorService threads;
     private final Runner runner;
+    private final FindingOutbox findings;
 
     /** Tasks from their assignment until their report is answered. */
     private final Set<String> held = ConcurrentHashMap.newKeySet();
@@ -96,6 +97,7 @@ public final class Worker implements AutoCloseable {
         this.runner = runner;
         this.name = name;
         this.api = api;
+        findings = new FindingOutbox(api);
         this.store = store;
         this.folder = folder;
         this.slots = slots;
@@ -184,6 +186,7 @@ public final class Worker implements AutoCloseable {
         if (freePlaces() == 0) {
             var _ = placeFreed.tryAcquire(heartbeatMillis, TimeUnit.MILLISECONDS);
         }
+        findings.repeat();
         long askedAtNanos = System.nanoTime();
         Reply.Assigned reply = api.call(new Request.Poll(
                 id,
@@ -289,7 +292,7 @@ public final class Worker implements AutoCloseable {
                     scanners.clear();
                 }
                 TaskContext whole = new TaskContext(context, store, folder, slots, HEAP_BYTES, scanners);
-                whole.tellFindings(api);
+                whole.findings = findings::send;
                 known = new Contexts(
                         whole, new TaskContext(whole, Assignment.SHARES_A_PLACE), Stopwatch.createUnstarted());
                 taskContexts.put(assignment.job(), known);

@@ -2,6 +2,7 @@ package shardproof.workstore;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,7 +10,9 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 import shardproof.common.Failures;
 import shardproof.store.Stores;
 
@@ -19,15 +22,22 @@ import shardproof.store.Stores;
  * @param requests the most fetches under way; with 1, no thread is started
  * @param bytes the most fetched and not yet consumed, unless one item is larger
  * @param firstBytes that bound at first; it doubles with each round of fetches that the consumer has to wait for
+ * @param patience how long one fetch may take before the bound is {@code bytes} at once; null for no limit
  */
-public record ReadAhead(int requests, long bytes, long firstBytes) {
+public record ReadAhead(
+        int requests, long bytes, long firstBytes, @Nullable Duration patience) {
     private static final ReadAhead NONE = new ReadAhead(1, 0);
     private static final ReadAhead REMOTE = new ReadAhead(64, 48 << 20);
 
     private static final long SLOW_START_BYTES = 4 << 20;
+    private static final Duration SLOW_START_PATIENCE = Duration.ofSeconds(1);
 
     public ReadAhead(int requests, long bytes) {
         this(requests, bytes, bytes);
+    }
+
+    public ReadAhead(int requests, long bytes, long firstBytes) {
+        this(requests, bytes, firstBytes, null);
     }
 
     public interface Fetch<T, V> {
@@ -44,53 +54,112 @@ public record ReadAhead(int requests, long bytes, long firstBytes) {
     }
 
     public ReadAhead within(long limitBytes) {
-        return new ReadAhead(requests, Math.min(bytes, limitBytes), firstBytes);
+        return new ReadAhead(requests, Math.min(bytes, limitBytes), firstBytes, patience);
     }
 
     /** For a consumer that computes, where a wider window than it needs would only cost connections and memory. */
     public ReadAhead withSlowStart() {
-        return new ReadAhead(requests, bytes, SLOW_START_BYTES);
+        return new ReadAhead(requests, bytes, SLOW_START_BYTES, SLOW_START_PATIENCE);
     }
 
     /** Goes on past lost objects and then reports them together, so that one repair covers them all. */
     public <T, V> void forEach(List<T> items, ToLongFunction<T> size, Fetch<T, V> fetch, Sink<T, V> sink)
             throws IOException {
+        forEach(items, size, fetch, (_, _) -> {}, sink);
+    }
+
+    /**
+     * The same, for a caller that must see each item before its turn. {@code arrival} runs on the fetching thread, and
+     * never for a fetch that the consumer's end has cut short.
+     */
+    public <T, V> void forEach(
+            List<T> items, ToLongFunction<T> size, Fetch<T, V> fetch, Sink<T, V> arrival, Sink<T, V> sink)
+            throws IOException {
         List<String> lost = new ArrayList<>();
-        Queue<FutureTask<V>> window = new ArrayDeque<>();
-        int started = 0;
-        int startedAtGrowth = 0;
-        long held = 0;
-        long allowed = Math.min(bytes, firstBytes);
-        try {
+        try (Window<T, V> window = new Window<>(this, items, size, fetch, arrival)) {
             for (T item : items) {
-                while (requests > 1
-                        && started < items.size()
-                        && window.size() < requests
-                        && (window.isEmpty() || held + size.applyAsLong(items.get(started)) <= allowed)) {
-                    T next = items.get(started++);
-                    held += size.applyAsLong(next);
-                    FutureTask<V> task = new FutureTask<>(() -> fetch.apply(next));
-                    window.add(task);
-                    Thread.startVirtualThread(task);
-                }
-                if (requests > 1
-                        && started - window.size() >= startedAtGrowth
-                        && !window.element().isDone()) {
-                    allowed = Math.min(bytes, 2 * Math.max(allowed, held));
-                    startedAtGrowth = started;
-                }
                 try {
-                    sink.accept(item, requests > 1 ? await(window.remove()) : fetch.apply(item));
+                    sink.accept(item, requests > 1 ? window.next() : window.fetch(item));
                 } catch (LostObjectException e) {
                     lost.addAll(e.names());
                 }
-                held -= size.applyAsLong(item);
+                window.held -= size.applyAsLong(item);
             }
-        } finally {
-            window.forEach(task -> task.cancel(true));
         }
         if (!lost.isEmpty()) {
             throw new LostObjectException(lost);
+        }
+    }
+
+    /** The fetches that have begun, and whose items are not consumed yet. */
+    private static final class Window<T, V> implements AutoCloseable {
+        private final ReadAhead limits;
+        private final List<T> items;
+        private final ToLongFunction<T> size;
+        private final Fetch<T, V> fetch;
+        private final Sink<T, V> arrival;
+        private final Queue<FutureTask<V>> tasks = new ArrayDeque<>();
+        private int started;
+        private int startedAtGrowth;
+        private long held;
+        private long allowed;
+        private volatile boolean closed;
+
+        Window(ReadAhead limits, List<T> items, ToLongFunction<T> size, Fetch<T, V> fetch, Sink<T, V> arrival) {
+            this.limits = limits;
+            this.items = items;
+            this.size = size;
+            this.fetch = fetch;
+            this.arrival = arrival;
+            allowed = Math.min(limits.bytes, limits.firstBytes);
+        }
+
+        V fetch(T item) throws IOException {
+            V value = fetch.apply(item);
+            if (!closed) {
+                arrival.accept(item, value);
+            }
+            return value;
+        }
+
+        V next() throws IOException {
+            fill();
+            if (started - tasks.size() >= startedAtGrowth && !tasks.element().isDone()) {
+                allowed = Math.min(limits.bytes, 2 * Math.max(allowed, held));
+                startedAtGrowth = started;
+            }
+            if (limits.patience != null && outlasts(tasks.element(), limits.patience)) {
+                allowed = limits.bytes;
+                fill();
+            }
+            return await(tasks.remove());
+        }
+
+        private void fill() {
+            while (started < items.size()
+                    && tasks.size() < limits.requests
+                    && (tasks.isEmpty() || held + size.applyAsLong(items.get(started)) <= allowed)) {
+                T item = items.get(started++);
+                held += size.applyAsLong(item);
+                FutureTask<V> task = new FutureTask<>(() -> fetch(item));
+                tasks.add(task);
+                Thread.startVirtualThread(task);
+            }
+        }
+
+        private static boolean outlasts(FutureTask<?> task, Duration limit) {
+            try {
+                var _ = Uninterruptibles.getUninterruptibly(task, limit);
+                return false;
+            } catch (ExecutionException | TimeoutException e) {
+                return !task.isDone();
+            }
+        }
+
+        @Override
+        public void close() {
+            closed = true;
+            tasks.forEach(task -> task.cancel(true));
         }
     }
 

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,6 +49,8 @@ abstract class OnNodes extends OnSite {
     final Set<String> worked = ConcurrentHashMap.newKeySet();
 
     volatile BiConsumer<String, Task<?>> beforeTask = (_, _) -> {};
+
+    volatile Consumer<Request<?>> beforeWorkersRequest = _ -> {};
 
     /** A question whose answer nobody takes. */
     volatile @Nullable Task<?> askedBeforeEachTask;
@@ -120,7 +123,11 @@ abstract class OnNodes extends OnSite {
             }
             return TaskRunner.run(given, context, beforeFile);
         };
-        workers.add(Worker.start(name, api, store, site.path(name), 2, Executors.newCachedThreadPool(), runner));
+        Api line = new DirectApi(leader.control, request -> {
+            beforeWorkersRequest.accept(request);
+            return request;
+        });
+        workers.add(Worker.start(name, line, store, site.path(name), 2, Executors.newCachedThreadPool(), runner));
         Site.await(
                 () -> workerStates().stream().anyMatch(worker -> worker.name().equals(name)));
     }

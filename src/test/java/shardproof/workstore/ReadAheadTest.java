@@ -55,4 +55,21 @@ class ReadAheadTest {
     void withoutASlowStartItIsFullAtOnce() throws IOException {
         assertThat(windows(new ReadAhead(64, 12))).startsWith(12, 12, 12);
     }
+
+    @Test
+    void aStalledFetchKeepsNoLaterItemFromArriving() throws IOException {
+        CountDownLatch arrived = new CountDownLatch(1);
+        List<Boolean> consumed = new ArrayList<>();
+
+        ReadAhead.forPath("s3://bucket/")
+                .withSlowStart()
+                .forEach(
+                        List.of(0, 1),
+                        _ -> 20 << 20,
+                        item -> item == 1 || Uninterruptibles.awaitUninterruptibly(arrived, Duration.ofSeconds(30)),
+                        (_, _) -> arrived.countDown(),
+                        (_, inTime) -> consumed.add(inTime));
+
+        assertThat(consumed).containsExactly(true, true);
+    }
 }

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import shardproof.api.Request;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.control.runtime.Appender;
@@ -48,6 +49,7 @@ public final class Findings {
     private final Appender appender;
     private final boolean temporary;
     private final Map<Span, Finding> waiting = new LinkedHashMap<>();
+    private CompletableFuture<Void> waitingCommitted = new CompletableFuture<>();
     private boolean committing;
 
     /**
@@ -80,7 +82,8 @@ public final class Findings {
 
     /** For an archive file that has failed outside a scan. It completes once the doubts are committed. */
     public static CompletableFuture<Void> reportPath(Session session, String path, Refusal finding) {
-        return new Findings(session).commit(Map.of(new Span("", 1, path, path), new Finding(finding, finding, true)));
+        return new Findings(session)
+                .commit(Map.of(Chunk.ofFile(FileRole.ARCHIVE, path).span(), new Finding(finding, finding, true)));
     }
 
     /** A scan whose page is lost cannot be compared, and so is forgotten too. */
@@ -100,19 +103,28 @@ public final class Findings {
     }
 
     public void report(Chunk chunk, Refusal finding) {
-        report(chunk, finding, true);
+        var _ = report(chunk, finding, false);
     }
 
-    /** A finding that is not {@code current} was made under an earlier revision of the job. */
-    public void report(Chunk chunk, Refusal finding, boolean current) {
+    /** Completes once the doubts are committed. A scan that was kept before the finding came cannot answer it. */
+    public CompletableFuture<Void> report(Request.Finding told) {
+        boolean anyScan = !told.chunk().cameFromListing()
+                || !told.revision().equals(session.revision)
+                || session.scans.scanned(told.chunk()) != null;
+        return report(told.chunk(), told.finding(), anyScan);
+    }
+
+    private CompletableFuture<Void> report(Chunk chunk, Refusal finding, boolean anyScan) {
         // Files of a live archive come and go, and every check reads those that it lists.
         boolean own = chunk.owner() == FileRole.ARCHIVE && !(session.job.live() && finding.code() == Code.FILE_CHANGED);
         boolean shared = ScanCache.concernsEveryJob(finding);
-        if (own || shared) {
-            waiting.merge(
-                    chunk.span(), new Finding(own ? finding : null, shared ? finding : null, !current), Finding::then);
-            commitWaiting();
+        if (!own && !shared) {
+            return Futures.done();
         }
+        waiting.merge(chunk.span(), new Finding(own ? finding : null, shared ? finding : null, anyScan), Finding::then);
+        CompletableFuture<Void> committed = waitingCommitted;
+        commitWaiting();
+        return committed;
     }
 
     /** Findings that come during a commit share the next, since an outage fails thousands of scans. */
@@ -123,8 +135,15 @@ public final class Findings {
         Map<Span, Finding> findings = new LinkedHashMap<>(waiting);
         waiting.clear();
         committing = true;
+        CompletableFuture<Void> committed = waitingCommitted;
+        waitingCommitted = new CompletableFuture<>();
         var _ = commit(findings).whenComplete((done, failure) -> {
             committing = false;
+            if (failure == null) {
+                committed.complete(null);
+            } else {
+                committed.completeExceptionally(failure);
+            }
             commitWaiting();
         });
     }

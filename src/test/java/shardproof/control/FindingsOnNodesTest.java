@@ -1,0 +1,132 @@
+package shardproof.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.api.Request;
+import shardproof.api.UnavailableException;
+import shardproof.common.Code;
+import shardproof.control.WatchedStore.Moment;
+import shardproof.store.Place;
+import shardproof.workstore.MemoryStore;
+
+/** A bad read stops the gate, whatever becomes of the task that made it. */
+class FindingsOnNodesTest extends OnNodes {
+    private final CountDownLatch goOn = new CountDownLatch(1);
+    private final AtomicBoolean cutOff = new AtomicBoolean();
+    private final CountDownLatch reportRefused = new CountDownLatch(1);
+
+    @AfterEach
+    void endStalls() {
+        goOn.countDown();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aFileThatIsFetchedAheadDoesNotWaitForASlowOne(boolean readable) throws IOException {
+        MemoryStore objects = new MemoryStore();
+        Place place = new Place("http://store:9000/input");
+        moveToBucket(objects, place);
+        WatchedStore store = through(objects, place);
+        join("worker", store);
+        site.verify();
+        String certificate = site.certificate(1);
+        String path = "s3://input/" + Site.archive(1);
+        if (readable) {
+            store.rot(path, new byte[objects.objects.get(path).length]);
+        } else {
+            store.always(Moment.BEFORE_READ, path, () -> {
+                throw new IOException(path + ": 403 Forbidden");
+            });
+        }
+        store.always(Moment.BEFORE_READ, Site.archive(0), () -> Uninterruptibles.awaitUninterruptibly(goOn));
+
+        site.start(true, false);
+
+        assertThat(awaitDoubt()).contains(path);
+        assertThat(site.check(1, certificate).code()).isEqualTo(Code.ARCHIVE_IN_DOUBT);
+        site.call(new Request.Cancel("notes"));
+        goOn.countDown();
+        assertOnlyAGoodReadOpensTheGate(store, 1, certificate);
+    }
+
+    @Test
+    void aFindingThatNoLeaderTookOutlivesItsAudit() throws IOException {
+        join("worker", sound);
+        site.verify();
+        String certificate = site.certificate(1);
+        failWhileCutOff(Site.archive(1));
+
+        site.start(true, false);
+        cancelAndReconnect();
+
+        assertThat(awaitDoubt()).contains("Connection refused");
+        assertOnlyAGoodReadOpensTheGate(sound, 1, certificate);
+    }
+
+    @Test
+    void aFailedSecondReadOutlivesItsRun() throws IOException {
+        site.write("job.yaml", JOB.replace("archive/workspace={workspace}/", "archive/"));
+        site.delete(Site.archive(0));
+        site.write(
+                "archive/mixed",
+                Stream.concat(Row.all(0).stream(), Stream.of(Row.of(1, 4))).toList());
+        join("worker", sound);
+        site.verify(0);
+        String certificate = site.certificate(0);
+        failWhileCutOff("archive/mixed");
+
+        site.start(List.of(1), false, false);
+        cancelAndReconnect();
+
+        assertThat(awaitDoubt()).contains("Connection refused");
+        assertOnlyAGoodReadOpensTheGate(sound, 0, certificate);
+    }
+
+    private void failWhileCutOff(String file) {
+        beforeWorkersRequest = request -> {
+            if (cutOff.get() && (request instanceof Request.Finding || request instanceof Request.Finish)) {
+                if (request instanceof Request.Finish) {
+                    reportRefused.countDown();
+                }
+                throw new UnavailableException("no leader");
+            }
+        };
+        sound.always(Moment.BEFORE_READ, file, () -> {
+            cutOff.set(reportRefused.getCount() > 0);
+            REFUSE_CONNECTION.run();
+        });
+    }
+
+    private void cancelAndReconnect() {
+        Site.await(() -> reportRefused.getCount() == 0);
+        site.call(new Request.Cancel("notes"));
+        beforeWorkersRequest = _ -> {};
+    }
+
+    private String awaitDoubt() {
+        for (int look = 0; look < 3000 && site.status().doubt() == null; look++) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+        }
+        return site.status().doubt();
+    }
+
+    private void assertOnlyAGoodReadOpensTheGate(WatchedStore store, int shard, String certificate) {
+        assertThat(site.release(shard, certificate).code()).isEqualTo(Code.ARCHIVE_IN_DOUBT);
+        site.verify(shard);
+        assertThat(site.release(shard, null).refusal()).isNotNull();
+        store.behave();
+        site.verify(shard);
+        assertThat(site.release(shard, null).refusal()).isNull();
+    }
+}
