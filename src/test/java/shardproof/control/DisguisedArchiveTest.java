@@ -6,6 +6,7 @@ import static shardproof.control.Site.source;
 import static shardproof.control.Site.verdicts;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -72,6 +73,21 @@ class DisguisedArchiveTest extends OnSite {
 
         Site.assertRefused(site.release(0, null), Code.RELEASED_ROWS_AT_RISK, "later");
         SiteActs.waive(site, 0);
+        assertThat(site.deletable(0)).hasSize(1);
+    }
+
+    @Test
+    void aReleaseThatTheLedgerMayHaveLostCountsToo() throws IOException {
+        site.verify();
+        site.certificate(0);
+        Path bundle = new Auditor(site).bundle();
+        site.close();
+        site.delete("state");
+        new Auditor(site).restore(bundle);
+        verifySecondJob("moved/", "emea.parquet", "body");
+
+        Site.assertRefused(site.release(0, null), Code.RELEASED_ROWS_AT_RISK, "notes");
+        SiteActs.withdraw(site, "notes", 0, 1, 2);
         assertThat(site.deletable(0)).hasSize(1);
     }
 

@@ -5,24 +5,20 @@ import static shardproof.control.Site.archive;
 import static shardproof.control.Site.source;
 
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import shardproof.common.Code;
 
 /** What the gate knew or was told before a loss lets no last copy of the lost rows go. */
 class LaterLossTest extends OnErasures {
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aWaiverCoversOnlyTheLossesBeforeIt(boolean hadALoss) throws Exception {
+    @Test
+    void aWaiverThatFoundNothingToGiveUpFreesNoSourceThatReturns() throws Exception {
         site.verifyAndRelease();
+        site.move("source", "aside");
         passes();
-        if (hadALoss) {
-            lose(0);
-        }
-        SiteActs.waive(site, 0);
-        assertThat(site.deletable(0)).hasSize(2);
-
         lose(3);
+        assertThat(SiteActs.waive(site, 0).obligations()).isEmpty();
+
+        site.move("aside", "source");
+        site.verify();
 
         Site.assertRefused(site.release(0, null), Code.RELEASED_ROWS_AT_RISK);
         SiteActs.waive(site, 0);

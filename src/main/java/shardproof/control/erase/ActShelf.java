@@ -32,14 +32,13 @@ record ActShelf(Session session) {
 
     private CompletableFuture<Void> tidy(JobState job) {
         Custody custody = job.custody();
-        // The gate needs the last act that states each obligation's loss, since a waiver has to name it.
+        // The gate needs the first act that states each obligation's loss.
         Set<String> losing = new HashSet<>();
-        List<Act> closed = custody.acts().reversed().stream()
+        List<Act> closed = custody.acts().stream()
                 .filter(act -> act.type() == Act.Type.ERASE
                         && session.ledger.custodies().stream().allMatch(any -> any.erasure(act.id()) == null))
                 .filter(act -> !losing.addAll(Statements.record(act).unproved()))
-                .toList()
-                .reversed();
+                .toList();
         if (closed.size() < 2 * KEPT_ACTS) {
             return Futures.done();
         }

@@ -97,6 +97,7 @@ final class CustodyStep {
         List<Obligation> covering =
                 owing.all().stream().filter(owed -> searched.add(owed.id())).toList();
         Map<Obligation, List<Home>> open = new LinkedHashMap<>(owing.open());
+        owing.all().stream().filter(Obligation::isBlank).forEach(blank -> open.put(blank, List.of(blank.home())));
         open.entrySet()
                 .removeIf(each -> !tested.computeIfAbsent(each.getKey().id(), _ -> new HashSet<>())
                         .addAll(Lists.transform(each.getValue(), home -> home.withNode(null))));
@@ -202,7 +203,9 @@ final class CustodyStep {
         String certificate = candidates.certificate(shard);
         return request.waive() != null
                 && !(custody.waivers().anyFor(certificate)
-                        && Stream.concat(lastCopies.toName(shard), losses.toName(shard))
+                        && Stream.concat(
+                                        lastCopies.toName(shard),
+                                        losses.atRisk(List.of(shard)).stream().map(Obligation::id))
                                 .allMatch(custody.waivers().namedFor(certificate)));
     }
 
@@ -214,7 +217,7 @@ final class CustodyStep {
             return null;
         }
         SetMultimap<Obligation, String> atRisk = lastCopies.atRisk(waived);
-        return ActRule.waiver(
+        return ActRule.act(
                 new ActRule.Decree(
                         session.environment.randomId(),
                         Act.Type.WAIVE,
@@ -223,7 +226,6 @@ final class CustodyStep {
                         stamp.at(),
                         requireNonNull(request.waive())),
                 Sets.union(atRisk.keySet(), losses.atRisk(waived)),
-                waived.stream().flatMap(losses::toName).distinct().toList(),
                 Stream.concat(
                                 atRisk.values().stream(),
                                 waived.stream()

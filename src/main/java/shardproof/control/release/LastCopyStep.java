@@ -116,7 +116,7 @@ final class LastCopyStep {
                     homes.stream().map(home -> home.withNode(null)).distinct().toList();
             Lifetime lifetime = owing.lifetime(owed);
             groups.computeIfAbsent(
-                            List.of(owed.terms(), archives, lifetime),
+                            List.of(owed.terms(), archives, lifetime, owed.isBlank()),
                             _ -> new Alike(new Owed(owed, archives, lifetime), new ArrayList<>()))
                     .all()
                     .add(owed);
@@ -185,8 +185,10 @@ final class LastCopyStep {
                 .filter(asked::add)
                 .toList();
         LastCopyRule rule = questions.getFirst().rule();
-        List<Obligation> asking =
-                open.stream().flatMap(alike -> alike.all().stream()).toList();
+        List<Obligation> asking = open.stream()
+                .flatMap(alike -> alike.all().stream())
+                .filter(owed -> !owed.isBlank())
+                .toList();
         return new ServedHomes(candidates, Lists.transform(questions, Question::shard))
                 .provedApart(owing, asking, without)
                 .thenCompose(found -> {

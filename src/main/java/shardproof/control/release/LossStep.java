@@ -1,14 +1,12 @@
 package shardproof.control.release;
 
 import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import java.util.Collection;
-import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import shardproof.control.scans.ListingSnapshot;
 import shardproof.ledger.JobState;
 import shardproof.rules.Decision;
@@ -22,7 +20,6 @@ final class LossStep {
     private final Candidates candidates;
     private final DatabaseStep databases;
     private final SetMultimap<Integer, Obligation> waived = LinkedHashMultimap.create();
-    private final SetMultimap<Integer, String> waivedLosses = LinkedHashMultimap.create();
 
     LossStep(Candidates candidates, DatabaseStep databases) {
         this.candidates = candidates;
@@ -31,32 +28,22 @@ final class LossStep {
 
     /** The ids of the obligations whose loss an act has accepted. */
     static Set<String> unproved(Custody custody) {
-        return acceptances(custody).keySet();
-    }
-
-    /** By the id of an obligation, those of the acts that have accepted a loss from it. */
-    private static SetMultimap<String, String> acceptances(Custody custody) {
         return custody.acts().stream()
                 .filter(act -> act.type() == Act.Type.ERASE)
-                .collect(ImmutableSetMultimap.flatteningToImmutableSetMultimap(
-                        Act::id, act -> Statements.record(act).unproved().stream()))
-                .inverse();
+                .flatMap(act -> Statements.record(act).unproved().stream())
+                .collect(Collectors.toSet());
     }
 
     /** {@code listing} is the gate's own. */
     void inspect(Custody custody, ListingSnapshot listing) {
-        SetMultimap<String, String> acceptances = acceptances(custody);
-        for (int shard : acceptances.isEmpty() ? Set.<Integer>of() : candidates.shards()) {
+        Set<String> unproved = unproved(custody);
+        for (int shard : unproved.isEmpty() ? Set.<Integer>of() : candidates.shards()) {
             GoneRule.Loss loss = GoneRule.lossOf(
-                    custody,
-                    acceptances.keySet(),
-                    shard,
-                    candidates.standing(shard).source());
-            List<String> acts = custody.of(shard).stream()
-                    .flatMap(owed -> acceptances.get(owed.id()).stream())
-                    .toList();
+                    custody, unproved, shard, candidates.standing(shard).source());
+            // A further loss voids the verdict, and with it the waiver. A repeated release only adds an obligation.
+            Predicate<String> named = custody.waivers().namedFor(candidates.certificate(shard));
             if (loss == null
-                    || acts.stream().allMatch(custody.waivers().namedFor(candidates.certificate(shard)))
+                    || loss.releases().stream().map(Obligation::id).anyMatch(named)
                     || !letsGo(listing, shard, loss)) {
                 continue;
             }
@@ -64,20 +51,13 @@ final class LossStep {
                 candidates.object(shard, loss.refusal());
             } else {
                 waived.putAll(shard, loss.releases());
-                waivedLosses.putAll(shard, acts);
             }
         }
     }
 
-    /** The ids of the acts of {@code erase --gone} that a waiver for this shard has to name. */
-    Stream<String> toName(int shard) {
-        return waivedLosses.get(shard).stream();
-    }
-
     /** The releases whose sources a waiver for these shards gives up. */
     Set<Obligation> atRisk(Collection<Integer> shards) {
-        return ImmutableSet.copyOf(
-                Multimaps.filterKeys(waived, shards::contains).values());
+        return shards.stream().flatMap(shard -> waived.get(shard).stream()).collect(ImmutableSet.toImmutableSet());
     }
 
     /** Whether the gate would license any row that was not compared after the loss. */

@@ -1,6 +1,5 @@
 package shardproof.rules.custody;
 
-import com.google.common.collect.Lists;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -112,30 +111,15 @@ public final class ActRule {
         List<String> columns = ended.stream()
                 .flatMap(owed -> Column.names(owed.terms().columns()).stream())
                 .toList();
-        return act(decree, Lists.transform(ended, Obligation::id), columns, rows(ended), List.of());
-    }
-
-    /**
-     * The act that gives up what may be the last copy of these obligations' rows.
-     *
-     * @param losses the ids of the acts that have accepted a loss of such rows
-     */
-    public static Act waiver(
-            Decree decree,
-            Collection<Obligation> owed,
-            List<String> losses,
-            List<String> columns,
-            List<String> certificates) {
-        return act(
-                decree,
-                Stream.concat(owed.stream().map(Obligation::id), losses.stream())
-                        .toList(),
-                columns,
-                rows(owed),
-                certificates);
+        return act(decree, ended, columns, List.of());
     }
 
     /** Any act. {@code certificates} are the statements of the verdicts for which a waiver holds. */
+    public static Act act(Decree decree, Collection<Obligation> owed, List<String> columns, List<String> certificates) {
+        return act(decree, owed.stream().map(Obligation::id).toList(), columns, rows(owed), certificates);
+    }
+
+    /** The same for an act that counts its own rows. */
     public static Act act(Decree decree, List<String> ids, List<String> columns, long rows, List<String> certificates) {
         var record = new ActRecord(
                 decree.id(),

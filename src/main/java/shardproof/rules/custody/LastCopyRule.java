@@ -44,14 +44,16 @@ public record LastCopyRule(Job job, SideSettings side, SourceTraits traits) {
         return new LastCopyRule(job, side, found);
     }
 
-    /** Whether the obligation is safe without a proof. To know less of the source never makes it so. */
+    /** Whether the obligation is safe without a proof. To know less of the source never makes it so. A blank can have no proof, so it is enough that its columns are compared. */
     public boolean excuses(Owed owed) {
-        return lostColumns(owed).isEmpty();
+        return owed.obligation().isBlank()
+                ? comparesColumns(owed)
+                : lostColumns(owed).isEmpty();
     }
 
     /** Whether the job compares each owed column as it was compared then, in those files that have it. */
     public boolean comparesColumns(Owed owed) {
-        return with(SourceTraits.NONE).excuses(owed);
+        return with(SourceTraits.NONE).lostColumns(owed).isEmpty();
     }
 
     /** Whether the job undertakes to keep its archive for as long as the rows are owed. */
@@ -77,6 +79,17 @@ public record LastCopyRule(Job job, SideSettings side, SourceTraits traits) {
      */
     public Refusal refusal(Owed owed, @Nullable String fleeting) {
         Obligation obligation = owed.obligation();
+        if (obligation.isBlank()) {
+            return new Refusal(
+                    Code.RELEASED_ROWS_AT_RISK,
+                    ("this ledger may have lost a release of shard %d of the job %s, and the source may hold the last lasting copy of its column %s."
+                                    + " Restore that job's latest bundle or verify it, or `withdraw` its unreleased shards if nothing of them was deleted;"
+                                    + " --waive REASON gives up what this job does not keep")
+                            .formatted(
+                                    obligation.shard(),
+                                    obligation.job(),
+                                    lostColumns(owed).getFirst()));
+        }
         if (fleeting != null || !keepsLongEnough(owed)) {
             return new Refusal(
                     Code.RELEASED_ROWS_AT_RISK,

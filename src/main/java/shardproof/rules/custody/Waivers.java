@@ -40,7 +40,7 @@ public final class Waivers {
         return byVerdict.containsKey(Sha256.hex(certificate));
     }
 
-    /** Accepts the ids of the obligations and accepted losses that a waiver for this certificate's verdict names. */
+    /** Accepts the ids of the obligations that a waiver for this certificate's verdict names. */
     public Predicate<String> namedFor(String certificate) {
         List<Set<String>> named = byVerdict.isEmpty() ? List.of() : byVerdict.get(Sha256.hex(certificate));
         return id -> named.stream().anyMatch(ids -> ids.contains(id));
