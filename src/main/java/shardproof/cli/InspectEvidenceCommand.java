@@ -1,5 +1,6 @@
 package shardproof.cli;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -10,12 +11,14 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
+import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import shardproof.certificate.ActRecord;
+import shardproof.certificate.ActVolume;
 import shardproof.certificate.AuditRecord;
 import shardproof.certificate.BadEvidenceException;
 import shardproof.certificate.Certificate;
@@ -28,6 +31,8 @@ import shardproof.evidence.Bundle;
 import shardproof.evidence.EvidenceFolder;
 import shardproof.evidence.SealedExport;
 import shardproof.manifest.Manifest;
+import shardproof.rules.custody.Act;
+import shardproof.rules.custody.Custody;
 
 @Command(
         description = {
@@ -82,6 +87,9 @@ final class InspectEvidenceCommand extends Subcommand {
         } catch (BadEvidenceException e) {
             remark(file + ": FAILS: " + e.getMessage());
             return false;
+        } catch (ZipException | EOFException e) {
+            remark(file + ": FAILS: it is damaged: " + e.getMessage());
+            return false;
         }
     }
 
@@ -98,13 +106,24 @@ final class InspectEvidenceCommand extends Subcommand {
         for (Path file : documents) {
             genuine &= passes(file, () -> inspect(file, key, folder));
         }
+        for (String node : folder.nodeNames()) {
+            genuine &= passes(folder.nodes().resolve(node), () -> {
+                if (folder.find(node).isEmpty()) {
+                    throw new BadEvidenceException("it is damaged");
+                }
+            });
+        }
         return (!sealed.exists() || passes(sealed.file(), () -> inspect(sealed, key))) && genuine;
     }
 
     private void inspect(SealedExport sealed, String key) throws IOException, BadEvidenceException {
         if (passphrase.given()) {
-            sealed.open(passphrase.read(), key);
+            Custody owed = sealed.open(passphrase.read(), key).owed();
             say(sealed.file() + ": holds the digests that these certificates commit to");
+            ActVolume.read(owed.actVolumes(), sealed.folder()::find).acts().forEach(this::show);
+            for (Act act : owed.acts()) {
+                show(ActRecord.parse(act.statement()));
+            }
         } else {
             sealed.testLabel(key);
             say(sealed.file() + ": its digests are NOT tested, since no passphrase was given");
@@ -130,8 +149,7 @@ final class InspectEvidenceCommand extends Subcommand {
         if (ActRecord.isAct(statement)) {
             ActRecord act = ActRecord.parse(statement);
             say(file + ": a genuine act");
-            say("  " + Text.act(act) + ", at " + act.at());
-            say("  reason    " + act.reason());
+            show(act);
             return;
         }
         if (Receipt.isReceipt(statement)) {
@@ -172,6 +190,11 @@ final class InspectEvidenceCommand extends Subcommand {
         say("  archive   " + certificate.archivePath());
         certificate.terms().forEachEntry((name, value) -> say("  terms     " + name + ": " + value));
         say("  manifest  " + Manifest.PREFIX + certificate.manifestSha256() + ": " + tree);
+    }
+
+    private void show(ActRecord act) {
+        say("  " + Text.act(act) + ", at " + act.at());
+        say("  reason    " + act.reason());
     }
 
     private String walk(Certificate certificate, EvidenceFolder folder) throws BadEvidenceException {

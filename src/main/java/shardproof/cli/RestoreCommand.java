@@ -39,7 +39,7 @@ final class RestoreCommand extends Subcommand {
                             + " is damaged: its releases are restored, but parts of" + " their manifests are not ("
                             + restored.damagedNodes() + "). Restore another copy of it too");
                 }
-                Bundle.warnOfLostManifests(export, bundle.folder(), this::remark);
+                bundle.warnOfLosses(export, this::remark);
                 say("Restore any newer bundle too, and then run verify.");
             }
         }

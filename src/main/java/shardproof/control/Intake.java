@@ -3,7 +3,6 @@ package shardproof.control;
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.util.Base64;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -12,10 +11,8 @@ import shardproof.api.Caller;
 import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.UnavailableException;
-import shardproof.certificate.BadEvidenceException;
 import shardproof.common.BadInputException;
 import shardproof.common.Sha256;
-import shardproof.control.export.JobExport;
 import shardproof.control.proof.MapEdits;
 import shardproof.control.runtime.Alarms;
 import shardproof.control.runtime.Appender;
@@ -81,49 +78,15 @@ record Intake(
     }
 
     /** Counts the job's memory as taken until the ledger has it, so that jobs which come at once cannot share the last room. */
-    private <T> CompletableFuture<T> holdingRoomFor(Job job, Supplier<CompletableFuture<T>> commit) {
+    <T> CompletableFuture<T> holdingRoomFor(Job job, Supplier<CompletableFuture<T>> commit) {
         long bytes = Math.max(0, new HeapBudget(ledger).growth(job));
         CompletableFuture<T> committed = commit.get();
         pendingBytes.addAndGet(bytes);
         return committed.whenComplete((_, _) -> pendingBytes.addAndGet(-bytes));
     }
 
-    /** The export's own id is not used: an id names a folder of the work store that will be emptied. */
     CompletableFuture<Reply.Imported> restore(Caller caller, Request.Import request, @Nullable String name) {
-        return offLoop(() -> verified(request.secret())).thenCompose(export -> {
-            Job job = export.job();
-            JobState before = ledger.find(job.name());
-            if (before != null
-                    && !before.custody().open().isEmpty()
-                    && export.shards().isEmpty()
-                    && ledger.answerTo(name) == null) {
-                throw new BadInputException(
-                        "the export has no obligation, so it may not replace the job " + job.name());
-            }
-            var context = new JobContext(
-                    environment.randomId(),
-                    job,
-                    export.context().hashKey(),
-                    export.context().slots());
-            return holdingRoomFor(
-                            job,
-                            () -> admit(job, export.map())
-                                    .thenCompose(admitted -> appendFor(
-                                            caller,
-                                            new Command.Restore(
-                                                    context,
-                                                    export.releases(),
-                                                    request.temporary(),
-                                                    environment.stamp(caller.name()),
-                                                    // A restore gives those shards blanks instead.
-                                                    request.temporary()
-                                                            ? export.owed()
-                                                            : export.owed().watching(List.of())),
-                                            name)))
-                    .thenCompose(restored -> removals()
-                            .sweep(job.name(), before != null && !before.runs().isEmpty()))
-                    .thenApply(done -> new Reply.Imported(job, export.shards()));
-        });
+        return new Imports(this).restore(caller, request, name);
     }
 
     CompletableFuture<Void> remove(String job) {
@@ -176,17 +139,7 @@ record Intake(
                 .thenApply(Outcome::number);
     }
 
-    private static JobExport verified(byte[] secret) {
-        try {
-            JobExport export = JobExport.parse(secret).withOrigins(_ -> null);
-            export.verify(null);
-            return export;
-        } catch (BadEvidenceException e) {
-            throw new BadInputException("the export is refused: " + e.getMessage());
-        }
-    }
-
-    private <T> CompletableFuture<T> offLoop(Supplier<T> step) {
+    <T> CompletableFuture<T> offLoop(Supplier<T> step) {
         return environment.onLoop(CompletableFuture.supplyAsync(step, environment.readers()));
     }
 }

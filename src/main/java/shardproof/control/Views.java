@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import shardproof.api.Event;
 import shardproof.api.JobStatus;
 import shardproof.api.Reply;
 import shardproof.api.Request;
@@ -23,6 +22,7 @@ import shardproof.common.Sha256;
 import shardproof.control.audit.AuditName;
 import shardproof.control.audit.AuditResult;
 import shardproof.control.release.Statements;
+import shardproof.control.service.JobHistory;
 import shardproof.control.service.ShardViews;
 import shardproof.job.Job;
 import shardproof.job.TopFolders;
@@ -41,7 +41,6 @@ import shardproof.workstore.EvidenceStore;
 
 /** Answers the requests that only read, each within a bound. The caller has made sure that the ledger is current. */
 record Views(Ledger ledger, EvidenceStore evidence, Live live) {
-    private static final int MAX_EVENTS = 5_000;
     private static final int MAX_WORKERS_NAMED = 20;
 
     /** What the leader knows besides the ledger. */
@@ -54,7 +53,7 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
             case Request.Status request -> status(request);
             case Request.Documents request -> documents(request);
             case Request.AuditRecord request -> auditRecord(request.name());
-            case Request.History request -> history(request);
+            case Request.History request -> new JobHistory(ledger, evidence).page(request);
             case Request.ManifestNode request -> node(request.sha256());
             case Request.KeptJob request -> kept(require(ledger, request.name()));
             case Request.Folders _ -> folders();
@@ -290,20 +289,6 @@ record Views(Ledger ledger, EvidenceStore evidence, Live live) {
         }
         String statement = resultOf(audit).statement();
         return new Reply.Content(Statements.signingKey(ledger).sign(statement).getBytes(UTF_8));
-    }
-
-    private Reply.Events history(Request.History request) {
-        List<Map.Entry<Integer, Event>> events = ledger
-                .numberedHistory(request.name())
-                .tailMap(Objects.requireNonNullElse(request.from(), 0), true)
-                .entrySet()
-                .stream()
-                .filter(event -> request.shard() == null || event.getValue().shard() == request.shard())
-                .limit(MAX_EVENTS + 1)
-                .toList();
-        return new Reply.Events(
-                events.stream().limit(MAX_EVENTS).map(Map.Entry::getValue).toList(),
-                events.size() > MAX_EVENTS ? events.getLast().getKey() : null);
     }
 
     Reply.Content node(String sha256) {

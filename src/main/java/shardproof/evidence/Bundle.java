@@ -8,20 +8,15 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.ProviderNotFoundException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 import shardproof.api.Api;
@@ -38,14 +33,8 @@ import shardproof.common.PrivateFiles;
 import shardproof.common.TemporaryFolder;
 import shardproof.control.export.JobExport;
 import shardproof.job.ShardSet;
-import shardproof.manifest.Node;
-import shardproof.manifest.Page;
 import shardproof.rules.Placing;
 import shardproof.rules.Release;
-import shardproof.rules.custody.Custody;
-import shardproof.rules.custody.Obligation;
-import shardproof.rules.custody.Provable;
-import shardproof.rules.custody.VanishedSourceRule;
 
 /** A ZIP file that holds an {@link EvidenceFolder} of a job's releases, and their {@link SealedExport}. */
 public final class Bundle implements AutoCloseable {
@@ -107,7 +96,7 @@ public final class Bundle implements AutoCloseable {
                 var folder = new EvidenceFolder(zip.getPath("/"));
                 copyEvidence(export, new EvidenceExport(new ServiceEvidence(api), folder));
                 new SealedExport(folder).write(export, passphrase);
-                warnOfLostManifests(export, folder, warnings);
+                new CustodyEvidence(export).warnOfLosses(folder, warnings);
             }
             // The cluster may be switched off on the strength of this file.
             PrivateFiles.sync(draft);
@@ -175,46 +164,38 @@ public final class Bundle implements AutoCloseable {
         if (export.map() != null) {
             api.call(new Request.ImportNode(export.map()));
         }
-        Reply.Imported imported = api.call(new Request.Import(Json.bytes(export.withoutMap()), temporary));
-        try (Stream<Path> nodes = Files.exists(folder().nodes()) ? Files.list(folder().nodes()) : Stream.empty()) {
-            List<Boolean> sound = Parallel.map(nodes.toList(), PARALLEL_UPLOADS, node -> {
-                Optional<byte[]> content = folder().find(node.getFileName().toString());
-                content.ifPresent(bytes -> api.call(new Request.ImportNode(bytes)));
-                return content.isPresent();
-            });
-            return new Restored(imported, Collections.frequency(sound, false));
+        // The service needs the shelved acts to tell whose history is the longer.
+        var _ = ActVolume.read(export.owed().actVolumes(), name -> upload(name, api));
+        Reply.Imported imported;
+        try {
+            imported = api.call(new Request.Import(Json.bytes(export.withoutMap()), temporary));
+        } catch (BadInputException conflict) {
+            // A restore that conflicts still adds the obligations, whose gates and audits need their evidence.
+            uploadNodes(api);
+            throw conflict;
         }
+        return new Restored(imported, uploadNodes(api));
     }
 
-    /** Names the shards of which the folder lacks a part of a manifest. */
-    public static void warnOfLostManifests(JobExport export, EvidenceFolder folder, Consumer<String> warnings)
-            throws IOException {
-        Map<String, Boolean> wholeArchives = new HashMap<>();
-        Set<Integer> lacking = new TreeSet<>();
-        for (Map.Entry<Integer, List<Release>> shard : export.releases().entrySet()) {
-            for (Release release : shard.getValue()) {
-                String archive = release.basis().archiveNode();
-                if (!wholeArchives.containsKey(archive)) {
-                    wholeArchives.put(archive, hasNodeAndPages(folder, archive));
-                }
-                if (!wholeArchives.get(archive)
-                        || !hasNodeAndPages(folder, release.basis().manifest())) {
-                    lacking.add(shard.getKey());
-                }
-            }
-        }
-        if (!lacking.isEmpty()) {
-            warnings.accept(
-                    "The bundle lacks parts of the manifests of the shards " + ShardSet.format(List.copyOf(lacking))
-                            + ", which can still be audited. Keep any other bundle or export that has those manifests.");
-        }
+    /** Returns how many are damaged. */
+    private int uploadNodes(Api api) throws IOException {
+        return Collections.frequency(
+                Parallel.map(
+                        folder().nodeNames(),
+                        PARALLEL_UPLOADS,
+                        name -> upload(name, api).isPresent()),
+                false);
     }
 
-    private static boolean hasNodeAndPages(EvidenceFolder folder, String name) throws IOException {
-        return folder.find(name)
-                .filter(node -> Node.parse(node).pages().stream()
-                        .allMatch(page -> Files.exists(folder.nodes().resolve(page.sha256()))))
-                .isPresent();
+    private Optional<byte[]> upload(String name, Api api) throws IOException {
+        Optional<byte[]> content = folder().find(name);
+        content.ifPresent(bytes -> api.call(new Request.ImportNode(bytes)));
+        return content;
+    }
+
+    /** Tells what the bundle lacks of the evidence that its export names. */
+    public void warnOfLosses(JobExport export, Consumer<String> warnings) throws IOException {
+        new CustodyEvidence(export).warnOfLosses(folder(), warnings);
     }
 
     @Override
@@ -242,16 +223,6 @@ public final class Bundle implements AutoCloseable {
                 placings.add(release.placing());
             }
         }
-        Custody custody = export.owed();
-        for (Obligation obligation : custody.open()) {
-            for (Provable record : custody.lineage(obligation)) {
-                // The files of the last proof tell owed rows from later ones, and a map gives them their shard.
-                if (record.home().node() != null) {
-                    target.copyArchive(record.home().node());
-                }
-                placings.add(record.terms().placing());
-            }
-        }
         Set<String> earlierMaps = new HashSet<>();
         for (Placing placing : placings) {
             String map = placing == null ? null : placing.mapSha256();
@@ -259,22 +230,7 @@ public final class Bundle implements AutoCloseable {
                 target.copyIfKept(map);
             }
         }
-        for (VanishedSourceRule.Watched source : custody.watched()) {
-            Optional<byte[]> manifest =
-                    source.manifest() == null ? Optional.empty() : target.copyIfKept(source.manifest());
-            for (Page page : manifest.map(Node::parse).map(Node::pages).orElse(List.of())) {
-                target.copyIfKept(page.sha256());
-            }
-        }
-        for (Custody.Counted counted : custody.tallies()) {
-            target.copyIfKept(counted.tally());
-        }
-        Deque<String> volumes = new ArrayDeque<>(custody.actVolumes());
-        while (!volumes.isEmpty()) {
-            target.copyIfKept(volumes.pop())
-                    .ifPresent(volume ->
-                            volumes.addAll(Json.parse(volume, ActVolume.class).earlier()));
-        }
+        new CustodyEvidence(export).copyTo(target);
         target.saveKeys();
     }
 }

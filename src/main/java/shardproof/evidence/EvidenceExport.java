@@ -3,6 +3,7 @@ package shardproof.evidence;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -163,8 +164,17 @@ public final class EvidenceExport {
     }
 
     private void copyPages(List<Page> pages) throws IOException {
+        copyEach(Lists.transform(pages, Page::sha256));
+    }
+
+    /** Copies those of the objects that the service still has. */
+    void copyEach(List<String> names) throws IOException {
+        List<String> lacking = names.stream()
+                .distinct()
+                .filter(name -> !Files.exists(target.nodes().resolve(name)))
+                .toList();
         var _ = Parallel.map(
-                pages, Manifest.READS_AT_ONCE, page -> copyIfKept(page.sha256()).isPresent());
+                lacking, Manifest.READS_AT_ONCE, name -> copyIfKept(name).isPresent());
     }
 
     Optional<byte[]> copyIfKept(String sha256) throws IOException {

@@ -113,8 +113,18 @@ public record EvidenceFolder(Path folder) implements Manifest.Nodes {
         return Files.readAllBytes(nodes().resolve(sha256));
     }
 
+    /** The names of all nodes, sound or not. A file manager's own files are none. */
+    public List<String> nodeNames() throws IOException {
+        try (Stream<Path> files = Files.exists(nodes()) ? Files.list(nodes()) : Stream.empty()) {
+            return files.map(file -> file.getFileName().toString())
+                    .filter(Sha256::isHex)
+                    .sorted()
+                    .toList();
+        }
+    }
+
     /** Empty if the node is absent or damaged. */
-    Optional<byte[]> find(String sha256) throws IOException {
+    public Optional<byte[]> find(String sha256) throws IOException {
         try {
             return Optional.of(read(sha256)).filter(node -> Sha256.hex(node).equals(sha256));
         } catch (NoSuchFileException | ZipException | EOFException e) {

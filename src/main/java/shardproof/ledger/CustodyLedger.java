@@ -1,6 +1,7 @@
 package shardproof.ledger;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -90,7 +91,7 @@ final class CustodyLedger {
     }
 
     /** Keeps what has to outlast a job that is about to be forgotten, or refuses if an audit still needs the job. */
-    void inherit(String job, Custody own, @Nullable Act withdrawal) {
+    void inherit(String job, Custody own, @Nullable Act withdrawal, int version) {
         Ledger.refuseIf(
                 withdrawal == null || withdrawal.obligations().stream().allMatch(id -> canEnd(withdrawal, own.find(id)))
                         ? null
@@ -114,10 +115,13 @@ final class CustodyLedger {
             lasting = lasting.closing(erasure.id());
         }
         left = lasting.obligations().isEmpty() ? left : left.union(lasting);
+        if (version >= Entry.UNMIXED) {
+            left = left.remembering(Sets.filter(lasting.actIds(), id -> own.erasure(id) == null));
+        }
     }
 
     /** A run that is under way when its credential is {@code revoked} has read its request to release already. */
-    Outcome apply(CustodyCommand any, Set<String> revoked) {
+    Outcome apply(CustodyCommand any, Set<String> revoked, int version) {
         if (any instanceof Command.OfJob command) {
             jobs.get(command.job()).tasks.countEntry();
         }
@@ -126,7 +130,7 @@ final class CustodyLedger {
                 return command.stamp().isOnlyBy(revoked) ? Outcome.UNMET : owe(jobs.get(command.job()), command);
             }
             case ErasureCommand command -> {
-                return erase(command);
+                return erase(command, version);
             }
             case CustodyCommand.End command -> {
                 return end(command);
@@ -207,7 +211,7 @@ final class CustodyLedger {
         return act.type() == Act.Type.WITHDRAW && custodies().anyMatch(custody -> custody.erasure(erasure) != null);
     }
 
-    private Outcome erase(ErasureCommand any) {
+    private Outcome erase(ErasureCommand any, int version) {
         switch (any) {
             case ErasureCommand.StageSelector command -> jobs.unswept.put(command.folder(), SELECTOR);
             case ErasureCommand.Subtract command -> {
@@ -222,8 +226,9 @@ final class CustodyLedger {
             case ErasureCommand.KeepTallies command -> changeAll(custody -> custody.counting(command.tallies()));
             case ErasureCommand.ShelveActs command ->
                 Stream.ofNullable(jobs.find(command.job()))
-                        .forEach(job -> job.custody.owed =
-                                job.owed().shelvingActs(command.ids(), command.earlier(), command.volume()));
+                        .forEach(job -> job.custody.owed = job.owed()
+                                .shelvingActs(command.ids(), command.earlier(), command.volume())
+                                .remembering(version >= Entry.UNMIXED ? command.ids() : Set.of()));
         }
         return Outcome.APPLIED;
     }

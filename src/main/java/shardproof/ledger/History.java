@@ -1,6 +1,5 @@
 package shardproof.ledger;
 
-import com.google.common.base.Ascii;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
@@ -24,11 +23,10 @@ import shardproof.rules.custody.Obligation;
 /** A job's verdicts, voids, releases, acts and audits, oldest first. A job that is audited for years must not grow without bound. */
 final class History {
 
-    /** Older events of a shard give way. Releases and acts do not count, and always stay. */
+    /** Older events of a shard give way. Releases, and all acts but erasures, do not count and always stay. */
     static final int MAX_EVENTS_PER_SHARD = 100;
 
     private static final Set<String> LASTING = Set.of(Ledger.RELEASED, "WITHDRAWN", "RETIRED", "SHORTENED", "WAIVED");
-    private static final int MAX_CAUSE_LENGTH = 4000;
 
     private final NavigableMap<Integer, Event> events = new TreeMap<>();
     private final ListMultimap<Integer, Integer> passingByShard = ArrayListMultimap.create();
@@ -72,7 +70,7 @@ final class History {
                 what,
                 stamp.by(),
                 basis == null ? null : Manifest.PREFIX + basis.manifest(),
-                cause == null ? null : Ascii.truncate(cause, MAX_CAUSE_LENGTH, "...")));
+                cause == null ? null : Events.shortened(cause)));
     }
 
     /** Adds a release as its receipt tells of it. */
@@ -101,39 +99,21 @@ final class History {
         trim(Event.WHOLE_JOB);
     }
 
-    /** Adds an erasure, of which only the last few stay, or the withdrawal of one. */
+    /** Adds an erasure, or the withdrawal of one. Once an erasure's event has given way, custody still lists the act. */
     void addErasure(Act act) {
-        add(new Event(
-                act.at(),
-                Event.WHOLE_JOB,
-                0,
-                whatOf(act),
-                act.by(),
-                null,
-                Ascii.truncate(act.reason(), MAX_CAUSE_LENGTH, "...")));
+        add(Events.ofAct(act));
         trim(Event.WHOLE_JOB);
     }
 
     void addAct(Act act, Obligation obligation, long generation) {
-        Obligation.Cover cover = obligation.cover();
-
-        add(new Event(
-                act.at(),
-                obligation.shard(),
-                generation,
-                whatOf(act),
-                act.by(),
-                cover == null ? null : Manifest.PREFIX + cover.manifest(),
-                Ascii.truncate(act.reason(), MAX_CAUSE_LENGTH, "...")));
+        add(Events.ofAct(act, obligation, generation));
     }
 
-    private static String whatOf(Act act) {
-        return switch (act.type()) {
-            case WITHDRAW -> "WITHDRAWN";
-            case RETIRE -> act.keptUntil() == null ? "RETIRED" : "SHORTENED";
-            case WAIVE -> "WAIVED";
-            case ERASE -> "ERASED";
-        };
+    /** Takes over the events of a job that has given way to a bundle's. This one must have none yet. */
+    void inherit(History replaced) {
+        replaced.numbered().forEach(this::put);
+        fresh.addAll(replaced.fresh);
+        numbersKept = true;
     }
 
     private void add(Event event) {

@@ -31,6 +31,7 @@ import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.ProofRule;
 import shardproof.rules.custody.Proofs;
 import shardproof.rules.custody.Provable;
+import shardproof.rules.custody.RestoreRule;
 import shardproof.task.JobContext;
 
 /** Keeps a job's {@link Custody} and its audits, in step with its shards. */
@@ -227,8 +228,8 @@ final class JobCustody {
         owed = owed.settling(shards.verifiedAmong(candidates));
     }
 
-    /** Adds what a bundle owes, and returns whether any of that is new. */
-    boolean unite(Custody given, Command.Stamp stamp) {
+    /** Adds what a bundle owes, and returns the shards of {@link RestoreRule.Joined#forked}. */
+    List<Integer> unite(Custody given, Command.Stamp stamp, int version) {
         Custody before = owed;
         // A blank stands for a lost release, and the bundle may have it.
         List<Integer> found = given.obligations().stream()
@@ -236,10 +237,13 @@ final class JobCustody {
                         each.kind() == Obligation.Kind.RELEASE && each.isOpen() && before.find(each.id()) == null)
                 .map(Obligation::shard)
                 .toList();
-        owed = owed.settling(found)
-                .union(given.keeping(each -> !each.isBlank()
-                        || each.covers()
-                        || (before.blank(each.shard()) == null && !isReleased(each.shard()))));
+        Custody own = owed.settling(found);
+        Custody added = given.keeping(each ->
+                !each.isBlank() || each.covers() || (before.blank(each.shard()) == null && !isReleased(each.shard())));
+        RestoreRule.Joined joined = version >= Entry.UNMIXED
+                ? RestoreRule.join(own, added)
+                : new RestoreRule.Joined(own.union(added), List.of());
+        owed = joined.custody();
         // A verdict must hold the rows of every release, and has not been held against these.
         Job job = definition.context.job();
         owed.open().stream()
@@ -249,7 +253,7 @@ final class JobCustody {
                 .flatMap(List::stream)
                 .filter(shard -> shard < shards.size() && shards.get(shard).standing() != null)
                 .forEach(shard -> shards.raise(shard, Restoration.CAUSE, stamp));
-        return owed.goesBeyond(before);
+        return joined.forked();
     }
 
     /** Keeps the documents of releases that cannot join their shards' own. */

@@ -274,20 +274,23 @@ final class JobLedger {
         define(job);
     }
 
-    /** A job that gives way to a bundle's leaves it what it owes. */
+    /** A job that gives way to a bundle's leaves it what it owes, and its history. */
     void inherit(JobLedger replaced, int version) {
         JobState state = replaced.state();
         boolean otherHashKey = !state.context().hashKey().equals(definition.context.hashKey());
         replaying(own -> own.inherit(replaced.old(), version >= Entry.WITNESSED && otherHashKey));
         custody.inherit(state);
+        if (version >= Entry.UNMIXED) {
+            shards.history.inherit(replaced.shards.history);
+        }
         definition.pins = PinRule.kept(state.pins(), state.job(), job());
     }
 
-    /** Adds what a bundle owes, and returns whether any of that is new. */
-    boolean unite(Custody given, Command.Stamp stamp) {
-        boolean news = custody.unite(given, stamp);
+    /** See {@link JobCustody#unite}. */
+    List<Integer> unite(Custody given, Command.Stamp stamp, int version) {
+        List<Integer> forked = custody.unite(given, stamp, version);
         unbindRetired(stamp);
-        return news;
+        return forked;
     }
 
     void recover(Command.Recover command) {

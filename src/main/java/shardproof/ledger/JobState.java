@@ -226,10 +226,13 @@ public record JobState(
                 .filter(owed -> owed.kind() == Obligation.Kind.RELEASE && rows.equals(owed.digest()))
                 .mapToInt(Obligation::reader)
                 .reduce(verified.reader(), Math::min);
+        Terms terms =
+                shard(shard).terms(basis.source(), job(), context.slots()).withFormerMeanings(context.formerMeanings());
         return new Heir(
-                Obligation.idOf(context.id(), shard, verified.generation()),
+                // A ledger that has gone back counts the same generations again.
+                Obligation.idOf(context.id(), shard, verified.generation(), rows, terms),
                 shard,
-                shard(shard).terms(basis.source(), job(), context.slots()).withFormerMeanings(context.formerMeanings()),
+                terms,
                 context.hashKey(),
                 rows,
                 reader,

@@ -174,6 +174,11 @@ public final class Ledger implements Machine {
                 .orElse(null);
     }
 
+    /** Whether an act of this id has ever been recorded, even if {@link #findAct} no longer has it. */
+    public boolean knowsAct(String id) {
+        return custodies().stream().anyMatch(custody -> custody.actIds().contains(id));
+    }
+
     /** Those that the job keeps. */
     public OpenErasures openErasures(JobState job) {
         return OpenErasures.of(job.custody());

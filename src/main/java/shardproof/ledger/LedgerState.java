@@ -122,14 +122,16 @@ final class LedgerState {
                         .map(jobs::find)
                         .filter(Objects::nonNull)
                         .forEach(job -> job.endRuns(command.note()));
-            case Command.Restore command -> restores.restore(command, version);
+            case Command.Restore command -> {
+                return restores.restore(command, version);
+            }
             case Command.Recover command -> restores.recover(command, version);
             case Command.DoubtHistory command -> restores.doubt(command.cause(), version);
             case EvidenceCommand command -> jobs.evidenceLists = jobs.evidenceLists.apply(command);
             case Command.Part _ -> throw new IllegalArgumentException("a part is no command by itself");
             case Command.DiscardParts _ -> deliveries.discardUnfinished();
             case CustodyCommand command -> {
-                return Objects.requireNonNull(custody).apply(command, revoked);
+                return Objects.requireNonNull(custody).apply(command, revoked, version);
             }
             case VerdictCommand.Decide command
             when version >= Entry.GUARDED -> {
@@ -158,7 +160,7 @@ final class LedgerState {
     private void remove(Command.Remove command, int version) {
         JobLedger job = jobs.get(command.job()).migrated();
         if (custody != null && !job.isTemporary()) {
-            custody.inherit(command.job(), job.owed(), command.withdrawal());
+            custody.inherit(command.job(), job.owed(), command.withdrawal(), version);
         } else if (!job.isTemporary()) {
             bequeathed.addAll(old.forget(job, version));
         }

@@ -11,11 +11,14 @@ import shardproof.common.BadInputException;
 import shardproof.ledger.upgrade.FormerOrders;
 import shardproof.ledger.upgrade.OldExports;
 import shardproof.rules.Release;
+import shardproof.rules.custody.Act;
 import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.RestoreRule;
 
 /** Applies the commands after which the ledger cannot be sure to know every release: restores, recoveries and doubts. */
 record Restores(Jobs jobs) {
-    void restore(Command.Restore given, int version) {
+    /** Replies with the shards in which the bundle and the ledger have each had an act that the other lacks. */
+    Outcome restore(Command.Restore given, int version) {
         String name = given.context().job().name();
         Ledger.refuseIf(Restoration.malformed(
                 given, jobs.all().stream().map(JobLedger::id).toList()));
@@ -25,12 +28,19 @@ record Restores(Jobs jobs) {
         JobLedger kept = jobs.find(name);
         // A copy is named after its content, and equal audits share it.
         if (version >= Entry.FENCED && command.temporary() && kept != null && kept.isTemporary()) {
-            return;
+            return Outcome.APPLIED;
         }
         Custody owed = version >= Entry.OBLIGED ? owedBy(command, kept) : Custody.NONE;
         boolean news = false;
+        List<Integer> forked = List.of();
         if (version >= Entry.OBLIGED && kept != null && !command.temporary()) {
-            news = kept.unite(owed, command.stamp());
+            Custody before = kept.owed();
+            forked = kept.unite(owed, command.stamp(), version);
+            news = kept.owed().goesBeyond(before);
+            // The rest of the restore may be refused, and a verdict may rest on a remainder that has just gone.
+            if (version >= Entry.UNMIXED && !kept.owed().actIds().equals(before.actIds())) {
+                kept.distrust(Restoration.CAUSE, command.stamp());
+            }
             command = withoutRetired(command, kept.owed());
         }
         if (kept != null && !kept.shards.lastReleases().isEmpty()) {
@@ -41,6 +51,19 @@ record Restores(Jobs jobs) {
         if (!command.temporary()) {
             markRestored(command.stamp(), version);
             jobs.voidArchivesInSourcesOf(jobs.get(name), command.stamp());
+            if (version >= Entry.UNMIXED) {
+                spreadWithdrawals();
+            }
+        }
+        return Outcome.of(forked, forked.size());
+    }
+
+    /** Jobs share erasures, and one job's bundle may be newer than what the ledger knows of another. */
+    private void spreadWithdrawals() {
+        for (Act act : jobs.lasting().flatMap(job -> job.owed().acts().stream()).toList()) {
+            jobs.lasting()
+                    .filter(job -> RestoreRule.withdrawsOpenErasure(act, job.owed()))
+                    .forEach(job -> job.end(act));
         }
     }
 
@@ -70,7 +93,7 @@ record Restores(Jobs jobs) {
         if (kept != null) {
             job.inherit(kept, version);
         } else {
-            job.unite(owed, command.stamp());
+            var _ = job.unite(owed, command.stamp(), version);
         }
         job.restore(restoration, command.stamp(), version);
     }

@@ -91,12 +91,16 @@ public record ClearedFileRule(Job job, List<Obligation> covering) {
      * hold only the rows of its own other shards, and so cannot stand in for this one's.
      */
     public boolean doubts(int shard) {
+        return !ofOtherShards(shard) && couldBeRead();
+    }
+
+    /** Whether the job knows every column that the covered files must have. The reader refuses a file with any other. */
+    public boolean couldBeRead() {
         Set<String> known = namesHere();
         Terms terms = first().terms();
-        return !ofOtherShards(shard)
-                && terms.columns().stream()
-                        .filter(column -> !terms.optional().contains(column.name()) && column.defaultValue() == null)
-                        .noneMatch(column -> Collections.disjoint(known, side().namesInFiles(column.name())));
+        return terms.columns().stream()
+                .filter(column -> !terms.optional().contains(column.name()) && column.defaultValue() == null)
+                .noneMatch(column -> Collections.disjoint(known, side().namesInFiles(column.name())));
     }
 
     /** A time by which every covered file had been made. {@code now} serves where a certificate is unknown. */

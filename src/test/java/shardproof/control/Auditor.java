@@ -15,6 +15,7 @@ import shardproof.api.Request;
 import shardproof.api.ShardStatus;
 import shardproof.cli.client.AuditRun;
 import shardproof.cli.client.Connection;
+import shardproof.control.export.JobExport;
 import shardproof.evidence.Bundle;
 import shardproof.job.JobFile;
 import shardproof.ledger.CustodyCommand;
@@ -59,11 +60,29 @@ record Auditor(Site site) implements Api {
 
     /** What the audit of a bundle finds. */
     List<String> findings(Path file) throws IOException, InterruptedException {
-        try (Bundle bundle = Bundle.open(file);
-                Connection service = emptyService()) {
-            bundle.lend(bundle.export(WORDS, null), service);
-            return findings(run(service, null, true));
+        try (Lent bundle = lend(file)) {
+            return bundle.findings();
         }
+    }
+
+    /** A bundle that is open for several audits, since its passphrase is slow to test. */
+    record Lent(Auditor auditor, Bundle bundle, JobExport export) implements AutoCloseable {
+        List<String> findings() throws IOException, InterruptedException {
+            try (Connection service = auditor.emptyService()) {
+                bundle.lend(export, service);
+                return Auditor.findings(auditor.run(service, null, true));
+            }
+        }
+
+        @Override
+        public void close() throws IOException {
+            bundle.close();
+        }
+    }
+
+    Lent lend(Path file) throws IOException {
+        Bundle bundle = Bundle.open(file);
+        return new Lent(this, bundle, bundle.export(WORDS, null));
     }
 
     /** The same for an export that comes without manifests. */

@@ -19,6 +19,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -209,6 +210,66 @@ class ServedFolderTest extends OnSite {
         assertThat(release(BUCKET, timed(time -> time)))
                 .allSatisfy(code -> assertThat(code == Code.SIDES_OVERLAP).isNotEqualTo(copy));
         assertThat(verdicts(requireNonNull(verified))).containsOnly(copy ? VERIFIED : REFUSED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norIsItOnceTheWorkStoreIsWiped(boolean copy) throws IOException {
+        releaseAndTakeTheArchiveAsSource("second", DISK);
+        wipe();
+        assumed = copy ? "visible-expiry, separate-copy" : assumed;
+
+        assertThat(release(BUCKET, timed(time -> time)))
+                .allSatisfy(code -> assertThat(code == Code.SIDES_OVERLAP).isNotEqualTo(copy));
+        assertThat(verdicts(requireNonNull(verified))).containsOnly(copy ? VERIFIED : REFUSED);
+    }
+
+    /** The first job's verify makes the manifest again, or finds that its files are gone. */
+    @ParameterizedTest
+    @ValueSource(strings = {"verify", "delete and verify", "restore"})
+    void aRewrittenArchivePassesAfterAWipeOnceTheReleasedFilesAreKnownAgain(String cure) throws IOException {
+        releaseAndTakeTheArchiveAsSource("second", DISK);
+        Path bundle = new Auditor(site).bundle();
+        site.close();
+        wipe();
+        for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
+            List<Row> rows = new ArrayList<>(Row.all(workspace));
+            Collections.rotate(rows, 1);
+            site.write(Site.source(workspace).replace("source", "server"), rows);
+            if (cure.startsWith("delete")) {
+                site.delete(Site.source(workspace));
+            }
+        }
+        served = "server";
+        if (cure.equals("restore")) {
+            new Auditor(site).restore(bundle);
+        } else {
+            site.verify();
+        }
+        site.close();
+
+        releaseAsServed(BUCKET, timed(time -> time));
+
+        assertThat(verdicts(requireNonNull(verified))).containsOnly(VERIFIED);
+    }
+
+    @Test
+    void aWipeLetsNoAuditPassAGatewayToTheReleasedSource() throws IOException {
+        site.store.place = DISK;
+        site.verifyAndRelease();
+        site.close();
+        wipe();
+        List<ShardStatus> findings = new ArrayList<>();
+        beforehand = () -> findings.addAll(new Auditor(site).audit(null).shards());
+
+        release(BUCKET, timed(time -> time));
+
+        assertThat(findings).hasSize(Site.SHARDS).map(ShardStatus::code).containsOnly(Code.SIDES_OVERLAP);
+    }
+
+    private void wipe() throws IOException {
+        site.delete("state/work/evidence");
+        site.delete("state/work/scratch");
     }
 
     private void releaseAndTakeTheArchiveAsSource(String name, Place place) throws IOException {

@@ -128,12 +128,13 @@ final class Examination {
     }
 
     private CompletableFuture<Void> findAliases() {
-        return new ServedSources(sides.session(), sides.listing().state())
-                .find(Maps.transformValues(
-                        found,
-                        own -> own.nodes().stream()
-                                .map(ScanStage.ArchiveNode::sha256)
-                                .toList()))
+        return sides.failures()
+                .watch(new ServedSources(sides.session(), sides.listing().state())
+                        .find(Maps.transformValues(
+                                found,
+                                own -> own.nodes().stream()
+                                        .map(ScanStage.ArchiveNode::sha256)
+                                        .toList())))
                 .thenAccept(aliases::putAll);
     }
 

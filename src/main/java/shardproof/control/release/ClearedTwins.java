@@ -1,27 +1,21 @@
 package shardproof.control.release;
 
-import static java.util.Objects.requireNonNull;
-
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import shardproof.common.Refusal;
 import shardproof.control.runtime.Futures;
-import shardproof.control.runtime.TaskFailures;
 import shardproof.control.tasks.Session;
 import shardproof.job.Job;
 import shardproof.ledger.JobState;
-import shardproof.manifest.Page;
 import shardproof.rules.StoreRule;
 import shardproof.rules.custody.AliasRule;
 import shardproof.rules.custody.Obligation;
-import shardproof.task.ProbeTask;
 
 /** Searches a job's archive for twins of the files that obligations cover, which a gateway may serve under any name. */
 public final class ClearedTwins {
@@ -35,22 +29,26 @@ public final class ClearedTwins {
 
     /** Why the files of these nodes cannot count as an archive. */
     public CompletableFuture<Optional<Refusal>> find(Collection<Obligation> obligations, List<String> archiveNodes) {
-        Map<String, Set<Page>> pagesByJob = new TreeMap<>();
+        Map<String, List<Obligation>> byJob = new TreeMap<>();
         for (Obligation owed : obligations) {
             JobState job = session.ledger.find(owed.job());
             Obligation.Cover cover = owed.cover();
             if (cover != null
                     && !isPresentSource(owed, cover.export())
                     && rule.twinsMatter(owed, job == null ? Map.of() : job.pins())) {
-                pagesByJob
-                        .computeIfAbsent(owed.job(), _ -> new LinkedHashSet<>())
-                        .addAll(requireNonNull(cover.pages()));
+                byJob.computeIfAbsent(owed.job(), _ -> new ArrayList<>()).add(owed);
             }
         }
         return Futures.each(
-                        pagesByJob.entrySet(),
-                        each -> search(each.getKey(), List.copyOf(each.getValue()), archiveNodes))
-                .thenApply(found -> found.stream().flatMap(Optional::stream).findFirst());
+                        byJob.entrySet(),
+                        each -> new CoveredTwins(
+                                        session,
+                                        rule,
+                                        "a file that the job " + each.getKey() + " has cleared for deletion",
+                                        _ -> true)
+                                .find(Map.of(0, each.getValue()), _ -> archiveNodes))
+                .thenApply(found ->
+                        found.stream().flatMap(each -> each.values().stream()).findFirst());
     }
 
     /** The shard's own verdict and gate answer for those files. */
@@ -61,17 +59,5 @@ public final class ClearedTwins {
         Job.Source now = session.job.sources().get(owed.shard());
         return Objects.equals(now.path(), export.path())
                 && Objects.equals(now.settings().profile(), export.settings().profile());
-    }
-
-    /** {@link ClearedFileStep} judges a lost manifest. */
-    private CompletableFuture<Optional<Refusal>> search(String job, List<Page> pages, List<String> archiveNodes) {
-        var task = new ProbeTask.FindTwins(new TreeMap<>(Map.of(0, pages)), archiveNodes);
-        String original = "a file that the job " + job + " has cleared for deletion";
-        return TaskFailures.ifLost(
-                session.run(task)
-                        .thenApply(found -> found.paths().values().stream()
-                                .findFirst()
-                                .map(twin -> rule.stores().twinOf(original, twin))),
-                () -> CompletableFuture.completedFuture(Optional.empty()));
     }
 }

@@ -1,20 +1,17 @@
 package shardproof.control.release;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.Collection;
+import com.google.common.collect.Maps;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import shardproof.common.Refusal;
-import shardproof.control.runtime.TaskFailures;
 import shardproof.control.tasks.Session;
 import shardproof.ledger.JobState;
-import shardproof.manifest.Page;
 import shardproof.rules.StoreRule;
 import shardproof.rules.custody.AliasRule;
 import shardproof.rules.custody.Obligation;
@@ -38,23 +35,23 @@ public final class ServedSources {
 
     /** Takes, by shard, the archive's nodes in which its rows were found. */
     public CompletableFuture<Map<Integer, Refusal>> find(Map<Integer, List<String>> nodes) {
-        Map<Integer, List<Page>> own = new HashMap<>();
-        nodes.keySet()
-                .forEach(shard -> own.put(
-                        shard, pagesLeft(kept, job.custody().of(shard).stream().filter(this::isAsked))));
+        Map<Integer, List<Obligation>> own = Maps.toMap(
+                nodes.keySet(),
+                shard -> withFilesLeft(kept, job.custody().of(shard).stream().filter(this::isAsked)));
         List<Integer> moved = nodes.keySet().stream()
                 .filter(shard -> job.custody().of(shard).stream().anyMatch(rule::hasMoved))
                 .toList();
         List<String> movedNodes =
                 moved.stream().map(nodes::get).flatMap(List::stream).distinct().toList();
-        Map<Integer, Refusal> refusals = new HashMap<>();
-        return orNone(StoreEvidence.findTwins(session, own, shard -> requireNonNull(nodes.get(shard))))
+        var twins = new CoveredTwins(session, rule, "a file that has been cleared for deletion", this::needsManifest);
+        return twins.find(own, shard -> requireNonNull(nodes.get(shard)))
                 .thenCombine(
-                        orNone(StoreEvidence.findTwins(
-                                session, movedNodes.isEmpty() ? Map.of() : ofOtherJobs(), _ -> movedNodes)),
-                        (twins, ofOthers) -> {
-                            ofOthers.values().stream().sorted().limit(1).forEach(twin -> refuse(moved, twin, refusals));
-                            twins.forEach((shard, twin) -> refuse(List.of(shard), twin, refusals));
+                        twins.find(movedNodes.isEmpty() ? Map.of() : ofOtherJobs(), _ -> movedNodes),
+                        (ofOwn, ofOthers) -> {
+                            Map<Integer, Refusal> refusals = new HashMap<>(ofOwn);
+                            ofOthers.values().stream()
+                                    .min(Comparator.comparing(Refusal::reason))
+                                    .ifPresent(first -> moved.forEach(shard -> refusals.putIfAbsent(shard, first)));
                             return refusals;
                         });
     }
@@ -64,41 +61,24 @@ public final class ServedSources {
         return !rule.standsUnasked(owed) && !(kept.temporary() && AliasRule.isFromBeforePins(owed));
     }
 
-    private void refuse(Collection<Integer> shards, String twin, Map<Integer, Refusal> refusals) {
-        Refusal refusal = rule.stores().twinOf("a file that has been cleared for deletion", twin);
-        shards.forEach(shard -> refusals.put(shard, refusal));
+    /** An archive that has not moved was searched at the gate. Before pins, no bundle had the manifest of a check. */
+    private boolean needsManifest(Obligation owed) {
+        return rule.hasMoved(owed) && !AliasRule.isFromBeforePins(owed);
     }
 
     /** The gate has searched only the former archive for these. They are numbered, since their shards are not this job's. */
-    private Map<Integer, List<Page>> ofOtherJobs() {
-        Map<Integer, List<Page>> pages = new HashMap<>();
+    private Map<Integer, List<Obligation>> ofOtherJobs() {
+        Map<Integer, List<Obligation>> numbered = new HashMap<>();
         for (JobState other : session.ledger.others(kept.job().name())) {
-            other.custody().obligations().forEach(owed -> pages.put(pages.size(), pagesLeft(other, Stream.of(owed))));
+            withFilesLeft(other, other.custody().obligations().stream())
+                    .forEach(owed -> numbered.put(numbered.size(), List.of(owed)));
         }
-        return pages;
+        return numbered;
     }
 
-    /** An archive that has outlasted a source's files is not those files. */
-    private List<Page> pagesLeft(JobState owner, Stream<Obligation> obligations) {
+    private List<Obligation> withFilesLeft(JobState owner, Stream<Obligation> obligations) {
         return obligations
-                .filter(owed -> !isDeleted(owner, owed) && rule.twinsMatter(owed, owner.pins()))
-                .flatMap(owed -> requireNonNull(requireNonNull(owed.cover()).pages()).stream())
-                .distinct()
+                .filter(owed -> !CoveredTwins.isDeleted(owner, owed) && rule.twinsMatter(owed, owner.pins()))
                 .toList();
-    }
-
-    private static boolean isDeleted(JobState owner, Obligation owed) {
-        Obligation.Cover cover = owed.cover();
-        return cover != null
-                && owed.shard() < owner.job().shardCount()
-                && Objects.equals(
-                        cover.export().path(),
-                        owner.job().sources().get(owed.shard()).path())
-                && Long.valueOf(0).equals(owner.shard(owed.shard()).dataFiles());
-    }
-
-    /** A released manifest may be lost for good, which stops the gate but no verdict. */
-    private static CompletableFuture<Map<Integer, String>> orNone(CompletableFuture<Map<Integer, String>> search) {
-        return TaskFailures.ifLost(search, () -> completedFuture(Map.of()));
     }
 }

@@ -3,6 +3,7 @@ package shardproof.control.service;
 import com.google.common.collect.Sets;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -28,7 +29,7 @@ import shardproof.task.ScanResult;
  *
  * @param roots newer ones first
  */
-record EvidenceNames(Set<String> roots, Set<String> archiveNodes, Set<String> pages) {
+public record EvidenceNames(Set<String> roots, Set<String> archiveNodes, Set<String> pages) {
     static EvidenceNames empty() {
         return new EvidenceNames(new LinkedHashSet<>(), new LinkedHashSet<>(), new HashSet<>());
     }
@@ -57,6 +58,12 @@ record EvidenceNames(Set<String> roots, Set<String> archiveNodes, Set<String> pa
     static EvidenceNames of(Custody custody) {
         EvidenceNames names = empty();
         names.add(custody);
+        return names;
+    }
+
+    public static EvidenceNames ofRecords(List<Provable> records) {
+        EvidenceNames names = empty();
+        records.forEach(names::add);
         return names;
     }
 
@@ -89,15 +96,15 @@ record EvidenceNames(Set<String> roots, Set<String> archiveNodes, Set<String> pa
 
     private void add(Custody custody) {
         custody.tallies().forEach(counted -> pages.add(counted.tally()));
-        Stream.<Provable>concat(custody.obligations().stream(), custody.heirs().stream())
-                .forEach(record -> {
-                    Optional.ofNullable(record.terms().placing())
-                            .map(Placing::mapSha256)
-                            .ifPresent(pages::add);
-                    Stream.ofNullable(record.basis()).forEach(this::add);
-                    Stream.ofNullable(ProofRule.coverOf(record)).forEach(cover -> roots.add(cover.manifest()));
-                    Stream.ofNullable(record.home().node()).forEach(archiveNodes::add);
-                });
+        custody.obligations().forEach(this::add);
+        custody.heirs().forEach(this::add);
+    }
+
+    private void add(Provable record) {
+        Optional.ofNullable(record.terms().placing()).map(Placing::mapSha256).ifPresent(pages::add);
+        Stream.ofNullable(record.basis()).forEach(this::add);
+        Stream.ofNullable(ProofRule.coverOf(record)).forEach(cover -> roots.add(cover.manifest()));
+        Stream.ofNullable(record.home().node()).forEach(archiveNodes::add);
     }
 
     private void add(Decision.Basis basis) {

@@ -53,8 +53,8 @@ final class StoreReview {
                                 .map(Decision.Basis::archiveNode)
                                 .distinct()
                                 .toList())));
-        ofReleased = Suppliers.memoize(() -> new ServedSources(session, job)
-                .find(Maps.transformValues(bases(compared, this::isReleased), basis -> List.of(basis.archiveNode()))));
+        ofReleased = Suppliers.memoize(() -> failures.watch(new ServedSources(session, job)
+                .find(Maps.transformValues(bases(compared, this::isReleased), basis -> List.of(basis.archiveNode())))));
     }
 
     CompletableFuture<Decision> review(Decision decision) {

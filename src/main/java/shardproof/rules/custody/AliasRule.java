@@ -6,9 +6,12 @@ import java.util.Map;
 import java.util.Objects;
 import shardproof.certificate.BadEvidenceException;
 import shardproof.certificate.Certificate;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
 import shardproof.job.Job;
 import shardproof.job.Locations;
 import shardproof.job.SideSettings;
+import shardproof.rules.ClearedFileRule;
 import shardproof.rules.StoreRule;
 import shardproof.store.Stores;
 
@@ -39,6 +42,21 @@ public record AliasRule(Job job, StoreRule stores) {
         }
         return stores.twinsMatter(StoreRule.Side.recorded(
                 folder, stated.isEmpty() ? cover.export().settings().at() : stated, pin));
+    }
+
+    /** Whether the files that the obligation covers would be readable as this job's archive. */
+    public boolean couldRead(Obligation owed) {
+        return new ClearedFileRule(job, List.of(owed)).couldBeRead();
+    }
+
+    /** The refusal for an archive that may have twins of the obligation's files, if nothing tells their bytes any more. */
+    public static Refusal withoutManifest(Obligation owed) {
+        return new Refusal(
+                Code.SIDES_OVERLAP,
+                "the manifest of " + ObligationText.describe(owed)
+                        + " is lost, so the archive may be its source files under other names."
+                        + " Verify that job or restore its bundle, or add `separate-copy` to the archive's `assume` once you have"
+                        + " checked that its files would outlast that source");
     }
 
     /** Whether it comes from before pins, and the archive has not moved since. Such a one needs no assumption to be audited. */

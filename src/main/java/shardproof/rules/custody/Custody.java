@@ -31,6 +31,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Sha256;
 import shardproof.job.Job;
 import shardproof.row.Column;
 import shardproof.rules.Fill;
@@ -57,6 +58,7 @@ public final class Custody {
      * @param erasures only the open ones
      * @param tallies oldest first
      * @param actVolumes the names in the evidence of the last volumes of acts that have left the ledger
+     * @param shelvedActs the ids of those acts. Formats before 10 kept none.
      * @param watched only in a bundle, and in the temporary jobs that audit it
      */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
@@ -68,6 +70,7 @@ public final class Custody {
             List<Erasure> erasures,
             List<Counted> tallies,
             List<String> actVolumes,
+            Set<String> shelvedActs,
             List<VanishedSourceRule.Watched> watched) {
         public Stored {
             obligations = List.copyOf(Objects.requireNonNullElse(obligations, List.of()));
@@ -77,33 +80,51 @@ public final class Custody {
             erasures = List.copyOf(Objects.requireNonNullElse(erasures, List.of()));
             tallies = List.copyOf(Objects.requireNonNullElse(tallies, List.of()));
             actVolumes = List.copyOf(Objects.requireNonNullElse(actVolumes, List.of()));
+            shelvedActs = ImmutableSortedSet.copyOf(Objects.requireNonNullElse(shelvedActs, Set.<String>of()));
             watched = List.copyOf(Objects.requireNonNullElse(watched, List.of()));
         }
 
         /** One without erasures or tallies. */
         public Stored(List<Obligation> obligations, List<Heir> heirs, List<Act> acts, List<Release> shelvedReleases) {
-            this(obligations, heirs, acts, shelvedReleases, List.of(), List.of(), List.of(), List.of());
+            this(obligations, heirs, acts, shelvedReleases, List.of(), List.of(), List.of(), Set.of(), List.of());
         }
 
         Stored with(List<Obligation> otherObligations, List<Heir> otherHeirs) {
             return new Stored(
-                    otherObligations, otherHeirs, acts, shelvedReleases, erasures, tallies, actVolumes, watched);
+                    otherObligations,
+                    otherHeirs,
+                    acts,
+                    shelvedReleases,
+                    erasures,
+                    tallies,
+                    actVolumes,
+                    shelvedActs,
+                    watched);
         }
 
         Stored withErasures(List<Erasure> others) {
-            return new Stored(obligations, heirs, acts, shelvedReleases, others, tallies, actVolumes, watched);
+            return new Stored(
+                    obligations, heirs, acts, shelvedReleases, others, tallies, actVolumes, shelvedActs, watched);
         }
 
         Stored withTallies(List<Counted> others) {
-            return new Stored(obligations, heirs, acts, shelvedReleases, erasures, others, actVolumes, watched);
+            return new Stored(
+                    obligations, heirs, acts, shelvedReleases, erasures, others, actVolumes, shelvedActs, watched);
         }
 
         Stored withActs(List<Act> others, List<String> volumes) {
-            return new Stored(obligations, heirs, others, shelvedReleases, erasures, tallies, volumes, watched);
+            return new Stored(
+                    obligations, heirs, others, shelvedReleases, erasures, tallies, volumes, shelvedActs, watched);
+        }
+
+        Stored withShelvedActs(Set<String> others) {
+            return new Stored(
+                    obligations, heirs, acts, shelvedReleases, erasures, tallies, actVolumes, others, watched);
         }
 
         Stored withWatched(List<VanishedSourceRule.Watched> others) {
-            return new Stored(obligations, heirs, acts, shelvedReleases, erasures, tallies, actVolumes, others);
+            return new Stored(
+                    obligations, heirs, acts, shelvedReleases, erasures, tallies, actVolumes, shelvedActs, others);
         }
     }
 
@@ -153,6 +174,34 @@ public final class Custody {
 
     public List<Act> acts() {
         return stored.acts;
+    }
+
+    /** Null if the act is unknown, or has been shelved. */
+    public @Nullable Act act(String id) {
+        return stored.acts.stream()
+                .filter(act -> act.id().equals(id))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** The ids of all acts, shelved or not. */
+    public Set<String> actIds() {
+        return Sets.union(stored.shelvedActs, ImmutableSet.copyOf(Lists.transform(stored.acts, Act::id)));
+    }
+
+    /** The obligations that an act has ended, shortened or let through the gate. */
+    public List<Obligation> subjectsOf(Act act) {
+        return switch (act.type()) {
+            case WITHDRAW, RETIRE ->
+                act.obligations().stream()
+                        .flatMap(id -> Stream.ofNullable(find(id)))
+                        .toList();
+            case WAIVE ->
+                select(
+                        stored.obligations,
+                        each -> each.certificate() != null && act.verdicts().contains(Sha256.hex(each.certificate())));
+            case ERASE -> List.of();
+        };
     }
 
     /** The documents of the releases that no shard lists: retired ones, and those of a bundle that conflicted. */
@@ -345,6 +394,7 @@ public final class Custody {
                 united(stored.erasures, other.erasures(), Erasure::id, (own, _) -> own),
                 united(other.tallies(), stored.tallies, Counted::rows, (_, own) -> own),
                 united(stored.actVolumes, other.actVolumes(), name -> name, (own, _) -> own),
+                Sets.union(stored.shelvedActs, other.stored.shelvedActs),
                 united(stored.watched, other.watched(), each -> String.valueOf(each.shard()), (own, _) -> own)));
         for (Erasure erasure : all.erasures()) {
             String id = erasure.id();
@@ -397,6 +447,11 @@ public final class Custody {
                         List.of(volume),
                         name -> name,
                         (own, _) -> own)));
+    }
+
+    /** Keeps the ids of acts that it no longer holds. */
+    public Custody remembering(Set<String> ids) {
+        return new Custody(stored.withShelvedActs(Sets.union(stored.shelvedActs, Sets.difference(ids, actIds()))));
     }
 
     public Custody plus(List<Obligation> added) {
@@ -511,8 +566,24 @@ public final class Custody {
     }
 
     boolean hasClosed(String erasure) {
-        return erasure(erasure) == null
-                && stored.acts.stream().anyMatch(act -> act.id().equals(erasure));
+        return erasure(erasure) == null && actIds().contains(erasure);
+    }
+
+    /** The ids of all erasures, open or closed, that have not been withdrawn. */
+    Set<String> standingErasures() {
+        Set<String> ids = new HashSet<>(actIds());
+        for (Act act : select(stored.acts, each -> each.type() != Act.Type.ERASE)) {
+            ids.remove(act.id());
+            if (act.type() == Act.Type.WITHDRAW) {
+                act.obligations().forEach(ids::remove);
+            }
+        }
+        return ids;
+    }
+
+    /** The same custody, in which heirs have other ids. */
+    Custody renaming(UnaryOperator<String> name) {
+        return new Custody(stored.with(stored.obligations, Lists.transform(stored.heirs, heir -> heir.renaming(name))));
     }
 
     private Custody withLive(List<Counted> all) {

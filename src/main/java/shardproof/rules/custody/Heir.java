@@ -4,6 +4,8 @@ import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Sets;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Shared;
 import shardproof.reconcile.Digest;
@@ -67,6 +69,11 @@ public record Heir(
 
     Heir standingFor(Set<String> others) {
         return new Heir(id, shard, terms, hashKey, digest, reader, home, basis, others, remainder);
+    }
+
+    Heir renaming(UnaryOperator<String> name) {
+        Set<String> parents = of.stream().map(name).collect(Collectors.toSet());
+        return new Heir(name.apply(id), shard, terms, hashKey, digest, reader, home, basis, parents, remainder);
     }
 
     public Heir with(Home found) {

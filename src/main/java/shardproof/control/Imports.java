@@ -1,0 +1,124 @@
+package shardproof.control;
+
+import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import shardproof.api.Caller;
+import shardproof.api.Reply;
+import shardproof.api.Request;
+import shardproof.api.UnavailableException;
+import shardproof.certificate.ActRecord;
+import shardproof.certificate.ActVolume;
+import shardproof.certificate.BadEvidenceException;
+import shardproof.common.BadInputException;
+import shardproof.control.export.JobExport;
+import shardproof.control.runtime.Appender;
+import shardproof.control.runtime.Futures;
+import shardproof.job.Job;
+import shardproof.job.ShardSet;
+import shardproof.ledger.Command;
+import shardproof.ledger.Entry;
+import shardproof.ledger.ErasureCommand;
+import shardproof.ledger.JobState;
+import shardproof.ledger.Outcome;
+import shardproof.rules.custody.Custody;
+import shardproof.task.JobContext;
+
+/** Brings a bundle's job into the ledger. Used only on the leader's loop. */
+record Imports(Intake intake) {
+    /** {@code name} is that of the request, if its sender gave it one. */
+    CompletableFuture<Reply.Imported> restore(Caller caller, Request.Import request, @Nullable String name) {
+        return intake.offLoop(() -> verified(request.secret())).thenCompose(export -> {
+            Job job = export.job();
+            JobState before = intake.ledger().find(job.name());
+            if (before != null
+                    && !before.custody().open().isEmpty()
+                    && export.shards().isEmpty()
+                    && intake.ledger().answerTo(name) == null) {
+                throw new BadInputException(
+                        "the export has no obligation, so it may not replace the job " + job.name());
+            }
+            return intake.holdingRoomFor(
+                            job,
+                            () -> intake.admit(job, export.map())
+                                    .thenCompose(
+                                            admitted -> before == null ? Futures.done() : recallShelvedActs(before))
+                                    .thenCompose(recalled -> intake.offLoop(() -> owedBy(export, request.temporary())))
+                                    .thenCompose(owed -> commit(caller, export, owed, request.temporary(), name)))
+                    .thenCompose(outcome -> intake.removals()
+                            .sweep(job.name(), before != null && !before.runs().isEmpty())
+                            .thenRun(() -> requireNoFork(outcome.shards())))
+                    .thenApply(done -> new Reply.Imported(job, export.shards()));
+        });
+    }
+
+    /** The export's own id is not used: an id names a folder of the work store that will be emptied. */
+    private CompletableFuture<Outcome> commit(
+            Caller caller, JobExport export, Custody owed, boolean temporary, @Nullable String name) {
+        caller.requireWaiting();
+        var context = new JobContext(
+                intake.environment().randomId(),
+                export.job(),
+                export.context().hashKey(),
+                export.context().slots());
+        var command = new Command.Restore(
+                context, export.releases(), temporary, intake.environment().stamp(caller.name()), owed);
+        return new Appender(intake.environment(), intake.log())
+                .append(Entry.of(command).answering(name));
+    }
+
+    /** A lasting job gets blanks in place of the watched sources. */
+    private Custody owedBy(JobExport export, boolean temporary) {
+        Custody owed = temporary ? export.owed() : export.owed().watching(List.of());
+        return owed.remembering(shelvedIds(owed));
+    }
+
+    /** Before format 10, only the volumes had the ids of shelved acts. */
+    private CompletableFuture<Void> recallShelvedActs(JobState kept) {
+        Custody custody = kept.custody();
+        return intake.offLoop(() -> shelvedIds(custody))
+                .thenCompose(ids -> custody.actIds().containsAll(ids)
+                        ? Futures.done()
+                        : intake.append(new ErasureCommand.ShelveActs(
+                                        kept.job().name(),
+                                        ids,
+                                        Set.of(),
+                                        custody.actVolumes().getLast()))
+                                .thenRun(() -> {}));
+    }
+
+    private Set<String> shelvedIds(Custody custody) {
+        try {
+            return ImmutableSortedSet.copyOf(Lists.transform(
+                    ActVolume.read(custody.actVolumes(), intake.evidence()::find)
+                            .acts(),
+                    ActRecord::id));
+        } catch (IOException e) {
+            throw new UnavailableException(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private static void requireNoFork(List<Integer> forked) {
+        if (!forked.isEmpty()) {
+            throw new BadInputException("the job is restored, but the bundle and this ledger each have an erasure or a"
+                    + " withdrawal that the other lacks, so the shards " + ShardSet.format(forked)
+                    + " owe their erased rows again. Carry out every erasure that `history` lists, see with"
+                    + " `audit --bundle` that no other tenant differs, and then run `erase --gone --shards "
+                    + ShardSet.format(forked) + "`");
+        }
+    }
+
+    private static JobExport verified(byte[] secret) {
+        try {
+            JobExport export = JobExport.parse(secret).withOrigins(_ -> null);
+            export.verify(null);
+            return export;
+        } catch (BadEvidenceException e) {
+            throw new BadInputException("the export is refused: " + e.getMessage());
+        }
+    }
+}

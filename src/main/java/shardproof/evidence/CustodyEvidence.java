@@ -1,0 +1,98 @@
+package shardproof.evidence;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import shardproof.certificate.ActVolume;
+import shardproof.control.export.JobExport;
+import shardproof.control.service.EvidenceNames;
+import shardproof.job.ShardSet;
+import shardproof.manifest.Node;
+import shardproof.manifest.Page;
+import shardproof.rules.custody.Custody;
+import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.VanishedSourceRule;
+
+/** The evidence that a job's custody names. An audit of the bundle needs it, and so do the gates of a restored ledger. */
+final class CustodyEvidence {
+    private final JobExport export;
+    private final Custody custody;
+    private final Map<String, Boolean> wholeNodes = new HashMap<>();
+
+    CustodyEvidence(JobExport export) {
+        this.export = export;
+        custody = export.owed();
+    }
+
+    /** Copies as much as the service still has. */
+    void copyTo(EvidenceExport target) throws IOException {
+        List<Obligation> needed = custody.obligations().stream()
+                .filter(each -> each.isOpen() || each.covers())
+                .toList();
+        EvidenceNames names = EvidenceNames.ofRecords(custody.lineage(needed));
+        for (String root : names.roots()) {
+            copyWithPages(root, target);
+            target.copyArchive(root);
+        }
+        for (String node : names.archiveNodes()) {
+            target.copyArchive(node);
+        }
+        // The export holds the job's own map.
+        target.copyEach(names.pages().stream()
+                .filter(name -> !name.equals(export.job().mapSha256()))
+                .toList());
+        target.copyEach(custody.tallies().stream().map(Custody.Counted::tally).toList());
+        for (VanishedSourceRule.Watched source : custody.watched()) {
+            if (source.manifest() != null) {
+                copyWithPages(source.manifest(), target);
+            }
+        }
+        var _ = ActVolume.read(custody.actVolumes(), target::copyIfKept);
+    }
+
+    /** Names the shards of which the folder lacks a part of a manifest, and says if it lacks acts. */
+    void warnOfLosses(EvidenceFolder folder, Consumer<String> warnings) throws IOException {
+        SortedSet<Integer> lacking = new TreeSet<>();
+        for (Obligation owed : custody.obligations()) {
+            if (owed.covers() && !isWhole(folder, requireNonNull(owed.cover()).manifest())) {
+                lacking.add(owed.shard());
+            }
+        }
+        if (!lacking.isEmpty()) {
+            warnings.accept(
+                    "The bundle lacks parts of the manifests of the shards " + ShardSet.format(List.copyOf(lacking))
+                            + ", which can still be audited. Keep any other bundle or export that has those manifests.");
+        }
+        if (!ActVolume.read(custody.actVolumes(), folder::find).whole()) {
+            warnings.accept("The bundle lacks the signed records of some early erasures, which still count."
+                    + " Keep any other bundle that has them.");
+        }
+    }
+
+    private static void copyWithPages(String node, EvidenceExport target) throws IOException {
+        target.copyEach(target.copyIfKept(node).map(Node::parse).stream()
+                .flatMap(found -> found.pages().stream())
+                .map(Page::sha256)
+                .toList());
+    }
+
+    private boolean isWhole(EvidenceFolder folder, String name) throws IOException {
+        if (!wholeNodes.containsKey(name)) {
+            Optional<Node> node = folder.find(name)
+                    .map(Node::parse)
+                    .filter(found -> found.pages().stream()
+                            .allMatch(page -> Files.exists(folder.nodes().resolve(page.sha256()))));
+            String archive = node.map(found -> found.facts().get(Node.ARCHIVE)).orElse(null);
+            wholeNodes.put(name, node.isPresent() && (archive == null || isWhole(folder, archive)));
+        }
+        return requireNonNull(wholeNodes.get(name));
+    }
+}

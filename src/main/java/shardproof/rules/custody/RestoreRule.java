@@ -1,0 +1,197 @@
+package shardproof.rules.custody;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Joins a bundle's custody with the ledger's. Obligations and acts always unite. Heirs do not, because one that an act has
+ * removed on one side would come back from the other, and pass an archive that the act forbids. So a shard takes its heirs
+ * from the side that knows all erasures and withdrawals which concern it.
+ *
+ * <p>The ledger runs this in replay, so a change of any result needs a new format.
+ */
+public final class RestoreRule {
+    private RestoreRule() {}
+
+    /**
+     * What the job owes after the restore.
+     *
+     * @param forked the shards in which each side has an act that the other lacks. They keep no remainder of either.
+     */
+    public record Joined(Custody custody, List<Integer> forked) {}
+
+    public static Joined join(Custody kept, Custody bundled) {
+        Custody given = withDistinctIds(withoutGenerations(bundled), kept);
+        Custody own = endingErasuresAs(given, kept);
+        given = endingErasuresAs(kept, given);
+        var ledger = new Side(own, given);
+        var bundle = new Side(given, own);
+        SortedSet<Integer> forked = new TreeSet<>();
+        for (int shard : Sets.union(own.shards(), given.shards())) {
+            boolean ledgerLeads = ledger.leads(shard);
+            boolean bundleLeads = bundle.leads(shard);
+            if (ledgerLeads && bundleLeads) {
+                forked.add(shard);
+                ledger.dropRemainders(shard);
+                bundle.dropRemainders(shard);
+            } else if (ledgerLeads) {
+                bundle.follow(ledger, shard);
+            } else if (bundleLeads) {
+                ledger.follow(bundle, shard);
+            }
+        }
+        Custody joined = ledger.rest().union(bundle.rest()).pruned();
+        forked.removeIf(shard -> joined.open(shard).isEmpty());
+        return new Joined(joined, List.copyOf(forked));
+    }
+
+    public static boolean withdrawsOpenErasure(Act act, Custody custody) {
+        return act.type() == Act.Type.WITHDRAW
+                && custody.erasures().stream().map(Erasure::id).anyMatch(act.obligations()::contains);
+    }
+
+    /** A generation of the bundle's ledger names another verdict here, which a withdrawal must not spare. */
+    private static Custody withoutGenerations(Custody given) {
+        return new Custody(given.stored()
+                .withErasures(given.erasures().stream()
+                        .map(each -> each.with(Map.of()).withFinished(each.finished()))
+                        .toList()));
+    }
+
+    /** Until format 10, an heir's id came from its generation, which a ledger that has gone back gives to other rows. */
+    private static Custody withDistinctIds(Custody given, Custody kept) {
+        Map<String, String> names = new HashMap<>();
+        for (Heir heir : given.heirs()) {
+            if (kept.provable(heir.id()) instanceof Heir namesake && !namesake.hasRowsOf(heir)) {
+                names.put(heir.id(), Obligation.idOf(heir.id(), heir.rowsId()));
+            }
+        }
+        return given.renaming(id -> names.getOrDefault(id, id));
+    }
+
+    /** Ends those of a side's open erasures that the other has withdrawn or closed. */
+    private static Custody endingErasuresAs(Custody other, Custody side) {
+        Custody ended = side;
+        for (Act act : other.acts()) {
+            ended = withdrawsOpenErasure(act, ended) ? ended.after(act) : ended;
+        }
+        for (Erasure erasure : ended.erasures()) {
+            ended = other.hasClosed(erasure.id()) ? ended.closing(erasure.id()) : ended;
+        }
+        return ended;
+    }
+
+    /** One of the two custodies, and what it gives up. */
+    private static final class Side {
+        private final Custody custody;
+        private final Custody other;
+
+        /** The ids of the erasures that stand here, and of which the other side does not know. */
+        private final Set<String> further;
+
+        /** The ids of the erasures that are withdrawn here, and which the other side has closed instead. */
+        private final Set<String> undone;
+
+        private final Set<String> dropped = new HashSet<>();
+        private final Map<String, Home> homes = new HashMap<>();
+
+        Side(Custody custody, Custody other) {
+            this.custody = custody;
+            this.other = other;
+            further =
+                    Sets.difference(custody.standingErasures(), other.actIds()).immutableCopy();
+            undone = ImmutableSet.copyOf(Sets.filter(other.standingErasures(), custody::hasWithdrawn));
+        }
+
+        /** Whether this side has an act that concerns the shard, and that the other lacks. */
+        boolean leads(int shard) {
+            if (further.stream().anyMatch(id -> concerns(custody, id, shard))) {
+                return true;
+            }
+            // An erasure also takes rows from obligations that come while it is open, and its act names none of those.
+            boolean unexplained = !remainders(custody, shard).equals(remainders(other, shard));
+            return unexplained && (!undone.isEmpty() || (!further.isEmpty() && !isExplainedByOther(shard)));
+        }
+
+        /** Gives the shard up to the side that leads in it. */
+        void follow(Side leader, int shard) {
+            // An erasure that is still open will deal with this side's verdicts as with any that came since it began.
+            boolean onlyOpen =
+                    leader.further.stream().allMatch(id -> other.erasure(id) != null || !concerns(other, id, shard));
+            Set<String> lacking = Sets.difference(remainders(custody, shard), remainders(other, shard));
+            drop(heirs(custody, shard).filter(heir -> !onlyOpen || lacking.contains(heir.id())));
+            for (Provable record : custody.lineage(custody.open(shard))) {
+                Provable known = other.provable(record.id());
+                if (known != null && record.digest() != null) {
+                    boolean sameArchive = record.home().isArchiveOf(known.home());
+                    homes.put(
+                            record.id(),
+                            sameArchive ? known.home() : record.home().withNode(null));
+                }
+            }
+        }
+
+        /** The files of an obligation's last proof may have held only a remainder, so they go with it. */
+        void dropRemainders(int shard) {
+            drop(heirs(custody, shard).filter(heir -> heir.remainder() != null));
+            custody.lineage(custody.open(shard)).stream()
+                    .filter(record -> record.digest() != null)
+                    .forEach(record -> homes.put(record.id(), record.home().withNode(null)));
+        }
+
+        Custody rest() {
+            return new Custody(custody.stored()
+                    .with(
+                            custody.obligations().stream()
+                                    .map(each -> each.with(homeOf(each), each.tables(), each.state()))
+                                    .toList(),
+                            custody.heirs().stream()
+                                    .filter(heir -> !dropped.contains(heir.id()))
+                                    .map(heir -> heir.with(homeOf(heir)))
+                                    .toList()));
+        }
+
+        private Home homeOf(Provable record) {
+            return homes.getOrDefault(record.id(), record.home());
+        }
+
+        private void drop(Stream<Heir> heirs) {
+            custody.lineage(heirs.toList()).forEach(heir -> dropped.add(heir.id()));
+        }
+
+        private boolean isExplainedByOther(int shard) {
+            return Sets.difference(other.standingErasures(), custody.actIds()).stream()
+                    .anyMatch(id -> concerns(other, id, shard));
+        }
+    }
+
+    /** A shelved act no longer names its obligations, so it counts for each shard that has a remainder. */
+    private static boolean concerns(Custody custody, String erasure, int shard) {
+        Act act = custody.act(erasure);
+        return act == null
+                ? !remainders(custody, shard).isEmpty()
+                : custody.of(shard).stream().map(Obligation::id).anyMatch(act.obligations()::contains);
+    }
+
+    private static Set<String> remainders(Custody custody, int shard) {
+        return heirs(custody, shard)
+                .filter(heir -> heir.remainder() != null)
+                .map(Heir::id)
+                .collect(Collectors.toSet());
+    }
+
+    private static Stream<Heir> heirs(Custody custody, int shard) {
+        return custody.lineage(custody.of(shard)).stream()
+                .filter(Heir.class::isInstance)
+                .map(Heir.class::cast);
+    }
+}
