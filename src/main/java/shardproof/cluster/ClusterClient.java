@@ -25,6 +25,7 @@ import shardproof.cluster.http.Problem;
 import shardproof.cluster.http.Routes;
 import shardproof.cluster.http.SilenceDetector;
 import shardproof.common.BadInputException;
+import shardproof.common.Urls;
 
 /**
  * Sends each request to whichever control node leads, or through a follower if the leader is out of reach. A request has no time limit, since a listing may take minutes.
@@ -112,7 +113,7 @@ public final class ClusterClient implements Api {
         } catch (IllegalArgumentException e) {
             // Reported below, like any other wrong form.
         }
-        throw new BadInputException("--server: '" + text + "' is not of the form https://HOST:PORT");
+        throw new BadInputException("--server: '" + Urls.shown(text) + "' is not of the form https://HOST:PORT");
     }
 
     /** One request, through all its attempts. */

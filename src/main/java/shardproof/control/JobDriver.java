@@ -54,6 +54,10 @@ final class JobDriver {
     private final ChangeDetector detector;
     private @Nullable Verification verification;
     private boolean tidying;
+
+    /** Whether a step waits for the run under way. The next run then waits for a step, so the two take turns. */
+    private boolean stepIsNext;
+
     private long ticksSinceListing;
 
     JobDriver(Session session, WorkingSets workingSets) {
@@ -70,6 +74,7 @@ final class JobDriver {
         SortedMap<Long, Run> runs = state.readyRuns();
         if (verification != null
                 || tidying
+                || stepIsNext
                 || runs.isEmpty()
                 || !state.revision().equals(session.revision)) {
             return;
@@ -94,8 +99,10 @@ final class JobDriver {
     /** See {@link ArchiveTurns#take}. */
     <T> CompletableFuture<T> betweenRuns(BiFunction<Session, ChangeDetector, CompletableFuture<T>> step) {
         if (verification != null || tidying) {
+            stepIsNext |= verification != null;
             return session.alarms.after(1).thenCompose(later -> betweenRuns(step));
         }
+        stepIsNext = false;
         tidying = true;
         return room.during(() -> step.apply(session, detector)).whenComplete((done, failure) -> {
             tidying = false;

@@ -18,7 +18,7 @@ import shardproof.common.BadInputException;
 
 /** Gives each folder that an operator can type one spelling, so that overlap shows in the text. */
 public final class Locations {
-    private static final Pattern SCHEME = Pattern.compile("([A-Za-z][A-Za-z0-9+.-]*)://");
+    private static final Pattern SCHEME = Pattern.compile("jdbc:|[^/]*://");
     private static final int MAX_LINKS = 40;
 
     private Locations() {}
@@ -29,7 +29,7 @@ public final class Locations {
         if (scheme.lookingAt()) {
             // The rest may be a database's URL, with its password.
             JobRules.require(
-                    scheme.group(1).matches("(?i)s3[an]?"),
+                    scheme.group().matches("(?i)s3[an]?://"),
                     "a path that starts with %s is neither a local folder nor an s3:// URL",
                     scheme.group());
             return withSlash(PathPattern.S3 + typed.substring(scheme.end()));

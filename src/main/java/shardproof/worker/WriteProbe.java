@@ -12,10 +12,23 @@ import shardproof.workstore.ObjectWriter;
  * very write has succeeded. Objects are named by their content, so repeating one does no harm.
  */
 final class WriteProbe implements ObjectWriter {
+    private static final int MAX_STAND_IN_BYTES = 8 << 20;
+
     private final Store store;
     private volatile @Nullable Write failed;
 
-    private record Write(String path, MemorySegment content, Store.Durability durability) {}
+    private record Write(String path, MemorySegment content, Store.Durability durability, boolean standsIn) {
+        /** Memory outside the heap ends with its task, so zeros under another name stand in for it. */
+        static Write lasting(String path, MemorySegment content, Store.Durability durability) {
+            return content.isNative()
+                    ? new Write(
+                            path + ".probe",
+                            MemorySegment.ofArray(new byte[Math.clamp(content.byteSize(), 0, MAX_STAND_IN_BYTES)]),
+                            durability,
+                            true)
+                    : new Write(path, content, durability, false);
+        }
+    }
 
     WriteProbe(Store store) {
         this.store = store;
@@ -34,7 +47,7 @@ final class WriteProbe implements ObjectWriter {
                 LoggerFactory.getLogger(WriteProbe.class)
                         .warn("Reading no input until the work store takes writes again: {}", e.getMessage());
             }
-            failed = new Write(path, content, durability);
+            failed = Write.lasting(path, content, durability);
             throw e;
         }
     }
@@ -51,6 +64,9 @@ final class WriteProbe implements ObjectWriter {
         if (last != null) {
             store.write(last.path(), last.content(), last.durability());
             failed = null;
+            if (last.standsIn()) {
+                store.delete(last.path());
+            }
             LoggerFactory.getLogger(WriteProbe.class).info("The work store takes writes again");
         }
     }

@@ -103,6 +103,14 @@ class ApiServerTest {
     }
 
     @Test
+    void aRequestThatJettyRejectsGetsAProblemToo() throws Exception {
+        var reply = controls.send(0, "//v1/overview", token, null);
+
+        assertThat(reply.statusCode()).isEqualTo(400);
+        assertThat(reply.body()).startsWith("{\"error\":\"Ambiguous");
+    }
+
+    @Test
     void anOversizedOrAnonymousBodyIsRefusedBeforeItIsSent() throws IOException {
         assertThat(announce(300 << 20, token)).contains(" 413 ");
         assertThat(announce(20 << 20, controls.token(Role.READER))).contains(" 413 ");

@@ -5,11 +5,14 @@ import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
@@ -19,6 +22,7 @@ import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.server.SslConnectionFactory;
+import org.eclipse.jetty.server.handler.ErrorHandler;
 import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.component.LifeCycle;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
@@ -61,6 +65,7 @@ public final class ApiServer implements Closeable {
         connector.setIdleTimeout(IDLE.toMillis());
         server.addConnector(connector);
         server.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS, server));
+        server.setErrorHandler(ApiServer::rejected);
         server.setHandler(new Handler.Abstract() {
             @Override
             public boolean handle(Request request, Response response, Callback done) {
@@ -75,6 +80,19 @@ public final class ApiServer implements Closeable {
                 return true;
             }
         });
+    }
+
+    /** Answers a request that Jetty itself has rejected. */
+    private static boolean rejected(Request request, Response response, Callback done) {
+        // The message of a failure could quote the ledger's state.
+        Object cause = HttpStatus.isClientError(response.getStatus())
+                ? request.getAttribute(ErrorHandler.ERROR_MESSAGE)
+                : null;
+        Content problem =
+                Content.json(new Problem(Objects.toString(cause, HttpStatus.getMessage(response.getStatus())), null));
+        response.getHeaders().put("Content-Type", problem.mediaType());
+        response.write(true, ByteBuffer.wrap(problem.bytes()), done);
+        return true;
     }
 
     /** Large bodies pass through {@code spoolFolder}. */

@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
+import shardproof.common.Urls;
 import shardproof.store.Place;
 import shardproof.store.WorkerFaultException;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
@@ -131,8 +132,9 @@ public final class S3Settings {
         Optional<String> endpoint = choose(ownEndpoint(files, "s3"), "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL")
                 .filter(_ -> !flag(files, "ignore_configured_endpoint_urls"));
         if (endpoint.isPresent() && !isServerUrl(endpoint.get())) {
-            throw fault("the S3 endpoint '" + endpoint.get() + "' is not of the form https://host[:port], with a port"
-                    + " up to " + HIGHEST_PORT + " and a valid host name, which has no underscore");
+            throw fault("the S3 endpoint '" + Urls.shown(endpoint.get())
+                    + "' is not of the form https://host[:port], with a port" + " up to " + HIGHEST_PORT
+                    + " and a valid host name, which has no underscore");
         }
         String region = choose(property(files, "region"), "AWS_REGION", "AWS_DEFAULT_REGION")
                 .or(() -> endpoint.map(_ -> USUAL_REGION))

@@ -72,6 +72,13 @@ class S3SettingsTest {
     }
 
     @Test
+    void aPasswordInAnEndpointIsNotRepeated() {
+        assertThatThrownBy(() -> settings(Map.of("AWS_ENDPOINT_URL", "http://ann:secret@127.0.0.1:1")))
+                .hasMessageContaining("@127.0.0.1:1")
+                .hasMessageNotContaining("secret");
+    }
+
+    @Test
     void variablesOutrankTheDefaultProfileButNotOneThatALocationNames() throws IOException {
         S3Settings settings =
                 unresolved(Map.of("AWS_ENDPOINT_URL", "http://127.0.0.1:3", "AWS_DEFAULT_REGION", "us-east-2"));

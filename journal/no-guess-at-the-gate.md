@@ -1,0 +1,36 @@
+# No guess at the gate
+
+## The problem
+
+[The gate of 0.7.0](the-gate.md#the-four-conditions-exactly) excused an obligation on four conditions. Two were guesses: that a source "leaves nothing out", and that
+a database table of another name holds other rows. The first had grown to ten tests, one for each lost column, and testers still lost a column in a spelt-out folder and in file names.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Add file names and spelt-out folders to what is left out | Every source has a file name and a folder, so this equals deleting the condition. |
+| Keep the condition of table names, which spares RDS users all listings | Tried as a test on 0.7.0: an archive loaded into a table `emea` loses its column `region`. A renamed table with an uncompared column loses it too. |
+| Excuse a source if the home's folder still exists | A half-moved archive has a folder. |
+| Believe the home's last audit | The move comes after the audit. |
+| **Prove each obligation whose columns the job omits, or take a waiver** | Two conditions are left. Ten tests of likeness, three of a source's four traits and the pass over its paths went. |
+
+## What it costs
+
+`OrdinaryFlowsTest` counts the listings of the first table's archive during the thirtieth table's `certificate` and `release`. They were 0 for plain and RDS exports, and 2 for lossy ones.
+They are now 2 for all. A home whose files have changed since its last proof is read too, and the gate does not record that proof, so audit a compacted archive before a long series of gates.
+
+An archive that cannot be proved now stops the gates of all other tables: one that has expired, lies on an unreachable store, or belongs to a trial. The ways out are `retire`, `withdraw` and `--waive`.
+That could teach operators to add `--waive` to every command. It is the reason why a waiver now names its obligations and excuses no others.
+
+Four tests had asserted a guess, each by releasing beside a home that was gone. They now assert the refusal, and then the way out.
+
+## What is still believed
+
+The first condition goes by names: a source column with an owed column's name and type is taken for that column. A rewrite that fills a column with other values under the same name, and
+keeps the old ones in file names, still passes. Proving those obligations too would make each gate of a plain job prove all its earlier shards, and one damaged shard would stop the others.
+
+## A wrong guess
+
+I took it that a waiver for one accepted loss would cover the next loss of the same release, and made waivers name the acts of `erase --gone`. The test for that passed on 0.7.0: a loss
+changes the archive, which voids the verdict and its waiver. A released source that returns voids it too. The extra ids went again.

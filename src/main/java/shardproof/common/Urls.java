@@ -1,0 +1,24 @@
+package shardproof.common;
+
+import java.util.regex.Pattern;
+
+/** Messages reach the ledger and its readers, so one that quotes a URL takes it from here. */
+public final class Urls {
+    /** Up to the last {@code @}, since the URL may be malformed and its password may hold any character. */
+    private static final Pattern LOGIN = Pattern.compile("(?s)^([A-Za-z][A-Za-z0-9+.-]*://)?.*@");
+
+    private static final Pattern PARAMETERS = Pattern.compile("(?s)[?;#].*");
+
+    private Urls() {}
+
+    /** The URL without its login and its parameters, either of which may hold a secret. */
+    public static String shown(String url) {
+        String start = PARAMETERS.matcher(url).replaceFirst("");
+        if (url.indexOf('@', start.length()) >= 0) {
+            // Nothing tells a password with a question mark from a parameter with an at sign.
+            return LOGIN.matcher(start + "@").replaceFirst("$1***");
+        }
+        return LOGIN.matcher(start).replaceFirst("$1***@")
+                + (start.equals(url) ? "" : url.charAt(start.length()) + "***");
+    }
+}
