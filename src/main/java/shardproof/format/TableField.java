@@ -22,6 +22,7 @@ import shardproof.row.Encoding;
  * @param precision a decimal's digits
  * @param absent its value where a file lacks it, as the canonical encoding in hexadecimal, or null for NULL
  * @param children as {@link Column#children}. Only a struct's are looked up; the others follow from their places.
+ * @param declared null if the table's schema says no more of the field than its type
  */
 public record TableField(
         String name,
@@ -31,13 +32,34 @@ public record TableField(
         int width,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) int precision,
         @Nullable String absent,
-        @JsonInclude(NON_EMPTY) List<TableField> children) {
+        @JsonInclude(NON_EMPTY) List<TableField> children, @Nullable Declared declared) {
+    /**
+     * What engines take for true of every row.
+     *
+     * @param padded the characters to which Spark pads a text, or 0
+     * @param existsDefault whether Spark reads a value of its own where a file lacks the field
+     * @param unknown a key of the field's metadata that may change how engines read it
+     */
+    public record Declared(boolean required, int padded, boolean existsDefault, @Nullable String unknown) {
+        public static final Declared NOTHING = new Declared(false, 0, false, null);
+        public static final Declared REQUIRED = new Declared(true, 0, false, null);
+    }
+
     /** No file's field has this id. */
     public static final int NO_ID = -1;
 
     public TableField {
         storedNames = List.copyOf(requireNonNullElse(storedNames, List.of()));
         children = List.copyOf(requireNonNullElse(children, List.of()));
+        declared = Declared.NOTHING.equals(declared) ? null : declared;
+    }
+
+    public TableField(String name, int id, List<String> storedNames, ColumnType type, int width, int precision, @Nullable String absent, List<TableField> children) {
+        this(name, id, storedNames, type, width, precision, absent, children, null);
+    }
+
+    public TableField declaring(Declared other) {
+        return new TableField(name, id, storedNames, type, width, precision, absent, children, other);
     }
 
     /** The one of some fields that has a name. */
@@ -61,6 +83,6 @@ public record TableField(
     }
 
     public TableField with(@Nullable String otherAbsent, List<TableField> otherChildren) {
-        return new TableField(name, id, storedNames, type, width, precision, otherAbsent, otherChildren);
+        return new TableField(name, id, storedNames, type, width, precision, otherAbsent, otherChildren, declared);
     }
 }

@@ -69,13 +69,15 @@ final class SideSection {
     static @Nullable TableSettings table(Setting archive) {
         String catalog = archive.find("catalog").map(Setting::text).orElse(null);
         String signAs = archive.find("signAs").map(Setting::text).orElse(null);
-        if (archive.find("format").isEmpty() && catalog == null && signAs == null) {
+        if (Stream.of("format", "catalog", "signAs", "notReadBy").allMatch(key -> archive.find(key).isEmpty())) {
             return null;
         }
         String word = archive.get("format").text();
         TableSettings.Format format = archive.get("format").locate(() -> TableSettings.Format.parse(word));
         archive.find("catalog").ifPresent(given -> given.locate(() -> new TableSettings(format, catalog, null)));
-        return archive.find("signAs").orElse(archive).locate(() -> new TableSettings(format, catalog, signAs));
+        archive.find("signAs").ifPresent(given -> given.locate(() -> new TableSettings(format, catalog, signAs)));
+        List<String> engines = archive.find("notReadBy").map(Setting::texts).orElse(List.of());
+        return archive.find("notReadBy").orElse(archive).locate(() -> new TableSettings(format, catalog, signAs, engines.stream().map(QueryEngine::parse).toList()));
     }
 
     static SideSettings.Unmapped unmapped(Setting given, boolean live) {

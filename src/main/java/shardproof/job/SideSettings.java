@@ -91,6 +91,11 @@ public record SideSettings(
         return new SideSettings(profile, names, uncompared, skip, at, assume, units, nulls, other, unmapped);
     }
 
+    /** The engines that must get the source's rows from a table of this format. */
+    public List<QueryEngine> readersOf(TableSettings.Format format) {
+        return table != null && table.format() == format ? table.readers() : format.engines();
+    }
+
     public SideSettings withUnmapped(@Nullable Unmapped other) {
         return new SideSettings(profile, names, uncompared, skip, at, assume, units, nulls, table, other);
     }

@@ -1,5 +1,7 @@
 package shardproof.job;
 
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_EMPTY;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.common.base.Ascii;
 import com.google.common.base.Enums;
@@ -16,12 +18,17 @@ import shardproof.store.Place;
  *
  * @param catalog the table's own URL in an Iceberg REST catalog
  * @param signAs the AWS service for which the archive's keys sign each request to the catalog
+ * @param notReadBy the engines that, as the operator states, neither read nor rewrite the table, sorted
  */
 public record TableSettings(
-        Format format, @Nullable String catalog, @Nullable String signAs) {
+        Format format, @Nullable String catalog, @Nullable String signAs, @JsonInclude(NON_EMPTY) List<QueryEngine> notReadBy) {
     public enum Format {
         ICEBERG,
         DELTA;
+
+        public List<QueryEngine> engines() {
+            return List.of(QueryEngine.SPARK, this == ICEBERG ? QueryEngine.PYICEBERG : QueryEngine.DELTA_RS);
+        }
 
         static Format parse(String text) {
             return Enums.getIfPresent(Format.class, Ascii.toUpperCase(text))
@@ -46,6 +53,20 @@ public record TableSettings(
         JobRules.require(signAs == null || catalog != null, "signAs needs a catalog");
         JobRules.require(
                 signAs == null || signAs.matches("[a-z0-9-]{1,64}"), "signAs names an AWS service, such as glue");
+        notReadBy = JobRules.sortedSet(notReadBy);
+        JobRules.require(
+                format.engines().containsAll(notReadBy) && !notReadBy.containsAll(format.engines()),
+                "notReadBy takes one of %s, since the other must be able to read the table",
+                format.engines());
+    }
+
+    public TableSettings(Format format, @Nullable String catalog, @Nullable String signAs) {
+        this(format, catalog, signAs, List.of());
+    }
+
+    /** The engines that must get the source's rows from the table. */
+    public List<QueryEngine> readers() {
+        return format.engines().stream().filter(engine -> !notReadBy.contains(engine)).toList();
     }
 
     public static TableSettings of(Format format) {

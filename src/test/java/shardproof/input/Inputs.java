@@ -1,5 +1,9 @@
 package shardproof.input;
 
+import shardproof.job.TableSettings;
+import shardproof.job.QueryEngine;
+import tools.jackson.databind.node.ObjectNode;
+import shardproof.common.Json;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -51,6 +55,13 @@ public record Inputs(Job job, Store store) {
             parsed.add(Column.parse(words[0], words[1]));
         }
         return job(archive.toString(), parsed);
+    }
+
+    /** The same job, whose archive is a table that some engines do not read. */
+    public static Job inTable(Job job, TableSettings.Format format, List<QueryEngine> notReadBy) {
+        ObjectNode edited = Json.MAPPER.valueToTree(job);
+        edited.withObjectProperty("archiveSettings").putPOJO("table", new TableSettings(format, null, null, notReadBy));
+        return Json.MAPPER.readValue(Json.bytes(edited), Job.class);
     }
 
     /** Has DuckDB write a query's rows, and returns the file's size. Its row groups have 2,048 rows. */

@@ -29,7 +29,9 @@ final class ChunkCheck {
         PANDAS("in the footer, pandas' schema gives it a type that a value does not fit, so pandas fails or rounds it"),
         STATISTICS("its statistics give a minimum or maximum that leaves out a value" + MISSES),
         BLOOM_FILTER("its Bloom filter lacks a value" + MISSES),
-        PAGE_INDEX("its page index gives a minimum or maximum that leaves out a value" + MISSES);
+        PAGE_INDEX("its page index gives a minimum or maximum that leaves out a value" + MISSES),
+/** Each {@link ValueTrap} has a cause of its own. */
+TABLE("");
 
         final String cause;
 
@@ -40,7 +42,7 @@ final class ChunkCheck {
 
     private static final List<Check> ALL = List.of(Check.values());
     private static final List<Check> OF_CHUNK =
-            List.of(Check.PRECISION, Check.UTF8, Check.JSON, Check.PANDAS, Check.STATISTICS, Check.BLOOM_FILTER);
+            List.of(Check.PRECISION, Check.UTF8, Check.JSON, Check.PANDAS, Check.STATISTICS, Check.BLOOM_FILTER, Check.TABLE);
     private static final List<Check> OF_PAGE = List.of(Check.PAGE_INDEX);
 
     private final ReadContext context;
@@ -130,6 +132,9 @@ final class ChunkCheck {
     /** Takes each data page, whether or not it will be decoded. */
     void page(StoredPage page) throws FileFault {
         if (chunk != null && context.checksReadBack()) {
+            if (context.table != null) {
+                defer(context.table.pageFault(requireNonNull(column).name(), chunk.codec(), page.encoding()));
+            }
             try {
                 if (!loaded && firstPage == null) {
                     firstPage = page;
@@ -307,7 +312,9 @@ final class ChunkCheck {
     /** Takes values of the current page. */
     private void check(List<Check> checks, StoredValues values, int count) throws FileFault {
         for (Check check : checks) {
-            if (!(check == Check.STATISTICS && pageWithinChunk) && !passes(check, values, count)) {
+            if (check == Check.TABLE) {
+                defer(tableFault(values, count));
+            } else if (!(check == Check.STATISTICS && pageWithinChunk) && !passes(check, values, count)) {
                 throw new FileFault(Code.FILE_DAMAGED, check.cause);
             }
         }
@@ -322,6 +329,17 @@ final class ChunkCheck {
             case STATISTICS -> statistics == null || statistics.holdFor(values, count);
             case BLOOM_FILTER -> bloomFilter == null || bloomFilter.containsAll(values, count);
             case PAGE_INDEX -> pageClaims == null || pageClaims.holdFor(values, count);
+            case TABLE -> tableFault(values, count) == null;
         };
+    }
+
+    private @Nullable FileFault tableFault(StoredValues values, int count) {
+        return context.table == null ? null : context.table.valueFault(requireNonNull(chunk).leaf, statistics, values, count);
+    }
+
+    private void defer(@Nullable FileFault fault) {
+        if (fault != null) {
+            context.defer(fault);
+        }
     }
 }

@@ -1,5 +1,6 @@
 package shardproof.format.parquet;
 
+import shardproof.format.TableBinding;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -28,10 +29,16 @@ record ColumnPlanner(Schema schema, Writer writer, ReadOptions options, Set<Stri
 
     /** What in an archive file's schema would mislead a query engine. */
     @Nullable
-    FileFault readBackFault(List<Column> columns) throws FileFault {
-        TableMatch table = table();
-        FileFault fault = table == null ? absenceFault(columns) : table.typeFault(columns);
+    FileFault readBackFault(List<Column> columns, @Nullable TableReadBack table) throws FileFault {
+        FileFault fault = table == null ? absenceFault(columns) : table.schemaFault();
         return fault != null ? fault : SchemaCheck.fault(schema, writer, compared(columns));
+    }
+
+    /** Null unless the files are the data of an archive that is a table. */
+    @Nullable
+    TableReadBack tableReadBack(List<Column> columns) throws FileFault {
+        TableBinding binding = options.table();
+        return binding == null || !options.archive() ? null : new TableReadBack(binding, options.side().readersOf(binding.format()), schema, writer, columns);
     }
 
     /** Why the job may not compare one of these columns, though earlier releases read it. */

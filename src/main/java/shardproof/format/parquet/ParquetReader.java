@@ -32,7 +32,7 @@ public final class ParquetReader implements RowReader {
             List<ColumnPlan> plans,
             List<RepeatedIndex> repeatedIndexes,
             @Nullable FileFault unsupportedFault,
-            @Nullable FileFault readBackFault) {}
+            @Nullable FileFault readBackFault, @Nullable TableReadBack table) {}
 
     public ParquetReader(List<Column> columns) {
         this(columns, -1);
@@ -132,7 +132,8 @@ public final class ParquetReader implements RowReader {
             // A table format adds and renames columns, and no setting would help.
             throw tableFormat != null ? tableFormat : e;
         }
-        refuseOrDefer(planned.unsupportedFault, options);
+        context.table = planned.table;
+refuseOrDefer(planned.unsupportedFault, options);
         if (context.checksReadBack()) {
             refuseOrDefer(FooterCheck.fault(footer), options);
             refuseOrDefer(planned.readBackFault, options);
@@ -192,12 +193,13 @@ public final class ParquetReader implements RowReader {
         } catch (FileFault e) {
             throw unsupported != null ? unsupported : e;
         }
-        recent.addFirst(new Planned(
+        TableReadBack table = planner.tableReadBack(columns);
+recent.addFirst(new Planned(
                 planner,
                 plans,
                 planner.repeatedIndexes(columns),
                 unsupported,
-                planner.options().archive() ? planner.readBackFault(columns) : null));
+                planner.options().archive() ? planner.readBackFault(columns, table) : null, table));
         return recent.getFirst();
     }
 

@@ -20,7 +20,10 @@ final class ReadContext implements AutoCloseable {
     /** For dictionary entries that are looked at while {@link #values} is in use. */
     final StoredValues entries = new StoredValues();
 
-    private int sharedEntries;
+    /** Null unless the file is the data of an archive that is a table. */
+@Nullable TableReadBack table;
+
+private int sharedEntries;
     private boolean archive;
     private boolean checksReadBack;
     private @Nullable FileFault deferred;

@@ -121,12 +121,16 @@ record Times(int perSecond, DayCount dayCount, boolean hasInfinity, boolean only
         }
     }
 
+    static long dayOfInt96(byte[] bytes, int offset) {
+        return LittleEndian.intAt(bytes, offset + Long.BYTES) - JULIAN_DAY_OF_EPOCH;
+    }
+
     void putInt96(byte[] bytes, int offset, ValueWriter out) {
         long nanos = LittleEndian.longAt(bytes, offset);
         if (onlyMicros && nanos % (NANOS_PER_SECOND / MICROS_PER_SECOND) != 0) {
             throw new InvalidValueException("it is stored as an INT96 with nanoseconds, which the table's engines cut");
         }
-        long day = LittleEndian.intAt(bytes, offset + Long.BYTES) - JULIAN_DAY_OF_EPOCH;
+        long day = dayOfInt96(bytes, offset);
         long seconds = Math.floorDiv(nanos, NANOS_PER_SECOND);
         out.putTimestamp(dayCount.toIso(day * SECONDS_PER_DAY + seconds), nanos - seconds * NANOS_PER_SECOND);
     }

@@ -1,9 +1,9 @@
 package shardproof.input.delta;
 
+import shardproof.format.Misreading;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static shardproof.input.table.MetadataRows.field;
 
-import com.google.common.primitives.Bytes;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -62,18 +62,18 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema) {
         Statistics statistics =
                 new Statistics(stated.path("minValues"), stated.path("maxValues"), stated.path("nullCount"));
         List<FieldClaim> claims = new ArrayList<>();
-        List<TableField> fields = new ArrayList<>();
-        for (TableField field : schema.binding().fields()) {
+        List<TableFile.Flaw> flaws = new ArrayList<>(0);
+List<TableField> fields = new ArrayList<>(); for (TableField field : schema.binding().fields()) {
             if (field.storedNames().isEmpty()) {
                 fields.add(field);
             } else if (schema.partitioned().contains(field.storedNames().getFirst())) {
                 // The log decides, so a file that stores the column too must agree with it.
                 var partition =
-                        new FieldClaim.Partition(FieldClaim.Partition.IDENTITY, partitionValue(path, add, field));
+                        new FieldClaim.Partition(FieldClaim.Partition.IDENTITY, partitionValue(path, add, field, flaws));
                 claims.add(new FieldClaim(List.of(field.name()), null, null, null, null, null, List.of(partition)));
-                fields.add(claims.getLast().bind(field));
+                fields.add(withoutDefault(claims.getLast().bind(field)));
             } else {
-                addClaims(field, List.of(), statistics.of(field), claims);
+                addClaims(field, List.of(), statistics.of(field), claims, flaws);
                 fields.add(field);
             }
         }
@@ -81,8 +81,12 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema) {
                 table.id(),
                 schema.binding().with(fields),
                 count(stated.path("numRecords")),
-                DeletedRows.encode(deleted),
-                claims);
+                DeletedRows.encode(deleted), claims, flaws); }
+
+    /** A partition's column takes no default, although its files lack it. */
+    private static TableField withoutDefault(TableField field) {
+        TableField.Declared own = field.declared();
+        return own == null ? field : field.declaring(new TableField.Declared(own.required(), own.padded(), false, own.unknown()));
     }
 
     private static void addStruct(List<TableField> parts, String name, List<TableField> fields, boolean counts) {
@@ -116,10 +120,10 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema) {
         }
     }
 
-    private void addClaims(TableField field, List<String> above, Statistics statistics, List<FieldClaim> claims) {
+    private void addClaims(TableField field, List<String> above, Statistics statistics, List<FieldClaim> claims, List<TableFile.Flaw> flaws) {
         List<String> names = FieldClaim.pathOf(above, field);
         if (field.type() == ColumnType.STRUCT) {
-            field.children().forEach(child -> addClaims(child, names, statistics.of(child), claims));
+            field.children().forEach(child -> addClaims(child, names, statistics.of(child), claims, flaws));
             return;
         }
         if (field.type() == ColumnType.INT && field.width() < Integer.SIZE) {
@@ -134,6 +138,9 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema) {
                     null,
                     List.of()));
         }
+        if (field.type() == ColumnType.FLOAT && (isNoNumber(statistics.least()) || isNoNumber(statistics.most()))) {
+            flaws.add(new TableFile.Flaw(names.getFirst(), Misreading.BOUND_IS_NO_NUMBER));
+        }
         FieldClaim claim = new FieldClaim(
                 names,
                 bound(field, statistics.least(), false),
@@ -147,11 +154,16 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema) {
         }
     }
 
+    /** delta-rs writes null for an infinity. */
+    private static boolean isNoNumber(JsonNode bound) {
+        return bound.isNull() || (bound.isString() && bound.asString().equals("NaN"));
+    }
+
     private static @Nullable Long count(JsonNode value) {
         return value.canConvertToLong() ? value.asLong() : null;
     }
 
-    private @Nullable String bound(TableField field, JsonNode stated, boolean upper) {
+    private static @Nullable String bound(TableField field, JsonNode stated, boolean upper) {
         if (!hasBounds(field) || !stated.isValueNode() || stated.isNull()) {
             return null;
         }
@@ -162,42 +174,36 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema) {
         }
         String text = stated.asString();
         try {
-            if (field.type() == ColumnType.FLOAT && field.width() == Double.SIZE && schema.widens()) {
-                // The bound may have been written for a float, whose shortest text means another double.
-                double asDouble = Double.parseDouble(text);
-                double asFloat = Float.parseFloat(text);
-                out.putFloat(upper ? Math.max(asDouble, asFloat) : Math.min(asDouble, asFloat));
-            } else if (upper && field.type() == ColumnType.STRING && text.length() >= table.prefixLength()) {
-                // No UTF-8 has this byte, so the bound covers every text that starts with it.
-                byte[] prefix = Bytes.concat(text.getBytes(UTF_8), new byte[] {(byte) 0xff});
-                out.putBytes(ColumnType.STRING, prefix, 0, prefix.length);
-            } else {
-                byte[] value = parse(field, text);
+            byte[] value = parse(field, text);
                 if (!upper || field.type() != ColumnType.TIMESTAMP || value.length < Encoding.TIMESTAMP_BYTES) {
                     return HEX.formatHex(value);
                 }
                 out.putTimestamp(
                         Encoding.longAt(value, Encoding.HEADER_BYTES),
                         (long) Encoding.intAt(value, Encoding.HEADER_BYTES + Long.BYTES) + CUT_NANOS);
-            }
         } catch (InvalidValueException | NumberFormatException e) {
             return null;
         }
         return HEX.formatHex(out.toByteArray());
     }
 
-    private String partitionValue(String path, JsonNode add, TableField field) throws InputException {
+    private String partitionValue(String path, JsonNode add, TableField field, List<TableFile.Flaw> flaws) throws InputException {
         String name = field.storedNames().getFirst();
         JsonNode stated = add.path("partitionValues").path(name);
         String text = stated.isNull() ? "" : stated.asString("");
+        if (stated.isMissingNode() && add.path("partitionValues").propertyNames().stream().anyMatch(name::equalsIgnoreCase)) {
+            throw TableFaults.damaged(path, "its partition values spell " + FileFault.quote(name) + " in another case");
+        }
         if (text.isEmpty()) {
+            if (stated.isString() && (field.type() == ColumnType.STRING || field.type() == ColumnType.BYTES)) {
+                flaws.add(new TableFile.Flaw(field.name(), Misreading.EMPTY_PARTITION));
+            }
             return HEX.formatHex(field.absentValue());
         }
         if (schema.zoned().contains(name) && !ZONED.matcher(text).matches()) {
-            throw TableFaults.unsupported(
-                    path,
-                    "its partition value for " + FileFault.quote(field.name())
-                            + " has no time zone, so each reader takes its own; have a newer engine rewrite the file");
+            flaws.add(new TableFile.Flaw(field.name(), Misreading.ZONELESS_PARTITION));
+        } else if (field.type() == ColumnType.DECIMAL && field.width() > 0 && text.startsWith("-")) {
+            flaws.add(new TableFile.Flaw(field.name(), Misreading.NEGATIVE_PARTITION));
         }
         try {
             return HEX.formatHex(parse(field, text));

@@ -1,5 +1,6 @@
 package shardproof.input.delta;
 
+import tools.jackson.databind.node.MissingNode;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -24,9 +25,8 @@ final class DeltaSchema extends TableSchema<JsonNode> {
      *
      * @param partitioned the physical names of the partition columns
      * @param zoned those of the columns that hold instants
-     * @param widens whether a column may have had a narrower type
      */
-    record Bound(TableBinding binding, Set<String> partitioned, Set<String> zoned, boolean widens) {}
+    record Bound(TableBinding binding, Set<String> partitioned, Set<String> zoned) {}
 
     DeltaSchema(String path, boolean mapped) {
         super(path);
@@ -41,11 +41,11 @@ final class DeltaSchema extends TableSchema<JsonNode> {
     @Override
     protected List<JsonNode> children(JsonNode field) {
         JsonNode type = field.required("type");
-        return switch (type.required("type").asString()) {
-            case "array" -> List.of(part("element", type.required("elementType")));
-            case "map" -> List.of(part("key", type.required("keyType")), part("value", type.required("valueType")));
+        return FieldMetadata.handDown(field, switch (type.required("type").asString()) {
+            case "array" -> List.of(part("element", type.required("elementType"), type.path("containsNull")));
+            case "map" -> List.of(part("key", type.required("keyType"), MissingNode.getInstance()), part("value", type.required("valueType"), type.path("valueContainsNull")));
             default -> type.required("fields").valueStream().toList();
-        };
+        });
     }
 
     @Override
@@ -96,7 +96,7 @@ final class DeltaSchema extends TableSchema<JsonNode> {
         int id = isMapped(field)
                 ? field.path("metadata").required("delta.columnMapping.id").asInt()
                 : TableField.NO_ID;
-        return new TableField(jobName, id, List.of(physicalName(field)), type, width, precision, null, List.of());
+        return new TableField(jobName, id, List.of(physicalName(field)), type, width, precision, null, List.of(), FieldMetadata.declared(field, type));
     }
 
     private boolean isMapped(JsonNode field) {
@@ -104,11 +104,11 @@ final class DeltaSchema extends TableSchema<JsonNode> {
     }
 
     /** The element of a list, or a map's key or value, which the schema gives only as a type. */
-    private static JsonNode part(String name, JsonNode type) {
+    private static JsonNode part(String name, JsonNode type, JsonNode nullable) {
         return JsonNodeFactory.instance
                 .objectNode()
                 .put("name", name)
-                .put("part", true)
+                .put("part", true).put("nullable", nullable.asBoolean(true))
                 .set("type", type);
     }
 }

@@ -1,5 +1,7 @@
 package shardproof.input.delta;
 
+import java.net.URI;
+import java.util.HashMap;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -23,6 +25,11 @@ final class DeltaState {
     private final LogSegment segment;
     private final List<StoredFile> sidecars = new ArrayList<>();
     private final Replay replay;
+    private final String root;
+
+    /** The spellings of the checkpoint's removed files that have an absolute path. Spark replays these too. */
+    private final Map<FileAction.Key, String> tombstones = new HashMap<>();
+
     private final Set<TableFolder.Read> reads;
 
     /** By its path, the replay of an engine that reads a log compaction in place of its commits. */
@@ -36,6 +43,7 @@ final class DeltaState {
         TableFolder table = look.unread();
         reads = table.reads();
         this.segment = segment;
+root = table.root();
         for (StoredFile file : segment.checkpoint()) {
             LogFiles.read(
                     table,
@@ -44,15 +52,18 @@ final class DeltaState {
                     RowReader.RowGroups.ALL,
                     action -> checkpointed(table, file, action));
         }
+        for (StoredFile file : checkpointFiles()) {
+            LogFiles.read(table, file, LogFiles.TOMBSTONES, RowReader.RowGroups.ALL, action -> noteTombstone(file, action));
+        }
         List<Replay.Commit> commits = new ArrayList<>();
         for (StoredFile commit : segment.commits()) {
             commits.add(read(table, commit));
         }
-        replay = new Replay(protocol, metadata, commits);
+        replay = new Replay(root, protocol, metadata, commits);
         long first = segment.checkpointVersion() + 1;
         for (LogSegment.Compaction compaction : segment.compactions()) {
             String path = compaction.file().path();
-            Replay other = new Replay(
+            Replay other = new Replay(root, 
                     protocol,
                     metadata,
                     Iterables.concat(
@@ -90,10 +101,11 @@ final class DeltaState {
 
     /** Whether a later commit has removed a file of the checkpoint, or added it anew. */
     boolean supersedes(FileAction checkpointed) throws InputException {
-        FileAction.Key key = checkpointed.key();
-        boolean superseded = replay.supersedes(key);
+        FileAction.Key key = checkpointed.key(root);
+checkpointed.requireSpelling(tombstones.getOrDefault(key, checkpointed.spelling()));
+        boolean superseded = replay.supersedes(key, checkpointed);
         for (Map.Entry<String, Replay> other : compacted.entrySet()) {
-            if (other.getValue().supersedes(key) != superseded) {
+            if (other.getValue().supersedes(key, checkpointed) != superseded) {
                 throw falseCompaction(other.getKey());
             }
         }
@@ -131,6 +143,16 @@ final class DeltaState {
             sidecars.add(table.require(
                     sidecar.path(table, table.root() + LogSegment.FOLDER + "_sidecars/"),
                     sidecar.count(sidecar.action(), "sizeInBytes")));
+        }
+    }
+
+    private void noteTombstone(StoredFile file, JsonNode action) throws InputException {
+        if (action.hasNonNull("remove")) {
+            FileAction removal = new FileAction(file.path(), action.path("remove"));
+            FileAction.Key key = removal.key(root);
+            if (removal.spelling().startsWith("/") || URI.create(removal.spelling()).isAbsolute()) {
+                tombstones.put(key, removal.spelling());
+            }
         }
     }
 

@@ -1,8 +1,8 @@
 package shardproof.input.delta;
 
+import com.google.common.collect.Sets;
 import static java.util.stream.Collectors.toSet;
 
-import com.google.common.primitives.Ints;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -24,9 +24,15 @@ final class DeltaTable {
     private static final Set<String> READER_FEATURES = Set.of(
             COLUMN_MAPPING, DELETION_VECTORS, "timestampNtz", "typeWidening", "v2Checkpoint", "vacuumProtocolCheck");
 
+    
+    /** These leave every commit in the log's folder. Others, such as coordinated commits, may keep the latest ones elsewhere. */
+    private static final Set<String> WRITER_FEATURES = Set.of("allowColumnDefaults", "appendOnly", "changeDataFeed", "checkConstraints", "checkpointProtection", "clustering",
+            "collations", "collations-preview", "domainMetadata", "generatedColumns", "icebergCompatV1", "icebergCompatV2", "icebergCompatV3", "icebergWriterCompatV1", "identityColumns",
+            "inCommitTimestamp", "inCommitTimestamp-preview", "invariants", "materializePartitionColumns", "rowTracking");
+
     private static final int VERSION_WITH_MAPPING = 2;
     private static final int VERSION_WITH_FEATURES = 3;
-    private static final int USUAL_PREFIX_LENGTH = 32;
+    
 
     private final String path;
     private final String id;
@@ -34,7 +40,7 @@ final class DeltaTable {
     private final String mappingMode;
     private final JsonNode schema;
     private final List<String> partitionColumns;
-    private final int prefixLength;
+    
 
     DeltaTable(String path, JsonNode protocol, JsonNode metadata) throws InputException {
         this.path = path;
@@ -57,9 +63,7 @@ final class DeltaTable {
                             .asString("none")
                             .toLowerCase(Locale.ROOT)
                     : "none";
-            Integer length = Ints.tryParse(
-                    configuration.path("delta.dataSkippingStringPrefixLength").asString(""));
-            prefixLength = length == null ? USUAL_PREFIX_LENGTH : Math.min(length, USUAL_PREFIX_LENGTH);
+            
             id = metadata.required("id").asString();
             schema = Json.MAPPER.readTree(metadata.required("schemaString").asString());
             partitionColumns = metadata.path("partitionColumns")
@@ -75,6 +79,9 @@ final class DeltaTable {
         for (String feature : features.stream().sorted().toList()) {
             requireSupported("the reader feature", feature, READER_FEATURES);
         }
+        for (JsonNode feature : protocol.path("writerFeatures")) {
+            requireSupported("the writer feature", feature.asString(""), Sets.union(READER_FEATURES, WRITER_FEATURES));
+        }
     }
 
     String id() {
@@ -85,10 +92,7 @@ final class DeltaTable {
         return features.contains(DELETION_VECTORS);
     }
 
-    /** A text's upper bound of this many characters may have been cut. */
-    int prefixLength() {
-        return prefixLength;
-    }
+    
 
     boolean readsAs(DeltaTable other) {
         return id.equals(other.id)
@@ -115,8 +119,7 @@ final class DeltaTable {
                     columns.stream()
                             .filter(column -> column.path("type").asString("").equals("timestamp"))
                             .map(fields::physicalName)
-                            .collect(toSet()),
-                    features.contains("typeWidening"));
+                            .collect(toSet()));
         } catch (JacksonException e) {
             throw TableFaults.damaged(path, "the table's schema is malformed");
         }

@@ -1,5 +1,7 @@
 package shardproof.input.delta;
 
+import shardproof.format.FileFault;
+import shardproof.common.Code;
 import java.net.URI;
 import java.net.URISyntaxException;
 import shardproof.input.InputException;
@@ -13,20 +15,32 @@ import tools.jackson.databind.JsonNode;
  * @param statedIn the file of the log that holds it
  */
 record FileAction(String statedIn, JsonNode action) {
-    /**
-     * What a replay matches actions by. Engines compare paths as they are spelt, so two spellings of one file stay two
-     * files here too.
-     */
+    private static final String MEND = "In the commit, spell the path as the action that first added the file does, with %20 for a blank, and delete any later checkpoint";
+
+    /** What a replay matches actions by: the file to which the path leads, however it is spelt, and its deletion vector. */
     record Key(String path, String vector) {}
 
-    Key key() throws InputException {
+    /** Takes the table's folder. */
+    Key key(String root) throws InputException {
         JsonNode vector = deletionVector();
         return new Key(
-                text(action, "path"),
-                vector.isObject()
+                TableFolder.inStore(location(root, spelling())), vector.isObject()
                         ? text(vector, "storageType") + text(vector, "pathOrInlineDv") + "@"
                                 + vector.path("offset").asLong(0)
                         : "");
+    }
+
+    String spelling() throws InputException {
+        return text(action, "path");
+    }
+
+    /** Engines differ on which spellings of a path are one file, so one may keep rows that another has removed. */
+    void requireSpelling(String other) throws InputException {
+        if (!spelling().equals(other)) {
+            throw InputException.at(Code.TABLE_DAMAGED, statedIn,
+                    "the log names one file both as " + FileFault.quote(spelling()) + " and as " + FileFault.quote(other)
+                            + ", so engines differ on whether the table has its rows. " + MEND);
+        }
     }
 
     JsonNode deletionVector() {
@@ -39,17 +53,21 @@ record FileAction(String statedIn, JsonNode action) {
     }
 
     String resolve(TableFolder table, String folder, String name) throws InputException {
+        return table.pathOf(location(folder, name));
+    }
+
+    private String location(String folder, String name) throws InputException {
         try {
             URI uri = new URI(name);
             if (uri.getPath() == null || uri.getRawQuery() != null || uri.getRawFragment() != null) {
                 throw new URISyntaxException(name, "not a path");
             }
             if (uri.getScheme() == null && !name.startsWith("/")) {
-                return table.pathOf(folder + uri.getPath());
+                return folder + uri.getPath();
             }
-            return table.pathOf((uri.getScheme() == null ? "" : uri.getScheme() + ":") + uri.getSchemeSpecificPart());
+            return (uri.getScheme() == null ? "" : uri.getScheme() + ":") + uri.getSchemeSpecificPart();
         } catch (URISyntaxException e) {
-            throw TableFaults.damaged(statedIn, "it names " + name + ", which is no URI of a file");
+            throw InputException.at(Code.TABLE_DAMAGED, statedIn, "it names " + FileFault.quote(name) + ", which is no URI of a file, so Spark cannot read the table. " + MEND);
         }
     }
 

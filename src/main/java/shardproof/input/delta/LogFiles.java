@@ -32,7 +32,7 @@ import tools.jackson.databind.ObjectReader;
 final class LogFiles {
     /** The actions of a checkpoint that concern the whole table. */
     static final List<TableField> OF_TABLE = List.of(
-            field("protocol", STRUCT, field("minReaderVersion", INT), list("readerFeatures")),
+            field("protocol", STRUCT, field("minReaderVersion", INT), list("readerFeatures"), list("writerFeatures")),
             field(
                     "metaData",
                     STRUCT,
@@ -54,6 +54,9 @@ final class LogFiles {
 
     /** A checkpoint's column of files, with only what names each and its deletion vector. */
     static final List<TableField> VECTORS = List.of(field("add", STRUCT, field("path", STRING), VECTOR));
+
+    /** A checkpoint's column of removed files. */
+    static final List<TableField> TOMBSTONES = List.of(field("remove", STRUCT, field("path", STRING), VECTOR));
 
     /** A larger Parquet file is fetched in ranges, since a reader needs few of its columns or row groups. */
     private static final long WHOLE_BYTES = 16 << 20;

@@ -1,5 +1,6 @@
 package shardproof.input.delta;
 
+import java.util.HashMap;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -16,7 +17,11 @@ import tools.jackson.databind.JsonNode;
 /** What some files of a log, taken in order, do to the checkpoint before them. */
 final class Replay {
     private final Map<FileAction.Key, FileAction> added = new LinkedHashMap<>();
-    private final Set<FileAction.Key> touched = new HashSet<>();
+    private final String root;
+
+    /** How the first action for each file spells its path. */
+    private final Map<FileAction.Key, String> touched = new HashMap<>();
+
     private @Nullable JsonNode protocol;
     private @Nullable JsonNode metadata;
 
@@ -24,15 +29,16 @@ final class Replay {
     record Commit(String path, List<JsonNode> actions) {}
 
     /** Starts from the checkpoint's protocol and metadata. */
-    Replay(@Nullable JsonNode protocol, @Nullable JsonNode metadata, Iterable<Commit> commits) throws InputException {
-        this.protocol = protocol;
+    Replay(String root, @Nullable JsonNode protocol, @Nullable JsonNode metadata, Iterable<Commit> commits) throws InputException {
+        this.root = root;
+this.protocol = protocol;
         this.metadata = metadata;
         for (Commit commit : commits) {
             Set<FileAction.Key> own = new HashSet<>();
             for (JsonNode action : commit.actions()) {
                 apply(commit.path(), action, own);
             }
-            touched.addAll(own);
+            
         }
     }
 
@@ -49,8 +55,12 @@ final class Replay {
     }
 
     /** Whether a file has been removed, or added anew. */
-    boolean supersedes(FileAction.Key checkpointed) {
-        return touched.contains(checkpointed);
+    boolean supersedes(FileAction.Key key, FileAction checkpointed) throws InputException {
+        String spelling = touched.get(key);
+        if (spelling != null) {
+            checkpointed.requireSpelling(spelling);
+        }
+        return spelling != null;
     }
 
     /** Whether the other adds the same files, and claims nothing else of them. */
@@ -73,7 +83,9 @@ final class Replay {
         for (String kind : List.of("add", "remove")) {
             if (action.hasNonNull(kind)) {
                 FileAction file = new FileAction(path, action.path(kind));
-                FileAction.Key key = file.key();
+                FileAction.Key key = file.key(root);
+                touched.putIfAbsent(key, file.spelling());
+                file.requireSpelling(added.getOrDefault(key, file).spelling());
                 // The actions of a commit have no order, so engines would differ.
                 if (!ofCommit.add(key) && (kind.equals("add") || added.containsKey(key))) {
                     throw TableFaults.damaged(path, "it has two actions for " + key.path());

@@ -1,5 +1,6 @@
 package shardproof.input.iceberg;
 
+import shardproof.format.Misreading;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,7 +46,7 @@ final class DataFileFacts {
             @Nullable Map<Integer, ByteBuffer> lower,
             @Nullable Map<Integer, ByteBuffer> upper,
             Encoder encoder,
-            List<FieldClaim> claims) {}
+            List<FieldClaim> claims, List<TableFile.Flaw> flaws) {}
 
     DataFileFacts(TableProjection projection, String path, TableMetadata table) throws InputException {
         this.table = table;
@@ -72,14 +73,12 @@ final class DataFileFacts {
                     table.spec(file.specId()),
                     file.lowerBounds(),
                     file.upperBounds(),
-                    new Encoder(),
-                    claims);
+                    new Encoder(), claims, new ArrayList<>(0));
             return new TableFile(
                     Objects.requireNonNullElse(table.uuid(), ""),
                     new TableBinding(TableSettings.Format.ICEBERG, match, bind(entry, fields, List.of())),
                     file.recordCount(),
-                    DeletedRows.encode(deleted),
-                    claims);
+                    DeletedRows.encode(deleted), claims, entry.flaws);
         } catch (RuntimeException e) {
             throw TableFaults.damaged(path, "its partition or its bounds are no values of their types");
         }
@@ -126,6 +125,11 @@ final class DataFileFacts {
                 Object value = file.partition().get(index, result.typeId().javaClass());
                 partitions.add(
                         new FieldClaim.Partition(partition.transform().toString(), IcebergValues.hex(result, value)));
+                if (value instanceof Double number && Double.compare(number, number.floatValue()) != 0) {
+                    entry.flaws.add(new TableFile.Flaw(names.getFirst(), Misreading.DOUBLE_PARTITION));
+                } else if (value != null && result.typeId() == Type.TypeID.FIXED) {
+                    entry.flaws.add(new TableFile.Flaw(names.getFirst(), Misreading.FIXED_PARTITION));
+                }
             }
         }
         return new FieldClaim(

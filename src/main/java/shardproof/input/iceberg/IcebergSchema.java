@@ -62,8 +62,7 @@ final class IcebergSchema extends TableSchema<Types.NestedField> {
                 own,
                 width(type),
                 type instanceof Types.DecimalType decimal ? decimal.precision() : 0,
-                initial == null ? null : IcebergValues.hex(type, initial),
-                List.of());
+                initial == null ? null : IcebergValues.hex(type, initial), List.of(), field.isRequired() ? TableField.Declared.REQUIRED : null);
     }
 
     private static int width(Type type) {
@@ -71,7 +70,8 @@ final class IcebergSchema extends TableSchema<Types.NestedField> {
             case INTEGER, FLOAT -> Integer.SIZE;
             case LONG, DOUBLE -> Long.SIZE;
             case DECIMAL -> ((Types.DecimalType) type).scale();
-            case TIME, TIMESTAMP -> IcebergValues.MICROS;
+            case FIXED -> ((Types.FixedType) type).length();
+case TIME, TIMESTAMP -> IcebergValues.MICROS;
             case TIMESTAMP_NANO -> IcebergValues.NANOS;
             default -> 0;
         };

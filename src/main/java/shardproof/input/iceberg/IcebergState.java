@@ -1,5 +1,6 @@
 package shardproof.input.iceberg;
 
+import com.google.common.primitives.Longs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -199,10 +200,11 @@ final class IcebergState {
             }
             total += own;
         }
-        String stated = summary.get(name);
-        if (stated != null && !stated.equals(Long.toString(total))) {
+        // Some writers count too little, and no cut can cause that.
+        Long stated = Longs.tryParse(summary.getOrDefault(name, ""));
+        if (stated != null && stated > total) {
             throw TableFaults.damaged(
-                    path, "its manifests add up to another " + name + " (" + total + ") than the snapshot's");
+                    path, "its manifests add up to a smaller " + name + " (" + total + ") than the snapshot's");
         }
     }
 }

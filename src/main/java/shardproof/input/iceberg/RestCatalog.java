@@ -26,7 +26,8 @@ import tools.jackson.databind.JsonNode;
  * @param headers gives each request its authorization
  */
 public record RestCatalog(URI table, Authorization headers) {
-    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+    private static final int EXPIRED_CREDENTIALS = 419;
+private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     public interface Authorization {
         Map<String, String> get() throws IOException;
@@ -36,7 +37,7 @@ public record RestCatalog(URI table, Authorization headers) {
         HttpResponse<byte[]> response = get();
         int status = response.statusCode();
         String answer = table + ": the catalog answers with the status " + status;
-        if (status == 401 || status == 403) {
+        if (status == 401 || status == 403 || status == EXPIRED_CREDENTIALS) {
             throw new InputException(Code.CREDENTIALS, answer + "; check the token and its rights");
         }
         if (status == 404) {

@@ -1,5 +1,8 @@
 package shardproof.input.table;
 
+import shardproof.job.TableSettings;
+import shardproof.format.Misreading;
+import shardproof.job.QueryEngine;
 import static shardproof.row.Encoding.HEADER_BYTES;
 
 import java.util.ArrayList;
@@ -22,7 +25,7 @@ import shardproof.row.Encoder;
 import shardproof.row.Encoding;
 
 /** Holds one field's live values to what the table claims of them. One thread uses it, for one read. */
-final class ClaimCheck {
+final class ClaimCheck implements ColumnCheck {
     private static final HexFormat HEX = HexFormat.of();
 
     private final int column;
@@ -38,7 +41,9 @@ final class ClaimCheck {
     private final boolean claimsOnlyNans;
     private final Map<Integer, Nulls> nullsByRowGroup = new HashMap<>();
     private final Encoder encoder = new Encoder();
-    private @Nullable String contradiction;
+    private final TableSettings.Format format;
+private final List<QueryEngine> readers;
+private @Nullable FileFault fault;
 
     /** Whether every value within the bounds meets all other claims too. */
     private final boolean onlyBounds;
@@ -69,10 +74,11 @@ final class ClaimCheck {
             int column,
             TableField top,
             FieldClaim claim,
-            @Nullable Long records,
-            BiFunction<TableField, String, UnaryOperator<byte[]>> transforms) {
+            TableFile file, List<QueryEngine> readers, BiFunction<TableField, String, UnaryOperator<byte[]>> transforms) {
         this.column = column;
         this.claim = claim;
+this.readers = readers;
+format = file.binding().format();
         TableField field = top;
         places = new int[claim.path().size() - 1];
         for (int depth = 0; depth < places.length; depth++) {
@@ -89,17 +95,16 @@ final class ClaimCheck {
                             : transforms.apply(field, partition.transform()),
                     HEX.parseHex(partition.value())));
         }
-        Long values = claim.values() != null ? claim.values() : records;
+        Long values = claim.values() != null ? claim.values() : file.records();
         claimsOnlyNulls = values != null && values.equals(claim.nulls());
         claimsOnlyNans = values != null && values.equals(claim.nans());
-        onlyBounds = places.length == 0
+        onlyBounds = places.length == 0 && !(type == ColumnType.UUID && Misreading.SIGNED_UUID.misleads(readers))
                 && !claimsOnlyNulls
                 && !claimsOnlyNans
                 && (partitions.isEmpty() || boundsLieInPartitions());
     }
 
-    /** The index of the job's column that holds the field. */
-    int column() {
+    @Override public int column() {
         return column;
     }
 
@@ -116,8 +121,7 @@ final class ClaimCheck {
         return nullsByRowGroup;
     }
 
-    /** Takes a batch of the column. A NULL in one of the {@code unknown} rows proves nothing. */
-    void add(int rowGroup, ColumnValues values, boolean @Nullable [] unknown) {
+    @Override public void add(int rowGroup, ColumnValues values, boolean @Nullable [] unknown) {
         int nulls = values.size() - values.count();
         boolean allWithin = isAllWithin(values) && unknown == null;
         int known = allWithin ? values.count() : 0;
@@ -144,11 +148,7 @@ final class ClaimCheck {
         nullsByRowGroup.merge(rowGroup, new Nulls(values.size(), nulls), Nulls::plus);
     }
 
-    /** The first claim that a row has contradicted, if any. */
-    @Nullable
-    FileFault fault() {
-        return contradiction == null ? null : readBack(claim, contradiction);
-    }
+    @Override public @Nullable FileFault fault() { return fault; }
 
     static FileFault readBack(String cause) {
         return new FileFault(
@@ -225,9 +225,12 @@ final class ClaimCheck {
         require(!claimsOnlyNulls, "a row has a value, and the table counts only NULLs");
         if (type == ColumnType.FLOAT && Double.isNaN(ClaimedBounds.floatAt(encoded, at))) {
             require(claim.nans() == null || claim.nans() != 0, "a row is NaN, and the table counts no NaNs");
+            // Iceberg keeps NaN out of its bounds, and Delta's engines order it above all numbers.
+            require(format == TableSettings.Format.ICEBERG || bounds.contain(encoded, at), Misreading.BOUNDED_NAN);
         } else {
             require(!claimsOnlyNans, "a row is a number, and the table counts only NaNs");
             require(bounds.contain(encoded, at), "a row lies outside the bounds that the table gives for its file");
+require(type != ColumnType.UUID || bounds.containAsSigned(encoded, at), Misreading.SIGNED_UUID);
         }
         for (Partition partition : partitions) {
             require(
@@ -237,8 +240,14 @@ final class ClaimCheck {
     }
 
     private void require(boolean holds, String cause) {
-        if (!holds && contradiction == null) {
-            contradiction = cause;
+        if (!holds && fault == null) {
+            fault = readBack(claim, cause);
+        }
+    }
+
+    private void require(boolean holds, Misreading misreading) {
+        if (!holds && fault == null && misreading.misleads(readers)) {
+            fault = misreading.fault(readers, String.join(".", claim.path()), "");
         }
     }
 }

@@ -1,5 +1,6 @@
 package shardproof.input.table;
 
+import shardproof.format.SignedUuids;
 import static java.util.Objects.requireNonNull;
 import static shardproof.row.Encoding.HEADER_BYTES;
 
@@ -56,10 +57,16 @@ final class ClaimedBounds {
         }
     }
 
-    /** Takes a canonical value that is neither NULL nor NaN. */
+    /** Takes a canonical value that is not NULL. NaN lies above every number. */
     boolean contain(byte[] encoded, int at) {
         return (lower == null || compare(encoded, at, lower) >= 0)
                 && (upper == null || compare(encoded, at, upper) <= 0);
+    }
+
+    /** The same for a UUID, in the order of {@link SignedUuids}. */
+    boolean containAsSigned(byte[] encoded, int at) {
+        return (lower == null || SignedUuids.inOrder(lower, HEADER_BYTES, encoded, at + HEADER_BYTES))
+                && (upper == null || SignedUuids.inOrder(encoded, at + HEADER_BYTES, upper, HEADER_BYTES));
     }
 
     /** Whether an entry can be seen to be a value within the bounds, without encoding it. */

@@ -1,5 +1,6 @@
 package shardproof.input.table;
 
+import shardproof.log.raft.Batch;
 import static java.util.Objects.requireNonNull;
 import static shardproof.format.RowReader.BATCH_ROWS;
 
@@ -18,7 +19,7 @@ import shardproof.row.ColumnVector;
 final class LiveRows implements RowReader.Batch {
     private final List<Column> columns;
     private final RoaringBitmap deleted;
-    private final List<List<ClaimCheck>> checks;
+    private final List<List<ColumnCheck>> checks;
     private final @Nullable ColumnVector[] vectors;
     private final BitSet gathered = new BitSet();
     private final BitSet checked = new BitSet();
@@ -33,7 +34,7 @@ final class LiveRows implements RowReader.Batch {
     private int size;
     private long deletedRows;
 
-    LiveRows(List<Column> columns, RoaringBitmap deleted, List<ClaimCheck> allChecks) {
+    LiveRows(List<Column> columns, RoaringBitmap deleted, List<ColumnCheck> allChecks) {
         this.columns = columns;
         this.deleted = deleted;
         checks = new ArrayList<>(columns.size());
@@ -162,7 +163,7 @@ final class LiveRows implements RowReader.Batch {
             checked.set(index);
             // A nested value that is left out may stand as NULL.
             boolean[] unknown = columns.get(index).type().isNested() ? leftOut : null;
-            for (ClaimCheck check : checks.get(index)) {
+            for (ColumnCheck check : checks.get(index)) {
                 check.add(rowGroup(), values, unknown);
             }
         }

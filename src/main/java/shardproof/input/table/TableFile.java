@@ -1,5 +1,6 @@
 package shardproof.input.table;
 
+import shardproof.format.Misreading;
 import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_EMPTY;
 import static java.util.Objects.requireNonNullElse;
 
@@ -18,15 +19,19 @@ import shardproof.input.Split;
  * @param records the number of rows that the table gives for the file, deleted ones included
  * @param deleted the positions of those, as {@link DeletedRows#encode} gives them
  * @param claims in the order of the job's columns
+ * @param flaws what in the metadata misleads an engine, whatever the rows are
  */
 public record TableFile(
         String table,
         TableBinding binding,
         @Nullable Long records,
         @Nullable String deleted,
-        @JsonInclude(NON_EMPTY) List<FieldClaim> claims) {
+        @JsonInclude(NON_EMPTY) List<FieldClaim> claims, @JsonInclude(NON_EMPTY) List<Flaw> flaws) {
+    public record Flaw(String column, Misreading misreading) {}
+
     public TableFile {
         claims = requireNonNullElse(claims, List.of());
+flaws = requireNonNullElse(flaws, List.of());
     }
 
     public static TableFile of(Split split) {

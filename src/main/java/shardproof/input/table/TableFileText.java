@@ -26,7 +26,7 @@ public final class TableFileText {
     private record Head(String table, TableBinding binding, String text) {
         static Head of(TableFile file) {
             String whole =
-                    Json.MAPPER.writeValueAsString(new TableFile(file.table(), file.binding(), null, null, List.of()));
+                    Json.MAPPER.writeValueAsString(new TableFile(file.table(), file.binding(), null, null, List.of(), List.of()));
             return new Head(file.table(), file.binding(), whole.substring(0, whole.length() - 1));
         }
     }
@@ -52,8 +52,11 @@ public final class TableFileText {
             }
             before = "},{\"path\":";
         }
-        return new Split(
-                stored, text.append(file.claims().isEmpty() ? "}" : "}]}").toString());
+        text.append(file.claims().isEmpty() ? "" : "}]");
+        if (!file.flaws().isEmpty()) {
+            text.append(",\"flaws\":").append(Json.MAPPER.writeValueAsString(file.flaws()));
+        }
+        return new Split(stored, text.append('}').toString());
     }
 
     static TableFile parse(String text) {
@@ -66,6 +69,7 @@ public final class TableFileText {
         Long records = null;
         String deleted = null;
         List<FieldClaim> claims = new ArrayList<>();
+List<TableFile.Flaw> flaws = List.of();
         if (rest[0] == ',') {
             rest[0] = '{';
             try (JsonParser json = Json.MAPPER.createParser(rest)) {
@@ -74,7 +78,11 @@ public final class TableFileText {
                     switch (name) {
                         case "records" -> records = json.nextLongValue(0);
                         case "deleted" -> deleted = json.nextStringValue();
-                        case "claims" -> {
+                        case "flaws" -> {
+json.nextToken();
+flaws = List.of(json.readValueAs(TableFile.Flaw[].class));
+}
+case "claims" -> {
                             json.nextToken();
                             while (json.nextToken().isStructStart()) {
                                 claims.add(parseClaim(json));
@@ -85,7 +93,7 @@ public final class TableFileText {
                 }
             }
         }
-        return new TableFile(known.table, known.binding, records, deleted, claims);
+        return new TableFile(known.table, known.binding, records, deleted, claims, flaws);
     }
 
     private static Head parseHead(String text) {

@@ -66,9 +66,7 @@ public record TableFolder(Store store, Listing listing, String root, Set<Read> r
 
     /** The store's path for a location as engines spell it. A file outside the folder could be the source's own. */
     public String pathOf(String location) throws InputException {
-        String path = location.startsWith("file:")
-                ? FILE_SCHEME.matcher(location).replaceFirst("")
-                : S3_SCHEMES.matcher(location).replaceFirst(Stores.S3_SCHEME);
+        String path = inStore(location);
         if (!path.startsWith(root)) {
             throw TableFaults.unsupported(
                     root, "the table names " + location + ", which lies outside it, as in a clone or a moved table");
@@ -79,6 +77,13 @@ public record TableFolder(Store store, Listing listing, String root, Set<Read> r
                     root, "the table names " + location + ", whose dots or empty names engines read in several ways");
         }
         return path;
+    }
+
+    /** A location as stores spell it, wherever it lies. */
+    public static String inStore(String location) {
+        return location.startsWith("file:")
+                ? FILE_SCHEME.matcher(location).replaceFirst("")
+                : S3_SCHEMES.matcher(location).replaceFirst(Stores.S3_SCHEME);
     }
 
     /** The files in a range of one of the table's folders. */

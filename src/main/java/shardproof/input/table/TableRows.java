@@ -1,5 +1,6 @@
 package shardproof.input.table;
 
+import shardproof.job.QueryEngine;
 import static shardproof.row.Encoding.HEADER_BYTES;
 
 import com.google.common.collect.Sets;
@@ -77,14 +78,14 @@ final class TableRows implements RowSource {
         // Claims are in the order of the table's types, so a column that the job reads as another is read twice.
         List<Column> retyped = reader.columns().stream()
                 .filter(column ->
-                        !readsAsTheTable(column, options) && !claimsOf(column).isEmpty())
+                        !readsAsTheTable(column, options) && (!claimsOf(column).isEmpty() || DeclaredCheck.isNeeded(fieldOf(column))))
                 .map(column -> fieldOf(column).column())
                 .toList();
         if (retyped.isEmpty() || read.deferredFault() != null) {
             return read;
         }
         try (RowReader second = new ParquetReader(retyped)) {
-            ReadOptions plain = new ReadOptions(SideSettings.NONE, Set.of(), true);
+            ReadOptions plain = new ReadOptions(SideSettings.NONE.withTable(options.side().table()), Set.of(), true);
             RowReader.BatchSink everyColumn = batch -> {
                 for (int column = 0; column < retyped.size(); column++) {
                     batch.takeValues(column);
@@ -111,14 +112,22 @@ final class TableRows implements RowSource {
             RowReader.BatchSink sink)
             throws FileFault {
         List<Column> columns = reader.columns();
-        List<ClaimCheck> checks = new ArrayList<>();
+        TableBinding binding = bindingFor(columns);
+        List<QueryEngine> readers = options.side().readersOf(binding.format());
+        List<ClaimCheck> ofClaims = new ArrayList<>();
+        List<ColumnCheck> checks = new ArrayList<>();
         for (int index = 0; index < columns.size(); index++) {
             Column column = columns.get(index);
-            for (FieldClaim claim : readsAsTheTable(column, options) ? claimsOf(column) : List.<FieldClaim>of()) {
-                checks.add(new ClaimCheck(index, fieldOf(column), claim, file.records(), transforms));
+            if (readsAsTheTable(column, options)) {
+                for (FieldClaim claim : claimsOf(column)) {
+                    ofClaims.add(new ClaimCheck(index, fieldOf(column), claim, file, readers, transforms));
+                }
+                if (DeclaredCheck.isNeeded(fieldOf(column))) {
+                    checks.add(new DeclaredCheck(index, binding.fields().get(index), readers));
+                }
             }
         }
-        TableBinding binding = bindingFor(columns);
+        checks.addAll(ofClaims);
         LiveRows live = new LiveRows(columns, deleted, checks);
         FileCounts.Share share = counts.new Share(groups);
         RowReader.Result read = reader.read(bytes, options.inTable(binding), absentValues(binding), share, batch -> {
@@ -127,9 +136,12 @@ final class TableRows implements RowSource {
                 sink.accept(live);
             }
         });
-        FileFault ofCounts = share.finish(checks);
+        FileFault ofCounts = share.finish(ofClaims);
         FileFault fault = read.deferredFault();
-        for (ClaimCheck check : checks) {
+        for (TableFile.Flaw flaw : file.flaws()) {
+            fault = fault != null ? fault : flaw.misreading().fault(readers, flaw.column(), "");
+        }
+        for (ColumnCheck check : checks) {
             fault = fault != null ? fault : check.fault();
         }
         return new RowReader.Result(read.rows() - live.deletedRows(), fault != null ? fault : ofCounts);

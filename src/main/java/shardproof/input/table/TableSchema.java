@@ -45,13 +45,16 @@ public abstract class TableSchema<F> {
             List<String> names = side.namesInFiles(column.name());
             unlisted.removeAll(names);
             F field = find(fields, names);
+            if (field == null) {
+                requireNoOtherCase(fields, names);
+            }
             if (field == null
                     && column.defaultValue() == null
                     && !projection.optional().contains(column.name())) {
                 throw differs("the table lacks the column " + quote(names)
                         + " (if it was renamed, give its name in the archive's `names`)");
             }
-            bound.add(field == null ? lacking(column) : bind(projection, column, field));
+            bound.add(field == null ? lacking(column) : bind(projection, column, field, name(field)));
         }
         unlisted.removeAll(side.uncompared());
         requireListed(projection, unlisted, "the table");
@@ -72,7 +75,7 @@ public abstract class TableSchema<F> {
         return columns;
     }
 
-    private TableField bind(TableProjection projection, Column column, F field) throws InputException {
+    private TableField bind(TableProjection projection, Column column, F field, String dotted) throws InputException {
         TableField bound = describe(field, column.name());
         if (bound == null) {
             throw TableFaults.unsupported(
@@ -93,12 +96,17 @@ public abstract class TableSchema<F> {
             if (part == null) {
                 throw differs("the struct " + FileFault.quote(name(field)) + " lacks " + FileFault.quote(child.name()));
             }
-            children.add(bind(projection, child, part));
+            TableField own = bind(projection, child, part, dotted + "." + name(part));
+            // The reader itself refuses a NULL key.
+            boolean isKey = bound.type() == ColumnType.MAP && children.isEmpty();
+            children.add(isKey && TableField.Declared.REQUIRED.equals(own.declared()) ? own.declaring(TableField.Declared.NOTHING) : own);
         }
         if (bound.type() == ColumnType.STRUCT) {
             List<String> unlisted =
                     new ArrayList<>(parts.stream().map(this::name).toList());
             unlisted.removeAll(Column.names(column.children()));
+            unlisted.replaceAll(name -> dotted + "." + name);
+            unlisted.removeAll(projection.side().uncompared());
             requireListed(projection, unlisted, "the struct " + FileFault.quote(name(field)));
         }
         return bound.with(bound.absent(), children);
@@ -113,10 +121,20 @@ public abstract class TableSchema<F> {
         return found.isEmpty() ? null : found.getFirst();
     }
 
+    /** Engines ignore case, so they would read such a column where the job takes a default or NULL. */
+    private void requireNoOtherCase(List<F> fields, List<String> absent) throws InputException {
+        for (F field : fields) {
+            if (absent.stream().anyMatch(name(field)::equalsIgnoreCase)) {
+                throw differs("the table spells the column " + quote(absent) + " as " + FileFault.quote(name(field))
+                        + " (give that name in the archive's `names`)");
+            }
+        }
+    }
+
     private void requireListed(TableProjection projection, List<String> unlisted, String owner) throws InputException {
         if (!unlisted.isEmpty() && projection.listsAll()) {
             throw differs(owner + " has " + quote(unlisted)
-                    + ", which the job does not list (add to `columns`, or a column to the archive's `uncompared`)");
+                    + ", which the job does not list (add to `columns`, or to the archive's `uncompared`)");
         }
     }
 

@@ -1,5 +1,6 @@
 package shardproof.input.table;
 
+import shardproof.format.Misreading;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -30,7 +31,7 @@ class TableFileTextTest {
                     bindings.get(round / 600 + random.nextInt(2)),
                     count(),
                     oneOf(null, "Oj+/AA==", "A".repeat(40_000)),
-                    some(this::claim));
+                    some(this::claim), some(() -> new TableFile.Flaw(name(), Misreading.EMPTY_PARTITION)));
 
             Split split = text.toSplit(TableFolder.named("/t/a", 1), file);
 

@@ -1,0 +1,125 @@
+package shardproof.format.parquet;
+
+import static java.util.Objects.requireNonNullElse;
+import shardproof.job.TableSettings;
+import shardproof.format.TableField;
+import shardproof.format.TableBinding;
+import org.jspecify.annotations.Nullable;
+import shardproof.format.Misreading;
+import com.google.common.collect.ListMultimap;
+import java.util.List;
+import shardproof.format.FileFault;
+import shardproof.job.QueryEngine;
+import org.apache.parquet.format.CompressionCodec;
+import shardproof.row.ColumnType;
+import shardproof.format.ColumnMatch;
+import shardproof.row.Column;
+import shardproof.common.Code;
+import com.google.common.collect.ArrayListMultimap;
+import org.apache.parquet.format.Encoding;
+
+/** Holds the data files of one schema to what the table's engines read. One thread uses it. */
+final class TableReadBack {
+    private final TableSettings.Format format;
+    private final List<QueryEngine> readers;
+    private final Schema schema;
+    private final Writer writer;
+    private final TableMatch match;
+    private final ListMultimap<Integer, ValueTrap> trapsByLeaf = ArrayListMultimap.create();
+    private @Nullable FileFault schemaFault;
+
+    TableReadBack(TableBinding binding, List<QueryEngine> readers, Schema schema, Writer writer, List<Column> columns) throws FileFault {
+        format = binding.format();
+        this.readers = readers;
+        this.schema = schema;
+        this.writer = writer;
+        match = new TableMatch(binding, schema);
+        for (Column column : columns) {
+            find(column.name(), match.fieldOf(column), schema.columns());
+        }
+    }
+
+    /** The first field that an engine would not read as the table's. */
+    @Nullable
+    FileFault schemaFault() {
+        return schemaFault;
+    }
+
+    @Nullable
+    FileFault pageFault(String column, CompressionCodec codec, Encoding encoding) {
+        FileFault fault = formFault(StoredForms.readersOf(format, codec), column, codec.name());
+        return fault != null ? fault : formFault(StoredForms.readersOf(format, encoding), column, encoding.name());
+    }
+
+    /** The first trap that some values of a leaf fall into, given their chunk's statistics. */
+    @Nullable
+    FileFault valueFault(int leaf, @Nullable Claims statistics, StoredValues values, int count) {
+        for (ValueTrap trap : trapsByLeaf.get(leaf)) {
+            if (!trap.test().passes(statistics == null ? List.of() : statistics.bounds(), values, count)) {
+                return trap.misreading().fault(readers, schema.leaves().get(leaf).name(), "");
+            }
+        }
+        return null;
+    }
+
+    private void find(String column, TableField field, List<Field> stored) throws FileFault {
+        int position = match.position(field, stored);
+        TableField.Declared declared = requireNonNullElse(field.declared(), TableField.Declared.NOTHING);
+        if (declared.unknown() != null) {
+            note(Misreading.UNKNOWN_METADATA.fault(readers, column, FileFault.quote(declared.unknown())));
+        }
+        if (position != ColumnMatch.ABSENT) {
+            Field found = stored.get(position);
+            if (match.differsInCase(field, found)) {
+                note(Misreading.OTHER_CASE.fault(readers, column, FileFault.quote(found.name())));
+            }
+            pair(column, field, Shape.of(found));
+        } else if (declared.existsDefault()) {
+            note(Misreading.EXISTS_DEFAULT.fault(readers, column, FileFault.quote(field.name())));
+        }
+    }
+
+    private void pair(String column, TableField field, Shape shape) throws FileFault {
+        List<QueryEngine> shown = List.of();
+        String layout = "";
+        if (shape.kind() == Shape.Kind.STRUCT && field.type() == ColumnType.STRUCT) {
+            match.requireAnyField(field, shape.field().children());
+            for (TableField child : field.children()) {
+                find(column, child, shape.field().children());
+            }
+            return;
+        } else if (shape.kind() == Shape.Kind.MAP && field.type() == ColumnType.MAP) {
+            pair(column, field.children().getFirst(), shape.members().getFirst());
+            pair(column, field.children().getLast(), shape.members().getLast());
+            return;
+        } else if (shape.kind() == Shape.Kind.LIST && field.type() == ColumnType.LIST) {
+            pair(column, field.children().getFirst(), shape.members().getFirst());
+            shown = StoredForms.readersOf(format, shape);
+            layout = " in a legacy layout";
+        } else if (shape.kind() == Shape.Kind.VALUE) {
+            shown = pairLeaf(field, shape.field());
+        }
+        note(formFault(shown, column, shape.storedAs(schema.leaves()) + layout));
+    }
+
+    private List<QueryEngine> pairLeaf(TableField field, Field stored) throws FileFault {
+        StoredColumn leaf = schema.leaves().get(stored.firstLeaf());
+        if (leaf.meaning() == StoredColumn.Meaning.DATE && field.type() == ColumnType.TIMESTAMP) {
+            throw new FileFault(Code.TABLE_UNSUPPORTED, "a date was promoted to a timestamp; have an engine rewrite the file")
+                    .inColumn(field.name());
+        }
+        ValueTrap.all(format, field.type(), leaf, writer).stream()
+                .filter(trap -> trap.misreading().misleads(readers))
+                .forEach(trap -> trapsByLeaf.put(stored.firstLeaf(), trap));
+        boolean onlyNulls = leaf.meaning() == StoredColumn.Meaning.OTHER && stored.element().isSetLogicalType() && stored.element().logicalType.isSetUNKNOWN();
+        return StoredForms.readersOf(format, leaf, onlyNulls, field);
+    }
+
+    private @Nullable FileFault formFault(List<QueryEngine> shown, String column, String form) {
+        return shown.containsAll(readers) ? null : Misreading.STORED_FORM.fault(readers.stream().filter(engine -> !shown.contains(engine)).toList(), column, form);
+    }
+
+    private void note(@Nullable FileFault fault) {
+        schemaFault = schemaFault != null ? schemaFault : fault;
+    }
+}

@@ -1,0 +1,95 @@
+package shardproof.format.parquet;
+
+import shardproof.job.TableSettings;
+import java.util.stream.Stream;
+import shardproof.format.SignedUuids;
+import shardproof.format.Misreading;
+import shardproof.format.Meanings;
+import java.time.LocalDate;
+import java.util.List;
+import shardproof.row.ColumnType;
+import java.util.ArrayList;
+import com.google.common.math.LongMath;
+import org.apache.parquet.format.Type;
+
+/** Some values of a sound file that one of a table's engines misreads. */
+record ValueTrap(Misreading misreading, Test test) {
+    private static final long SECONDS_PER_DAY = 86_400;
+
+    /** Arrow's readers take an INT96 as nanoseconds in 64 bits, which hold these days whole. */
+    private static final long FIRST_NANO_DAY = LocalDate.of(1677, 9, 22).toEpochDay();
+
+    private static final long LAST_NANO_DAY = LocalDate.of(2262, 4, 10).toEpochDay();
+
+    /** Spark passes a filter's day through the hybrid calendar, which lacks these. */
+    private static final long FIRST_SKIPPED_DAY = LocalDate.of(1582, 10, 5).toEpochDay();
+
+    private static final long LAST_SKIPPED_DAY = LocalDate.of(1582, 10, 14).toEpochDay();
+
+    interface Test {
+        /** Takes the bounds in the statistics of the values' chunk. */
+        boolean passes(List<Bounds> bounds, StoredValues values, int count);
+    }
+
+    /** Those of a leaf that the table reads as this type. */
+    static List<ValueTrap> all(TableSettings.Format format, ColumnType type, StoredColumn leaf, Writer writer) {
+        List<ValueTrap> traps = new ArrayList<>();
+        if (leaf.physical() == Type.INT96) {
+            traps.add(ofDays(Misreading.FAR_INT96, leaf, Long.MIN_VALUE, FIRST_NANO_DAY - 1));
+            traps.add(ofDays(Misreading.FAR_INT96, leaf, LAST_NANO_DAY + 1, Long.MAX_VALUE));
+        }
+        if (type == ColumnType.UUID && leaf.length() == 2 * Long.BYTES) {
+            traps.add(new ValueTrap(Misreading.SIGNED_UUID, ValueTrap::holdAsSigned));
+        }
+        if (format == TableSettings.Format.DELTA && leaf.meaning() == StoredColumn.Meaning.FLOAT) {
+            traps.add(new ValueTrap(Misreading.BOUNDED_NAN, (bounds, values, count) -> bounds.isEmpty() || !hasNaN(leaf, values, count)));
+        }
+        if (format == TableSettings.Format.DELTA && (leaf.meaning() == StoredColumn.Meaning.DATE || leaf.meaning() == StoredColumn.Meaning.TIMESTAMP)) {
+            DayCount calendar = Times.of(leaf, writer, Meanings.TODAY, false).dayCount();
+            if (!calendar.equals(DayCount.ISO)) {
+                traps.add(ofDays(Misreading.LEGACY_CALENDAR, leaf, Long.MIN_VALUE, calendar.agreesFromSecond() / SECONDS_PER_DAY - 1));
+            }
+            if (leaf.physical() != Type.INT96) {
+                traps.add(ofDays(Misreading.SKIPPED_DAY, leaf, FIRST_SKIPPED_DAY, LAST_SKIPPED_DAY));
+            }
+        }
+        return traps;
+    }
+
+    /** Catches the dates and timestamps from one day to another, both included. */
+    private static ValueTrap ofDays(Misreading misreading, StoredColumn leaf, long first, long last) {
+        boolean int96 = leaf.physical() == Type.INT96;
+        long perDay = Math.max(1, SECONDS_PER_DAY * leaf.parameter());
+        long from = LongMath.saturatedMultiply(first, perDay);
+        long to = LongMath.saturatedAdd(LongMath.saturatedMultiply(last, perDay), perDay - 1);
+        return new ValueTrap(misreading, (_, values, count) -> {
+            boolean caught = false;
+            for (int i = 0; i < count; i++) {
+                long stored = int96 ? Times.dayOfInt96(values.data, values.offsets[i]) : values.numbers[i];
+                caught |= from <= stored && stored <= to;
+            }
+            return !caught;
+        });
+    }
+
+    private static boolean hasNaN(StoredColumn leaf, StoredValues values, int count) {
+        return !new Claims(leaf, null, count, -1, 0).holdFor(values, count);
+    }
+
+    private static boolean holdAsSigned(List<Bounds> bounds, StoredValues values, int count) {
+        for (Bounds each : bounds) {
+            if (each instanceof Bounds.Bytes(Cursor min, Cursor max)) {
+                if (Stream.of(min, max).anyMatch(bound -> bound != null && bound.remaining() != 2 * Long.BYTES)) {
+                    return false;
+                }
+                for (int i = 0; i < count; i++) {
+                    if ((min != null && !SignedUuids.inOrder(min.bytes, min.position, values.data, values.offsets[i]))
+                            || (max != null && !SignedUuids.inOrder(values.data, values.offsets[i], max.bytes, max.position))) {
+                        return false;
+                    }
+                }
+            }
+        }
+        return true;
+    }
+}
