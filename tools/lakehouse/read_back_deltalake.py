@@ -38,7 +38,9 @@ def query(name: str, condition: str = "true") -> pa.Table:
 
 def find_by_sql(name: str, value: pa.Scalar) -> list[int]:
     plain = value.as_py()
-    if pa.types.is_decimal(value.type):
+    if plain is None:
+        literal = "NULL"
+    elif pa.types.is_decimal(value.type):
         literal = f"CAST('{plain}' AS DECIMAL({value.type.precision}, {value.type.scale}))"
     elif pa.types.is_timestamp(value.type):
         zone = 'Some("UTC")' if value.type.tz else "None"

@@ -42,7 +42,7 @@ final class FolderValues {
     /** The role of an archive file, given what the pattern says of its path. */
     FileRole.Data ofArchive(String path, PathMatch match, boolean emptySegment) {
         Map<String, byte[]> unbound = new HashMap<>();
-        Refusal fault = match.inexact() == null ? null : inexact(match.inexact());
+        Refusal fault = match.inexact() == null ? TableFormat.ofDataFile(path) : inexact(match.inexact());
         String hidden = pattern.hiddenValue(path);
         if (hidden != null) {
             fault = new Refusal(
@@ -90,7 +90,7 @@ final class FolderValues {
     FileRole.Data ofSource(String path, int shard) {
         Map<String, byte[]> supplied = new HashMap<>();
         Map<String, byte[]> expected = new HashMap<>();
-        Refusal fault = null;
+        Refusal fault = TableFormat.ofDataFile(path);
         for (NamedFolder folder : NamedFolder.in(path)) {
             if (isLeftOut(folder)) {
                 continue;

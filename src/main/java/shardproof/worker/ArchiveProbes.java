@@ -1,5 +1,6 @@
 package shardproof.worker;
 
+import shardproof.input.archive.ArchiveTable;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -70,8 +71,19 @@ record ArchiveProbes(TaskContext context) {
     ProbeResult.Expiries expiry(ProbeTask.Expiry task) throws IOException {
         if (task.looksAround()) {
             requireOpenSurroundings(task.shards());
+requireOwnFiles();
         }
         return ExpirySearch.run(task, context);
+    }
+
+    private void requireOwnFiles() throws IOException {
+        if (context.job.archiveSettings().table() != null && !context.layout.sourceRoots().isEmpty()) {
+            ArchiveTable table = context.newTable();
+            var _ = ask(() -> table.read(snapshot -> {
+                table.requireOwnFiles(snapshot);
+                return snapshot;
+            }));
+        }
     }
 
     /** A listing passes over a folder above that is closed to it, but a deletion may not rest on that silence. */

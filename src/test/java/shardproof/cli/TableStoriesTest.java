@@ -338,6 +338,56 @@ class TableStoriesTest {
         site.onJob("verify").expect(2);
     }
 
+    @Test
+    void noFileIsReleasedThatATagStillNeeds() throws IOException {
+        assumeTrue(table instanceof EditableIceberg, "Delta has no branches or tags");
+        ((EditableIceberg) table).tagWith(site.data().resolve("source/shard=0/part.parquet"));
+        verify(0);
+        Result refused = site.run("release", "--shard", 0, site.saveCertificate(0)).expect(1);
+        assertThat(refused.out()).isEmpty();
+        assertThat(refused.err()).contains("'hold'");
+
+        write("table/data/own.parquet", EditableTable.query(List.of(8L)));
+        ((EditableIceberg) table).tagWith(site.data().resolve("table/data/own.parquet"));
+        release();
+    }
+
+    @Test
+    void aDataFileOfPyicebergIsNoPlainSource() throws IOException {
+        Path plain = site.data().resolve("source/shard=0/part.parquet");
+        Path named = Files.move(plain, plain.resolveSibling("00000-0-7a1c3f52-90de-4b6a-8c11-5e2f0d9b7c44.parquet"));
+        assertThat(each(verify(3), "code")).containsExactly("table-format", "");
+        Files.move(named, plain);
+        verify(0);
+    }
+
+    @Test
+    void aColumnInAnotherCaseIsNotTakenForAbsent() throws IOException {
+        write("source/shard=0/part.parquet", "SELECT unnest(" + EVEN + ") AS id");
+        write("source/shard=1/part.parquet", "SELECT unnest(" + ODD + ") AS id");
+        String ranged = JOB + "optional: [body]\nrange: {column: id, before: 100}\n";
+        setJob(ranged.replace("body", "Body"));
+        assertThat(each(verify(3), "code")).containsOnly("columns-differ");
+        setJob(ranged.replace("body", "other"));
+        verify(0);
+    }
+
+    @Test
+    void theCertificateStatesWhichEngineDoesNotReadTheTable() throws Exception {
+        for (String wrong : List.of("[trino]", "[delta-rs, pyiceberg]", "[spark, delta-rs]", "[spark, pyiceberg]")) {
+            setJob(JOB.replace("FORMAT", "FORMAT, notReadBy: " + wrong));
+            site.onJob("verify").expect(2);
+        }
+        setJob(JOB.replace("FORMAT", "FORMAT, notReadBy: [spark]"));
+        verify(0);
+        Path certificate = site.saveCertificate(0);
+        assertThat(Certificate.parse(Envelope.claimed(Files.readString(certificate))).terms().at("/archive/notReadBy/0").asString()).isEqualTo("spark");
+
+        setJob(JOB);
+        assertThat(filesReadByVerify()).isEqualTo(2);
+        check(0, certificate).expect(1);
+    }
+
     private JsonNode verify(int exitCode) {
         return site.onJob("verify", "--json").expect(exitCode).json();
     }

@@ -1,5 +1,6 @@
 package shardproof.input;
 
+import shardproof.job.SideSettings;
 import shardproof.job.TableSettings;
 import shardproof.job.QueryEngine;
 import tools.jackson.databind.node.ObjectNode;
@@ -59,8 +60,11 @@ public record Inputs(Job job, Store store) {
 
     /** The same job, whose archive is a table that some engines do not read. */
     public static Job inTable(Job job, TableSettings.Format format, List<QueryEngine> notReadBy) {
-        ObjectNode edited = Json.MAPPER.valueToTree(job);
-        edited.withObjectProperty("archiveSettings").putPOJO("table", new TableSettings(format, null, null, notReadBy));
+        return withArchive(job, job.archiveSettings().withTable(new TableSettings(format, null, null, notReadBy)));
+    }
+
+    public static Job withArchive(Job job, SideSettings settings) {
+        ObjectNode edited = Json.MAPPER.<ObjectNode>valueToTree(job).putPOJO("archiveSettings", settings);
         return Json.MAPPER.readValue(Json.bytes(edited), Job.class);
     }
 

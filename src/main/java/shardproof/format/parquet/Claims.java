@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.DoublePredicate;
 import org.jspecify.annotations.Nullable;
 import shardproof.format.FileFault;
 import shardproof.format.parquet.StoredColumn.Meaning;
@@ -35,6 +36,7 @@ final class Claims {
     private final long entries;
     private final long nulls;
     private final boolean noNaN;
+private boolean endsBelowNaN;
 
     Claims(StoredColumn column, @Nullable Bounds bounds, long entries, long nulls, long nans) {
         this.column = column;
@@ -77,6 +79,7 @@ final class Claims {
             return claims;
         }
         claims.add(Bounds.of(column, totalOrder, min, max));
+        claims.endsBelowNaN = isFloat(column, max, value -> !Double.isNaN(value));
         // Without column orders pyarrow prefers the deprecated fields, if their order is the type's or they are equal.
         boolean signed = column.isArray() ? column.meaning() == Meaning.DECIMAL : column.meaning() != Meaning.UNSIGNED;
         if ((signed || isSame(oldMin, oldMax)) && !(isSame(min, oldMin) && isSame(max, oldMax))) {
@@ -85,7 +88,7 @@ final class Claims {
         claims.addBound(min, exactMin);
         claims.addBound(max, exactMax);
         // Beside an infinite bound, DuckDB answers with neither.
-        if (!claims.exactBounds.isEmpty() && (isInfinite(column, min) || isInfinite(column, max))) {
+        if (!claims.exactBounds.isEmpty() && (isFloat(column, min, Double::isInfinite) || isFloat(column, max, Double::isInfinite))) {
             claims.exactBounds.clear();
         }
         return claims;
@@ -96,10 +99,15 @@ final class Claims {
         return bounds;
     }
 
-    private static boolean isInfinite(StoredColumn column, @Nullable Cursor bound) throws FileFault {
+    /** Whether an engine that orders NaN above all numbers concludes that there is none. */
+    boolean endsBelowNaN() {
+        return endsBelowNaN;
+    }
+
+    private static boolean isFloat(StoredColumn column, @Nullable Cursor bound, DoublePredicate kind) throws FileFault {
         return bound != null
                 && column.meaning() == Meaning.FLOAT
-                && Double.isInfinite(Conversion.floatOf(Bounds.number(bound, column.width()), column.parameter()));
+                && kind.test(Conversion.floatOf(Bounds.number(bound, column.width()), column.parameter()));
     }
 
     private static boolean isSame(@Nullable Cursor left, @Nullable Cursor right) {

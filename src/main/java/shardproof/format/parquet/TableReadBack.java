@@ -55,7 +55,7 @@ final class TableReadBack {
     @Nullable
     FileFault valueFault(int leaf, @Nullable Claims statistics, StoredValues values, int count) {
         for (ValueTrap trap : trapsByLeaf.get(leaf)) {
-            if (!trap.test().passes(statistics == null ? List.of() : statistics.bounds(), values, count)) {
+            if (!trap.test().passes(statistics, values, count)) {
                 return trap.misreading().fault(readers, schema.leaves().get(leaf).name(), "");
             }
         }

@@ -1,5 +1,6 @@
 package shardproof.format.parquet;
 
+import org.jspecify.annotations.Nullable;
 import shardproof.job.TableSettings;
 import java.util.stream.Stream;
 import shardproof.format.SignedUuids;
@@ -27,8 +28,8 @@ record ValueTrap(Misreading misreading, Test test) {
     private static final long LAST_SKIPPED_DAY = LocalDate.of(1582, 10, 14).toEpochDay();
 
     interface Test {
-        /** Takes the bounds in the statistics of the values' chunk. */
-        boolean passes(List<Bounds> bounds, StoredValues values, int count);
+        /** Takes the statistics of the values' chunk. */
+        boolean passes(@Nullable Claims statistics, StoredValues values, int count);
     }
 
     /** Those of a leaf that the table reads as this type. */
@@ -42,7 +43,7 @@ record ValueTrap(Misreading misreading, Test test) {
             traps.add(new ValueTrap(Misreading.SIGNED_UUID, ValueTrap::holdAsSigned));
         }
         if (format == TableSettings.Format.DELTA && leaf.meaning() == StoredColumn.Meaning.FLOAT) {
-            traps.add(new ValueTrap(Misreading.BOUNDED_NAN, (bounds, values, count) -> bounds.isEmpty() || !hasNaN(leaf, values, count)));
+            traps.add(new ValueTrap(Misreading.BOUNDED_NAN, (statistics, values, count) -> statistics == null || !statistics.endsBelowNaN() || !hasNaN(leaf, values, count)));
         }
         if (format == TableSettings.Format.DELTA && (leaf.meaning() == StoredColumn.Meaning.DATE || leaf.meaning() == StoredColumn.Meaning.TIMESTAMP)) {
             DayCount calendar = Times.of(leaf, writer, Meanings.TODAY, false).dayCount();
@@ -76,8 +77,8 @@ record ValueTrap(Misreading misreading, Test test) {
         return !new Claims(leaf, null, count, -1, 0).holdFor(values, count);
     }
 
-    private static boolean holdAsSigned(List<Bounds> bounds, StoredValues values, int count) {
-        for (Bounds each : bounds) {
+    private static boolean holdAsSigned(@Nullable Claims statistics, StoredValues values, int count) {
+        for (Bounds each : statistics == null ? List.<Bounds>of() : statistics.bounds()) {
             if (each instanceof Bounds.Bytes(Cursor min, Cursor max)) {
                 if (Stream.of(min, max).anyMatch(bound -> bound != null && bound.remaining() != 2 * Long.BYTES)) {
                     return false;

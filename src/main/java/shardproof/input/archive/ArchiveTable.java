@@ -154,6 +154,11 @@ public final class ArchiveTable implements TableInput<JsonNode> {
     }
 
     @Override
+    public void requireOwnFiles(Snapshot<?> snapshot) throws IOException {
+        table.input().requireOwnFiles(snapshot);
+    }
+
+    @Override
     public Set<TableFolder.Read> planNames(JsonNode part, Predicate<Split> visitor) throws IOException {
         return table.planNames(part, visitor);
     }

@@ -152,6 +152,11 @@ public final class IcebergInput implements TableInput<IcebergInput.ManifestRun> 
     }
 
     @Override
+    public void requireOwnFiles(Snapshot<?> snapshot) throws IOException {
+        IcebergState.read(projection, folder(), snapshot.metadata().getFirst()).requireOwnFiles();
+    }
+
+    @Override
     public UnaryOperator<byte[]> transform(TableField field, String name) {
         return IcebergValues.transform(field, name);
     }

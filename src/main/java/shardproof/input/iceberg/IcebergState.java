@@ -1,5 +1,8 @@
 package shardproof.input.iceberg;
 
+import com.google.common.collect.Lists;
+import shardproof.format.FileFault;
+import org.apache.iceberg.DataFile;
 import com.google.common.primitives.Longs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -143,6 +146,36 @@ final class IcebergState {
 
     List<ManifestFile> deleteManifests() {
         return manifests(ManifestContent.DELETES).toList();
+    }
+
+    /** Goes through the branches and tags. Planning holds the current snapshot's manifests to the same rule. */
+    void requireOwnFiles() throws IOException {
+        Set<String> seen = new HashSet<>(Lists.transform(manifests, ManifestFile::path));
+        for (String name : table.refs().keySet()) {
+            var snapshot = table.snapshot(table.ref(name).snapshotId());
+            if (snapshot.equals(table.currentSnapshot())) {
+                continue;
+            }
+            String list = ownPath(name, Objects.requireNonNullElse(snapshot.manifestListLocation(), "no manifest list"));
+            for (ManifestFile manifest : new FetchedFile(folder, folder.require(list, -1)).parse(snapshot::dataManifests)) {
+                if (seen.add(manifest.path())) {
+                    new ManifestReading(folder, specs()).dataFiles(manifest, batch -> {
+                        for (DataFile file : batch) {
+                            var _ = ownPath(name, file.location());
+                        }
+                    });
+                }
+            }
+        }
+    }
+
+    private String ownPath(String reference, String location) throws InputException {
+        try {
+            return folder.pathOf(location);
+        } catch (InputException _) {
+            throw TableFaults.unsupported(folder.root(), "its branch or tag " + FileFault.quote(reference) + " needs " + location
+                    + ", which lies outside it, and may be deleted with a source. Drop that branch or tag, or make it anew from a snapshot whose files all lie in the table's folder");
+        }
     }
 
     private synchronized DeleteFiles allDeletes() throws IOException {

@@ -35,6 +35,9 @@ public interface TableInput<P> extends Input<P> {
     /** The metadata and delete files of a state. If one of them were lost, its rows would be lost too, or come back. */
     Set<StoredFile> supportingFiles(Snapshot<P> snapshot) throws IOException;
 
+    /** Refuses a table of which a branch or a tag names a file outside its folder, since that may be a source's file. */
+    default void requireOwnFiles(Snapshot<?> snapshot) throws IOException {}
+
     @Override
     default void plan(P part, Predicate<Split> visitor) throws IOException {
         List<Split> named = new ArrayList<>();

@@ -22,9 +22,10 @@ final class DeltaFolder {
     static final String COLUMNS = "{'name': 'id', 'type': 'long'}, {'name': 'body', 'type': 'string'}";
 
     private static final String CHECKPOINT_COLUMNS = """
-            {protocol: 'STRUCT(minReaderVersion INT, readerFeatures VARCHAR[])',
+            {protocol: 'STRUCT(minReaderVersion INT, readerFeatures VARCHAR[], writerFeatures VARCHAR[])',
              metaData: 'STRUCT(id VARCHAR, schemaString VARCHAR, partitionColumns VARCHAR[],
                                configuration MAP(VARCHAR, VARCHAR))',
+             remove: 'STRUCT(path VARCHAR)',
              "add": 'STRUCT(path VARCHAR, size BIGINT, partitionValues MAP(VARCHAR, VARCHAR), stats VARCHAR,
                           stats_parsed STRUCT(numRecords BIGINT, minValues STRUCT(id BIGINT)),
                           deletionVector STRUCT(storageType VARCHAR, pathOrInlineDv VARCHAR, "offset" INT,

@@ -294,7 +294,8 @@ class DeltaTrapsTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            string    | repeat('a', 40)                           | 'aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa' | true
+            string    | repeat('a', 40)                           | 'aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa' | false
+            string    | repeat('a', 40)                           | 'aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaab' | true
             string    | concat(repeat('a', 31), 'bb')             | 'aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa' | false
             timestamp | TIMESTAMPTZ '2020-01-01 00:00:00.001999Z' | '2020-01-01T01:00:00.001+01:00'    | true
             timestamp | TIMESTAMPTZ '2020-01-01 00:00:00.002Z'    | '2020-01-01T01:00:00.001+01:00'    | false
@@ -337,8 +338,7 @@ class DeltaTrapsTest {
         job = Inputs.job(delta.folder, "id int", "body timestamp");
         ObjectNode add = delta.write("SELECT 1::BIGINT AS id");
         ObjectNode metadata = metadata(COLUMNS.replace("string", "timestamp"), "'body'", "");
-        delta.commit(PROTOCOL, metadata, with(add, "'partitionValues': {'body': '2020-01-01 10:00:00'}"));
-        assertThat(refusal()).isEqualTo(TABLE_UNSUPPORTED);
+        delta.commit(PROTOCOL, metadata, with(add, "'partitionValues': {'body': '2020-01-01 10:00:00'}")); assertThat(refusal()).isEqualTo(READ_BACK);
         delta.commit(with(add, "'partitionValues': {'body': '2020-01-01T10:00:00.000000Z'}"));
         assertThat(rows()).containsExactly("1|2020-01-01T10:00:00Z");
     }

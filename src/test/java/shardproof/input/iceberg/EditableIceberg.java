@@ -1,5 +1,6 @@
 package shardproof.input.iceberg;
 
+import java.nio.file.Files;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.ManageSnapshots;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.RewriteFiles;
 import org.apache.iceberg.types.Types;
@@ -84,6 +86,17 @@ public final class EditableIceberg implements EditableTable {
     @Override
     public void nameAFileTwice() {
         iceberg.table.newFastAppend().appendFile(files.firstEntry().getKey()).commit();
+    }
+
+    /** Tags a snapshot that also has this file, wherever it lies, and takes the file out of the main branch again. */
+    public void tagWith(Path file) throws IOException {
+        DataFile imported = iceberg.append(DataFiles.builder(iceberg.table.spec()).withPath(file.toString()).withFileSizeInBytes(Files.size(file)).withRecordCount(1));
+        ManageSnapshots tags = iceberg.table.manageSnapshots();
+        if (iceberg.table.refs().containsKey("hold")) {
+            tags.removeTag("hold");
+        }
+        tags.createTag("hold", iceberg.table.currentSnapshot().snapshotId()).commit();
+        iceberg.table.newDelete().deleteFile(imported).commit();
     }
 
     private DataFiles.Builder write(List<Long> ids) throws IOException {

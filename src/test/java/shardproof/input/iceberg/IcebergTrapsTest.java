@@ -106,6 +106,26 @@ class IcebergTrapsTest {
     }
 
     @Test
+    void totalsThatAreTooLowShowNoCut() throws Exception {
+        create(2);
+        iceberg.editMetadata("(\"total-(records|data-files)\" *: *)\"[0-9]+\"", "$1\"0\"");
+        assertThat(rows()).isEqualTo(ALL);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'a', true", "NULL, false"})
+    void aRequiredFieldHoldsNoNull(String value, boolean sound) throws Exception {
+        iceberg = new IcebergFolder(folder, 2);
+        iceberg.table.updateSchema().allowIncompatibleChanges().requireColumn("body").commit();
+        iceberg.append(iceberg.write("SELECT 1::BIGINT AS id, nullif('" + value + "', 'NULL') AS body", IDS, 1));
+        if (!sound) {
+            assertThat(refusal()).isEqualTo(READ_BACK);
+            iceberg.table.updateSchema().makeColumnOptional("body").commit();
+        }
+        assertThat(rows()).containsExactly("1|" + value);
+    }
+
+    @Test
     void aManifestListWithoutTotalsMustEndWithAWholeBlock() throws Exception {
         createWithoutTheFirstRow();
         iceberg.editMetadata("\"total-", "\"other-");
@@ -334,7 +354,8 @@ class IcebergTrapsTest {
         DECIMAL(20,2) | decimal(5,2)  | decimal | false
         BIGINT        | decimal(30,2) | decimal | false
         INTEGER       | double        | float   | false
-        USMALLINT     | int           | int     | true
+        SMALLINT      | int           | int     | true
+        USMALLINT     | int           | int     | false
         UINTEGER      | long          | int     | false
         """)
     void onlyIcebergsOwnPromotionsAreRead(String stored, String inTable, String inJob, boolean sound) throws Exception {

@@ -117,6 +117,7 @@ class RestCatalogTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             401 | {}                                                                                  | CREDENTIALS
+            419 | {}                                                                                  | CREDENTIALS
             404 | {}                                                                                  | ARCHIVE_ABSENT
             200 | {}                                                                                  | TABLE_UNSUPPORTED
             200 | {"metadata-location": "/other/v1.metadata.json"}                                    | TABLE_UNSUPPORTED

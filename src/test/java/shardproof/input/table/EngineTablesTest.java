@@ -1,5 +1,9 @@
 package shardproof.input.table;
 
+import shardproof.job.TableSettings;
+import java.util.Set;
+import shardproof.job.QueryEngine;
+import shardproof.common.Code;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -65,6 +69,11 @@ class EngineTablesTest {
 
     private static void assertReadsAs(Job answer, String name) throws Exception {
         Job job = Inputs.job(folder.resolve("tables").resolve(name).toString(), answer.columns());
+        // These have a NaN or a negative decimal as a partition, which delta-rs misreads.
+        if (Set.of("delta_ids", "delta_partitions", "delta_types").contains(name)) {
+            assertThat(new Inputs(job, Inputs.LOCAL).refusal(input(name, job))).isEqualTo(Code.READ_BACK);
+            job = Inputs.inTable(job, TableSettings.Format.DELTA, List.of(QueryEngine.DELTA_RS));
+        }
         Input<?> plain = new FolderInput(new Layout(answer), Inputs.LOCAL::listing);
         assertThat(new Inputs(job, Inputs.LOCAL)
                         .rows(input(name, job)).stream().sorted().toList())

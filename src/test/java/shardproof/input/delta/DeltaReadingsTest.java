@@ -1,0 +1,158 @@
+package shardproof.input.delta;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import shardproof.job.SideSettings;
+import java.nio.file.Path;
+import org.junit.jupiter.params.ParameterizedTest;
+import tools.jackson.databind.node.ObjectNode;
+import java.util.Map;
+import java.util.List;
+import shardproof.job.Job;
+import shardproof.input.Inputs;
+import java.io.IOException;
+import java.nio.file.Files;
+import org.junit.jupiter.params.provider.CsvSource;
+import shardproof.common.Code;
+import org.junit.jupiter.api.BeforeEach;
+import static shardproof.input.delta.DeltaFolder.COLUMNS;
+import static shardproof.input.delta.DeltaFolder.json;
+import static shardproof.input.delta.DeltaFolder.metadata;
+import static shardproof.input.delta.DeltaFolder.protocol;
+import static shardproof.input.delta.DeltaFolder.remove;
+import static shardproof.input.delta.DeltaFolder.with;
+import static shardproof.input.delta.DeltaFolder.withStatistics;
+
+/** Logs that Spark and delta-rs read in different ways, or that declare more of the rows than their types. */
+class DeltaReadingsTest {
+    private DeltaFolder delta;
+    private Job job;
+
+    @BeforeEach
+    void create(@TempDir Path folder) {
+        delta = new DeltaFolder(folder);
+        job = Inputs.job(folder, "id int", "body string");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            'ab' AS body          | 'nullable': false                                         |
+            NULL::VARCHAR AS body | 'nullable': false                                         | NOT NULL
+            'ab' AS other         | 'nullable': false                                         | NOT NULL
+            'éé' AS body          | 'metadata': {'__CHAR_VARCHAR_TYPE_STRING': 'char(2)'}     |
+            'é' AS body           | 'metadata': {'__CHAR_VARCHAR_TYPE_STRING': 'char(2)'}     | padded
+            'a' AS body           | 'metadata': {'__CHAR_VARCHAR_TYPE_STRING': 'varchar(2)'}  |
+            'a' AS body           | 'metadata': {'EXISTS_DEFAULT': '5'}                       |
+            'a' AS other          | 'metadata': {'EXISTS_DEFAULT': '5'}                       | EXISTS_DEFAULT
+            'a' AS other          | 'metadata': {'CURRENT_DEFAULT': '5', 'comment': 'a note'} |
+            'a' AS body           | 'metadata': {'__COLLATIONS': {}}                          | __COLLATIONS
+            'a' AS Body           | 'metadata': {}                                            | delta-rs
+            """)
+    void aFieldsDeclarationIsHeldToItsRows(String column, String declaration, String fault) throws Exception {
+        commit("'string', " + declaration, delta.write("SELECT 1 AS id, " + column));
+        assertReadsBack(fault);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            NULL::STRUCT(b VARCHAR, a VARCHAR)[] |
+            [{b: 'x', a: 'xy'}]                  |
+            [{b: 'xy', a: 'x'}]                  | padded
+            [{b: 'x', a: 'xy'}, NULL]            | 'element' NOT NULL
+            [{b: NULL::VARCHAR, a: 'xy'}]        | 'b' NOT NULL
+            """)
+    void soIsOneAtAnyDepth(String value, String fault) throws Exception {
+        job = Inputs.job(delta.folder, "id int", "body list<struct<a: string, b: string>>");
+        commit("""
+                {'type': 'array', 'containsNull': false, 'elementType': {'type': 'struct', 'fields': [
+                  {'name': 'b', 'type': 'string', 'nullable': false}, {'name': 'a', 'type': 'string'}]}},
+                'metadata': {'__CHAR_VARCHAR_TYPE_STRING': 'array<struct<b:string,a:char(2)>>'}""",
+                delta.write("SELECT 1 AS id, " + value + " AS body"));
+        assertReadsBack(fault);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"float,", "double, bounds"})
+    void aWidenedFloatsBoundIsReadAsADouble(String type, String fault) throws Exception {
+        job = Inputs.job(delta.folder, "id int", "body float");
+        commit("'" + type + "'", withStatistics(delta.write("SELECT 1 AS id, 0.1::FLOAT AS body"), "{'maxValues': {'body': 0.1}}"));
+        assertReadsBack(fault);
+    }
+
+    @ParameterizedTest
+    @CsvSource(quoteCharacter = '`', value = {"null,", "'', empty"})
+    void anEmptyPartitionValueIsNotNullToSpark(String value, String fault) throws Exception {
+        delta.commit(protocol(), metadata(COLUMNS, "'body'", ""), with(delta.write("SELECT 1 AS id"), "'partitionValues': {'body': " + value + "}"));
+        assertReadsBack(fault);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"%20, ' ', none", "%20, ' ', after", "^, file:, none", "^, file:, before", "^, file:, after"})
+    void aRemovalSpellsItsPathAsTheAdditionDoes(String pattern, String replacement, String checkpoint) throws Exception {
+        ObjectNode relative = delta.write("SELECT 1 AS id");
+        String path = delta.folder + "/" + relative.at("/add/path").asString();
+        ObjectNode add = with(relative, "'path': '" + path + "'");
+        ObjectNode removal = remove(with(add, "'path': '" + path.replaceFirst(pattern, replacement) + "'"));
+        commit("'string'", add);
+        if (checkpoint.equals("before")) {
+            delta.checkpoint(".checkpoint.parquet", List.of(protocol(), metadata(COLUMNS, "", ""), add));
+        }
+        Path last = delta.commit(removal);
+        if (checkpoint.equals("after")) {
+            delta.checkpoint(".checkpoint.parquet", List.of(protocol(), metadata(COLUMNS, "", ""), add, removal));
+        }
+        assertThat(refusal()).isEqualTo(Code.TABLE_DAMAGED);
+
+        DeltaFolder.writeLines(last, List.of(remove(add)));
+        Files.deleteIfExists(delta.inLog(".checkpoint.parquet"));
+        assertThat(rows()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWriterFeatureThatMayKeepCommitsElsewhereIsRefused(boolean checkpointed) throws Exception {
+        String needing = "{'protocol': {'minReaderVersion': 1, 'writerFeatures': ['%s']}}";
+        delta.commit(json(needing.formatted("rowTracking")), metadata(COLUMNS, "", ""));
+        assertThat(rows()).isEmpty();
+        ObjectNode coordinated = json(needing.formatted("coordinatedCommits-preview"));
+        delta.commit(coordinated);
+        if (checkpointed) {
+            delta.checkpoint(".checkpoint.parquet", List.of(coordinated, metadata(COLUMNS, "", "")));
+        }
+        assertThat(refusal()).isEqualTo(Code.TABLE_UNSUPPORTED);
+    }
+
+    @Test
+    void aStructsNewFieldCanBeLeftUncompared() throws Exception {
+        job = Inputs.job(delta.folder, "id int", "body struct<a: int>");
+        commit("{'type': 'struct', 'fields': [{'name': 'a', 'type': 'long'}, {'name': 'b', 'type': 'long'}]}", delta.write("SELECT 1 AS id, {a: 2} AS body"));
+        assertThatThrownBy(this::rows).hasMessageContaining("'body.b'");
+        job = Inputs.withArchive(job, new SideSettings(null, Map.of(), List.of("body.b"), List.of()));
+        assertThat(rows()).hasSize(1);
+    }
+
+    private void commit(String type, ObjectNode add) throws IOException {
+        delta.commit(protocol("typeWidening"), metadata(COLUMNS.replace("'string'", type), "", ""), add);
+    }
+
+    /** Takes some words of the fault, or null for a sound table. */
+    private void assertReadsBack(String fault) throws Exception {
+        if (fault == null) {
+            assertThat(rows()).hasSize(1);
+        } else {
+            assertThatThrownBy(this::rows).hasMessageContaining(fault);
+            assertThat(refusal()).isEqualTo(Code.READ_BACK);
+        }
+    }
+
+    private List<String> rows() throws Exception {
+        return new Inputs(job, Inputs.LOCAL).rows(DeltaFolder.input(job));
+    }
+
+    private Code refusal() {
+        return new Inputs(job, Inputs.LOCAL).refusal(DeltaFolder.input(job));
+    }
+}
