@@ -1,15 +1,16 @@
 package shardproof.format;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import com.google.common.base.Joiner;
-import com.google.common.collect.ImmutableSet;
-import shardproof.job.QueryEngine;
-import java.util.Collections;
-import shardproof.common.Code;
 import static shardproof.job.QueryEngine.DELTA_RS;
 import static shardproof.job.QueryEngine.PYICEBERG;
 import static shardproof.job.QueryEngine.SPARK;
+
+import com.google.common.base.Joiner;
+import com.google.common.collect.ImmutableSet;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
+import shardproof.job.QueryEngine;
 
 /** A reason for which some engines do not get a table's rows. journal/what-engines-read.md has the trials behind each. */
 public enum Misreading {
@@ -18,21 +19,20 @@ public enum Misreading {
     FAR_INT96(
             "it holds an INT96 timestamp outside the years 1678 to 2261",
             "Have Spark rewrite the file with spark.sql.parquet.outputTimestampType=TIMESTAMP_MICROS",
-            DELTA_RS, PYICEBERG),
+            DELTA_RS,
+            PYICEBERG),
     LEGACY_CALENDAR(
             "it holds an old day in the legacy calendar",
-            "Have Spark rewrite the file without its LEGACY rebase modes", DELTA_RS),
+            "Have Spark rewrite the file without its LEGACY rebase modes",
+            DELTA_RS),
     SKIPPED_DAY(
-            "it holds one of the ten days that October 1582 skipped",
-            "Keep such values in a column of text", SPARK),
+            "it holds one of the ten days that October 1582 skipped", "Keep such values in a column of text", SPARK),
     SIGNED_UUID(
             "its bounds leave out a row if UUIDs are ordered as signed numbers",
             "Set the table's properties write.metadata.metrics.column.NAME=counts and"
                     + " write.parquet.stats-enabled.column.NAME=false, and have Spark rewrite the file",
             SPARK),
-    BOUNDED_NAN(
-            "it holds NaN, which lies above its greatest value",
-            Cure.NO_BOUNDS, SPARK, DELTA_RS),
+    BOUNDED_NAN("it holds NaN, which lies above its greatest value", Cure.NO_BOUNDS, SPARK, DELTA_RS),
     BOUND_IS_NO_NUMBER("the log gives null or NaN as its bound", Cure.NO_BOUNDS, DELTA_RS),
     NULL_IN_REQUIRED(
             "the table declares %s NOT NULL, and it holds a NULL",
@@ -47,16 +47,19 @@ public enum Misreading {
             "Load the rows into a column without that", SPARK, DELTA_RS),
     EMPTY_PARTITION(
             "its partition value is empty, which means NULL to some engines and empty text to others",
-            "Load NULL as NULL, and do not partition by a column that has empty texts", SPARK),
+            "Load NULL as NULL, and do not partition by a column that has empty texts",
+            SPARK),
     ZONELESS_PARTITION(
             "its partition value has no time zone, and is read in that of the session",
-            "Have Spark load the rows", SPARK),
+            "Have Spark load the rows",
+            SPARK),
     NEGATIVE_PARTITION("its partition value is a negative decimal", Cure.REPARTITION, DELTA_RS),
     DOUBLE_PARTITION("its partition value is a double that no float equals", Cure.REPARTITION, PYICEBERG),
     FIXED_PARTITION("its partition value is of the type fixed", Cure.REPARTITION, SPARK);
 
     private static final class Cure {
-        static final String LOAD = "Delete the file's rows from the table, and have an engine insert them from the source";
+        static final String LOAD =
+                "Delete the file's rows from the table, and have an engine insert them from the source";
         static final String NO_BOUNDS =
                 "Leave the column out of the table's property delta.dataSkippingStatsColumns, and have Spark rewrite the file";
         static final String REPARTITION = "Partition the table by another column";
@@ -87,8 +90,10 @@ public enum Misreading {
             return null;
         }
         String names = Joiner.on(" and ").join(misled);
-        String statement = misled.size() > 1 ? ""
-                : ". If only the table's other engine ever reads or rewrites it, you may instead write `notReadBy: " + misled + "` under archive";
+        String statement = misled.size() > 1
+                ? ""
+                : ". If only the table's other engine ever reads or rewrites it, you may instead write `notReadBy: "
+                        + misled + "` under archive";
         return new FileFault(
                         Code.READ_BACK,
                         cause.replace("%s", detail) + ", so " + names + " may miss rows, change them or fail. " + cure

@@ -32,7 +32,8 @@ public record TableField(
         int width,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) int precision,
         @Nullable String absent,
-        @JsonInclude(NON_EMPTY) List<TableField> children, @Nullable Declared declared) {
+        @JsonInclude(NON_EMPTY) List<TableField> children,
+        @Nullable Declared declared) {
     /**
      * What engines take for true of every row.
      *
@@ -40,7 +41,11 @@ public record TableField(
      * @param existsDefault whether Spark reads a value of its own where a file lacks the field
      * @param unknown a key of the field's metadata that may change how engines read it
      */
-    public record Declared(boolean required, int padded, boolean existsDefault, @Nullable String unknown) {
+    public record Declared(
+            boolean required,
+            int padded,
+            boolean existsDefault,
+            @Nullable String unknown) {
         public static final Declared NOTHING = new Declared(false, 0, false, null);
         public static final Declared REQUIRED = new Declared(true, 0, false, null);
     }
@@ -54,7 +59,15 @@ public record TableField(
         declared = Declared.NOTHING.equals(declared) ? null : declared;
     }
 
-    public TableField(String name, int id, List<String> storedNames, ColumnType type, int width, int precision, @Nullable String absent, List<TableField> children) {
+    public TableField(
+            String name,
+            int id,
+            List<String> storedNames,
+            ColumnType type,
+            int width,
+            int precision,
+            @Nullable String absent,
+            List<TableField> children) {
         this(name, id, storedNames, type, width, precision, absent, children, null);
     }
 

@@ -45,7 +45,8 @@ public record JobFile(Job job, byte @Nullable [] map) {
         ShardSection shards = ShardSection.read(root.get("shards"), columns, key);
         List<Job.Source> sources = SourceSection.read(root.get("source"), shards, columns, key);
         Setting archive = root.get("archive")
-                .withKeys(SideSection.keysWith("path", "live", "unmapped", "keptUntil", "format", "catalog", "signAs", "notReadBy"));
+                .withKeys(SideSection.keysWith(
+                        "path", "live", "unmapped", "keptUntil", "format", "catalog", "signAs", "notReadBy"));
         String archivePath = pattern(archive.get("path"));
         archive.get("path").check(() -> JobRules.checkArchive(archivePath, columns, sources));
         int offenderCap = root.find("offenderCap")

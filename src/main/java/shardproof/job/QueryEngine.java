@@ -1,9 +1,10 @@
 package shardproof.job;
 
-import java.util.stream.Stream;
-import java.util.List;
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.List;
+import java.util.stream.Stream;
 import shardproof.common.BadInputException;
+
 /** A query engine whose reading of tables is known. Job files and certificates hold these names. */
 public enum QueryEngine {
     SPARK("spark"),
@@ -20,7 +21,8 @@ public enum QueryEngine {
         return Stream.of(values())
                 .filter(each -> each.text.equalsIgnoreCase(text))
                 .findFirst()
-                .orElseThrow(() -> new BadInputException("unknown engine '" + text + "': give one of " + List.of(values())));
+                .orElseThrow(
+                        () -> new BadInputException("unknown engine '" + text + "': give one of " + List.of(values())));
     }
 
     @JsonValue

@@ -69,7 +69,8 @@ final class SideSection {
     static @Nullable TableSettings table(Setting archive) {
         String catalog = archive.find("catalog").map(Setting::text).orElse(null);
         String signAs = archive.find("signAs").map(Setting::text).orElse(null);
-        if (Stream.of("format", "catalog", "signAs", "notReadBy").allMatch(key -> archive.find(key).isEmpty())) {
+        if (Stream.of("format", "catalog", "signAs", "notReadBy")
+                .allMatch(key -> archive.find(key).isEmpty())) {
             return null;
         }
         String word = archive.get("format").text();
@@ -77,7 +78,13 @@ final class SideSection {
         archive.find("catalog").ifPresent(given -> given.locate(() -> new TableSettings(format, catalog, null)));
         archive.find("signAs").ifPresent(given -> given.locate(() -> new TableSettings(format, catalog, signAs)));
         List<String> engines = archive.find("notReadBy").map(Setting::texts).orElse(List.of());
-        return archive.find("notReadBy").orElse(archive).locate(() -> new TableSettings(format, catalog, signAs, engines.stream().map(QueryEngine::parse).toList()));
+        return archive.find("notReadBy")
+                .orElse(archive)
+                .locate(() -> new TableSettings(
+                        format,
+                        catalog,
+                        signAs,
+                        engines.stream().map(QueryEngine::parse).toList()));
     }
 
     static SideSettings.Unmapped unmapped(Setting given, boolean live) {

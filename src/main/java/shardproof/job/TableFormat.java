@@ -1,10 +1,10 @@
 package shardproof.job;
 
-import shardproof.common.Refusal;
-import shardproof.common.Code;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
+import shardproof.common.Refusal;
 
 /**
  * A table of a format whose log says which files belong to it, as one of its own files gives it away.
@@ -20,13 +20,19 @@ public record TableFormat(String name, String folder, TableSettings.@Nullable Fo
             "[^/]*\\.metadata\\.json(\\.gz)?|version-hint\\.text|snap--?[0-9]+-[^/]*\\.avro|[^/]*-m[0-9]+\\.avro");
 
     /** Other writers mark a table's data file in its footer, and pyiceberg only by this name. */
-    private static final Pattern PYICEBERG_FILE = Pattern.compile("([01]{8}-)?00000-[0-9]+-[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}\\.parquet");
+    private static final Pattern PYICEBERG_FILE =
+            Pattern.compile("([01]{8}-)?00000-[0-9]+-[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}\\.parquet");
 
     /** Why a file of plain folders may belong to a table whose metadata lies elsewhere; null for an ordinary name. */
     static @Nullable Refusal ofDataFile(String path) {
-        return PYICEBERG_FILE.matcher(path).region(path.lastIndexOf('/') + 1, path.length()).matches()
-                ? new Refusal(Code.TABLE_FORMAT, "it has the name that pyiceberg gives to a table's data file, which the table may still need, or have dropped."
-                        + " Export the table to plain Parquet files, or rename the file if no table names it")
+        return PYICEBERG_FILE
+                        .matcher(path)
+                        .region(path.lastIndexOf('/') + 1, path.length())
+                        .matches()
+                ? new Refusal(
+                        Code.TABLE_FORMAT,
+                        "it has the name that pyiceberg gives to a table's data file, which the table may still need, or have dropped."
+                                + " Export the table to plain Parquet files, or rename the file if no table names it")
                 : null;
     }
 

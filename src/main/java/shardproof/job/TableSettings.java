@@ -1,6 +1,7 @@
 package shardproof.job;
 
 import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_EMPTY;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.common.base.Ascii;
@@ -21,7 +22,10 @@ import shardproof.store.Place;
  * @param notReadBy the engines that, as the operator states, neither read nor rewrite the table, sorted
  */
 public record TableSettings(
-        Format format, @Nullable String catalog, @Nullable String signAs, @JsonInclude(NON_EMPTY) List<QueryEngine> notReadBy) {
+        Format format,
+        @Nullable String catalog,
+        @Nullable String signAs,
+        @JsonInclude(NON_EMPTY) List<QueryEngine> notReadBy) {
     public enum Format {
         ICEBERG,
         DELTA;
@@ -66,7 +70,9 @@ public record TableSettings(
 
     /** The engines that must get the source's rows from the table. */
     public List<QueryEngine> readers() {
-        return format.engines().stream().filter(engine -> !notReadBy.contains(engine)).toList();
+        return format.engines().stream()
+                .filter(engine -> !notReadBy.contains(engine))
+                .toList();
     }
 
     public static TableSettings of(Format format) {

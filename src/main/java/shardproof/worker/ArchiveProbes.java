@@ -1,6 +1,5 @@
 package shardproof.worker;
 
-import shardproof.input.archive.ArchiveTable;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.Optional;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.input.InputException;
+import shardproof.input.archive.ArchiveTable;
 import shardproof.job.Locations;
 import shardproof.job.Surroundings;
 import shardproof.store.FileChangedException;
@@ -71,13 +71,14 @@ record ArchiveProbes(TaskContext context) {
     ProbeResult.Expiries expiry(ProbeTask.Expiry task) throws IOException {
         if (task.looksAround()) {
             requireOpenSurroundings(task.shards());
-requireOwnFiles();
+            requireOwnFiles();
         }
         return ExpirySearch.run(task, context);
     }
 
     private void requireOwnFiles() throws IOException {
-        if (context.job.archiveSettings().table() != null && !context.layout.sourceRoots().isEmpty()) {
+        if (context.job.archiveSettings().table() != null
+                && !context.layout.sourceRoots().isEmpty()) {
             ArchiveTable table = context.newTable();
             var _ = ask(() -> table.read(snapshot -> {
                 table.requireOwnFiles(snapshot);

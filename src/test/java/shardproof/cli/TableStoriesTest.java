@@ -343,7 +343,8 @@ class TableStoriesTest {
         assumeTrue(table instanceof EditableIceberg, "Delta has no branches or tags");
         ((EditableIceberg) table).tagWith(site.data().resolve("source/shard=0/part.parquet"));
         verify(0);
-        Result refused = site.run("release", "--shard", 0, site.saveCertificate(0)).expect(1);
+        Result refused =
+                site.run("release", "--shard", 0, site.saveCertificate(0)).expect(1);
         assertThat(refused.out()).isEmpty();
         assertThat(refused.err()).contains("'hold'");
 
@@ -381,7 +382,11 @@ class TableStoriesTest {
         setJob(JOB.replace("FORMAT", "FORMAT, notReadBy: [spark]"));
         verify(0);
         Path certificate = site.saveCertificate(0);
-        assertThat(Certificate.parse(Envelope.claimed(Files.readString(certificate))).terms().at("/archive/notReadBy/0").asString()).isEqualTo("spark");
+        assertThat(Certificate.parse(Envelope.claimed(Files.readString(certificate)))
+                        .terms()
+                        .at("/archive/notReadBy/0")
+                        .asString())
+                .isEqualTo("spark");
 
         setJob(JOB);
         assertThat(filesReadByVerify()).isEqualTo(2);

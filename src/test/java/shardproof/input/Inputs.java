@@ -1,10 +1,5 @@
 package shardproof.input;
 
-import shardproof.job.SideSettings;
-import shardproof.job.TableSettings;
-import shardproof.job.QueryEngine;
-import tools.jackson.databind.node.ObjectNode;
-import shardproof.common.Json;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -22,6 +17,7 @@ import java.util.Map;
 import java.util.StringJoiner;
 import java.util.function.Supplier;
 import shardproof.common.Code;
+import shardproof.common.Json;
 import shardproof.format.FileContent;
 import shardproof.format.FileFault;
 import shardproof.format.ReadOptions;
@@ -30,11 +26,15 @@ import shardproof.format.Tables;
 import shardproof.format.parquet.ParquetReader;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
+import shardproof.job.QueryEngine;
+import shardproof.job.SideSettings;
+import shardproof.job.TableSettings;
 import shardproof.row.Column;
 import shardproof.row.Encoder;
 import shardproof.row.Values;
 import shardproof.store.Store;
 import shardproof.store.Stores;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Reads an input as a worker would, with each row as one line of text. */
 public record Inputs(Job job, Store store) {

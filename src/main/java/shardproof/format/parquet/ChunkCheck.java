@@ -30,8 +30,8 @@ final class ChunkCheck {
         STATISTICS("its statistics give a minimum or maximum that leaves out a value" + MISSES),
         BLOOM_FILTER("its Bloom filter lacks a value" + MISSES),
         PAGE_INDEX("its page index gives a minimum or maximum that leaves out a value" + MISSES),
-/** Each {@link ValueTrap} has a cause of its own. */
-TABLE("");
+        /** Each {@link ValueTrap} has a cause of its own. */
+        TABLE("");
 
         final String cause;
 
@@ -41,8 +41,8 @@ TABLE("");
     }
 
     private static final List<Check> ALL = List.of(Check.values());
-    private static final List<Check> OF_CHUNK =
-            List.of(Check.PRECISION, Check.UTF8, Check.JSON, Check.PANDAS, Check.STATISTICS, Check.BLOOM_FILTER, Check.TABLE);
+    private static final List<Check> OF_CHUNK = List.of(
+            Check.PRECISION, Check.UTF8, Check.JSON, Check.PANDAS, Check.STATISTICS, Check.BLOOM_FILTER, Check.TABLE);
     private static final List<Check> OF_PAGE = List.of(Check.PAGE_INDEX);
 
     private final ReadContext context;
@@ -334,7 +334,9 @@ TABLE("");
     }
 
     private @Nullable FileFault tableFault(StoredValues values, int count) {
-        return context.table == null ? null : context.table.valueFault(requireNonNull(chunk).leaf, statistics, values, count);
+        return context.table == null
+                ? null
+                : context.table.valueFault(requireNonNull(chunk).leaf, statistics, values, count);
     }
 
     private void defer(@Nullable FileFault fault) {

@@ -36,7 +36,7 @@ final class Claims {
     private final long entries;
     private final long nulls;
     private final boolean noNaN;
-private boolean endsBelowNaN;
+    private boolean endsBelowNaN;
 
     Claims(StoredColumn column, @Nullable Bounds bounds, long entries, long nulls, long nans) {
         this.column = column;
@@ -88,7 +88,8 @@ private boolean endsBelowNaN;
         claims.addBound(min, exactMin);
         claims.addBound(max, exactMax);
         // Beside an infinite bound, DuckDB answers with neither.
-        if (!claims.exactBounds.isEmpty() && (isFloat(column, min, Double::isInfinite) || isFloat(column, max, Double::isInfinite))) {
+        if (!claims.exactBounds.isEmpty()
+                && (isFloat(column, min, Double::isInfinite) || isFloat(column, max, Double::isInfinite))) {
             claims.exactBounds.clear();
         }
         return claims;

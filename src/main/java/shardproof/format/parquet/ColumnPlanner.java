@@ -1,6 +1,5 @@
 package shardproof.format.parquet;
 
-import shardproof.format.TableBinding;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import shardproof.common.Code;
 import shardproof.format.ColumnMatch;
 import shardproof.format.FileFault;
 import shardproof.format.ReadOptions;
+import shardproof.format.TableBinding;
 import shardproof.format.TableField;
 import shardproof.format.parquet.StoredColumn.Meaning;
 import shardproof.job.Unit;
@@ -38,7 +38,9 @@ record ColumnPlanner(Schema schema, Writer writer, ReadOptions options, Set<Stri
     @Nullable
     TableReadBack tableReadBack(List<Column> columns) throws FileFault {
         TableBinding binding = options.table();
-        return binding == null || !options.archive() ? null : new TableReadBack(binding, options.side().readersOf(binding.format()), schema, writer, columns);
+        return binding == null || !options.archive()
+                ? null
+                : new TableReadBack(binding, options.side().readersOf(binding.format()), schema, writer, columns);
     }
 
     /** Why the job may not compare one of these columns, though earlier releases read it. */

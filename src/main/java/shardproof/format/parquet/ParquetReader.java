@@ -32,7 +32,8 @@ public final class ParquetReader implements RowReader {
             List<ColumnPlan> plans,
             List<RepeatedIndex> repeatedIndexes,
             @Nullable FileFault unsupportedFault,
-            @Nullable FileFault readBackFault, @Nullable TableReadBack table) {}
+            @Nullable FileFault readBackFault,
+            @Nullable TableReadBack table) {}
 
     public ParquetReader(List<Column> columns) {
         this(columns, -1);
@@ -133,7 +134,7 @@ public final class ParquetReader implements RowReader {
             throw tableFormat != null ? tableFormat : e;
         }
         context.table = planned.table;
-refuseOrDefer(planned.unsupportedFault, options);
+        refuseOrDefer(planned.unsupportedFault, options);
         if (context.checksReadBack()) {
             refuseOrDefer(FooterCheck.fault(footer), options);
             refuseOrDefer(planned.readBackFault, options);
@@ -194,12 +195,13 @@ refuseOrDefer(planned.unsupportedFault, options);
             throw unsupported != null ? unsupported : e;
         }
         TableReadBack table = planner.tableReadBack(columns);
-recent.addFirst(new Planned(
+        recent.addFirst(new Planned(
                 planner,
                 plans,
                 planner.repeatedIndexes(columns),
                 unsupported,
-                planner.options().archive() ? planner.readBackFault(columns, table) : null, table));
+                planner.options().archive() ? planner.readBackFault(columns, table) : null,
+                table));
         return recent.getFirst();
     }
 

@@ -21,9 +21,10 @@ final class ReadContext implements AutoCloseable {
     final StoredValues entries = new StoredValues();
 
     /** Null unless the file is the data of an archive that is a table. */
-@Nullable TableReadBack table;
+    @Nullable
+    TableReadBack table;
 
-private int sharedEntries;
+    private int sharedEntries;
     private boolean archive;
     private boolean checksReadBack;
     private @Nullable FileFault deferred;

@@ -1,22 +1,23 @@
 package shardproof.format.parquet;
 
-import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNull;
-import shardproof.format.TableField;
-import com.google.common.base.Splitter;
-import com.google.common.collect.Sets;
-import java.util.Set;
-import java.util.Map;
-import java.util.List;
-import shardproof.job.QueryEngine;
-import org.apache.parquet.format.CompressionCodec;
-import shardproof.row.ColumnType;
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableTable;
+import com.google.common.collect.Sets;
 import com.google.common.collect.Table;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.Type;
+import shardproof.format.TableField;
+import shardproof.job.QueryEngine;
 import shardproof.job.TableSettings.Format;
+import shardproof.row.ColumnType;
 
 /**
  * The types, layouts, encodings and codecs that engines have been shown to read in a table, by scan and by filter. Whatever
@@ -55,7 +56,12 @@ final class StoredForms {
                     """));
 
     private static final Set<CompressionCodec> CODECS = Sets.immutableEnumSet(
-            CompressionCodec.UNCOMPRESSED, CompressionCodec.SNAPPY, CompressionCodec.GZIP, CompressionCodec.ZSTD, CompressionCodec.LZ4, CompressionCodec.LZ4_RAW);
+            CompressionCodec.UNCOMPRESSED,
+            CompressionCodec.SNAPPY,
+            CompressionCodec.GZIP,
+            CompressionCodec.ZSTD,
+            CompressionCodec.LZ4,
+            CompressionCodec.LZ4_RAW);
 
     /** The whole digits that Delta asks of a decimal which takes the place of an int, or of a long. */
     private static final int INT_DIGITS = 10;
@@ -69,29 +75,42 @@ final class StoredForms {
         if (field.type() == ColumnType.DECIMAL) {
             return fitsDecimal(format, leaf, field) ? format.engines() : List.of();
         }
-        int length = field.type() == ColumnType.UUID ? 2 * Long.BYTES : field.type() == ColumnType.BYTES ? field.width() : 0;
+        int length =
+                field.type() == ColumnType.UUID ? 2 * Long.BYTES : field.type() == ColumnType.BYTES ? field.width() : 0;
         // Nothing holds the values in a list or a map to a narrower type.
         boolean mayBeCut = field.type() == ColumnType.INT && leaf.repetition() > 0 && leaf.parameter() > field.width();
         if (mayBeCut || (length > 0 && leaf.length() != length)) {
             return List.of();
         }
-        return requireNonNullElse(requireNonNull(TYPES.get(format)).get(name(field), holdsOnlyNulls ? "null" : name(leaf)), List.of());
+        return requireNonNullElse(
+                requireNonNull(TYPES.get(format)).get(name(field), holdsOnlyNulls ? "null" : name(leaf)), List.of());
     }
 
     /** The standard layout wraps each element in a repeated group. In Spark's legacy one, the element itself repeats. */
     static List<QueryEngine> readersOf(Format format, Shape list) {
         boolean wrapped = !list.parts().getFirst().field().isRepeated();
-        return list.field().isList() && (wrapped || (format == Format.DELTA && list.repeated().name().equals("array")))
-                ? format.engines() : List.of();
+        return list.field().isList()
+                        && (wrapped
+                                || (format == Format.DELTA
+                                        && list.repeated().name().equals("array")))
+                ? format.engines()
+                : List.of();
     }
 
     static List<QueryEngine> readersOf(Format format, CompressionCodec codec) {
-        return CODECS.contains(codec) ? format.engines() : codec == CompressionCodec.BROTLI ? allButSpark(format) : List.of();
+        return CODECS.contains(codec)
+                ? format.engines()
+                : codec == CompressionCodec.BROTLI ? allButSpark(format) : List.of();
     }
 
     static List<QueryEngine> readersOf(Format format, Encoding encoding) {
         return switch (encoding) {
-            case PLAIN, PLAIN_DICTIONARY, RLE_DICTIONARY, DELTA_BINARY_PACKED, DELTA_LENGTH_BYTE_ARRAY, DELTA_BYTE_ARRAY -> format.engines();
+            case PLAIN,
+                    PLAIN_DICTIONARY,
+                    RLE_DICTIONARY,
+                    DELTA_BINARY_PACKED,
+                    DELTA_LENGTH_BYTE_ARRAY,
+                    DELTA_BYTE_ARRAY -> format.engines();
             case RLE -> format == Format.DELTA ? format.engines() : allButSpark(format);
             case BYTE_STREAM_SPLIT -> format == Format.ICEBERG ? format.engines() : allButSpark(format);
             default -> List.of();
@@ -99,7 +118,9 @@ final class StoredForms {
     }
 
     private static List<QueryEngine> allButSpark(Format format) {
-        return format.engines().stream().filter(engine -> engine != QueryEngine.SPARK).toList();
+        return format.engines().stream()
+                .filter(engine -> engine != QueryEngine.SPARK)
+                .toList();
     }
 
     /** Iceberg's readers take the digits at the table's scale, whichever the file has. Delta may add a scale, also to an integer. */
@@ -109,7 +130,8 @@ final class StoredForms {
             case DECIMAL ->
                 (format == Format.DELTA ? leaf.parameter() <= field.width() : leaf.parameter() == field.width())
                         && leaf.annotation().precision() - leaf.parameter() <= wholeDigits;
-            case SIGNED -> format == Format.DELTA && wholeDigits >= (leaf.parameter() <= Integer.SIZE ? INT_DIGITS : LONG_DIGITS);
+            case SIGNED ->
+                format == Format.DELTA && wholeDigits >= (leaf.parameter() <= Integer.SIZE ? INT_DIGITS : LONG_DIGITS);
             default -> false;
         };
     }
@@ -142,8 +164,12 @@ final class StoredForms {
         lines.lines().map(Splitter.on(' ')::splitToList).forEach(words -> {
             for (String word : words.subList(1, words.size())) {
                 List<String> parts = Splitter.on(':').splitToList(word);
-                types.put(words.getFirst(), parts.getFirst(), format.engines().stream()
-                        .filter(engine -> parts.size() == 1 || parts.contains(engine.toString())).toList());
+                types.put(
+                        words.getFirst(),
+                        parts.getFirst(),
+                        format.engines().stream()
+                                .filter(engine -> parts.size() == 1 || parts.contains(engine.toString()))
+                                .toList());
             }
         });
         return types.buildOrThrow();

@@ -11,7 +11,6 @@ import shardproof.row.Column;
 
 /** Finds a table's fields in one of its data files, at every depth. It refuses whatever engines would match differently. */
 final class TableMatch {
-    
 
     private final TableBinding binding;
     private final Schema schema;

@@ -1,22 +1,23 @@
 package shardproof.format.parquet;
 
 import static java.util.Objects.requireNonNullElse;
-import shardproof.job.TableSettings;
-import shardproof.format.TableField;
-import shardproof.format.TableBinding;
-import org.jspecify.annotations.Nullable;
-import shardproof.format.Misreading;
+
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.List;
-import shardproof.format.FileFault;
-import shardproof.job.QueryEngine;
 import org.apache.parquet.format.CompressionCodec;
-import shardproof.row.ColumnType;
-import shardproof.format.ColumnMatch;
-import shardproof.row.Column;
-import shardproof.common.Code;
-import com.google.common.collect.ArrayListMultimap;
 import org.apache.parquet.format.Encoding;
+import org.jspecify.annotations.Nullable;
+import shardproof.common.Code;
+import shardproof.format.ColumnMatch;
+import shardproof.format.FileFault;
+import shardproof.format.Misreading;
+import shardproof.format.TableBinding;
+import shardproof.format.TableField;
+import shardproof.job.QueryEngine;
+import shardproof.job.TableSettings;
+import shardproof.row.Column;
+import shardproof.row.ColumnType;
 
 /** Holds the data files of one schema to what the table's engines read. One thread uses it. */
 final class TableReadBack {
@@ -28,7 +29,8 @@ final class TableReadBack {
     private final ListMultimap<Integer, ValueTrap> trapsByLeaf = ArrayListMultimap.create();
     private @Nullable FileFault schemaFault;
 
-    TableReadBack(TableBinding binding, List<QueryEngine> readers, Schema schema, Writer writer, List<Column> columns) throws FileFault {
+    TableReadBack(TableBinding binding, List<QueryEngine> readers, Schema schema, Writer writer, List<Column> columns)
+            throws FileFault {
         format = binding.format();
         this.readers = readers;
         this.schema = schema;
@@ -56,7 +58,8 @@ final class TableReadBack {
     FileFault valueFault(int leaf, @Nullable Claims statistics, StoredValues values, int count) {
         for (ValueTrap trap : trapsByLeaf.get(leaf)) {
             if (!trap.test().passes(statistics, values, count)) {
-                return trap.misreading().fault(readers, schema.leaves().get(leaf).name(), "");
+                return trap.misreading()
+                        .fault(readers, schema.leaves().get(leaf).name(), "");
             }
         }
         return null;
@@ -105,18 +108,29 @@ final class TableReadBack {
     private List<QueryEngine> pairLeaf(TableField field, Field stored) throws FileFault {
         StoredColumn leaf = schema.leaves().get(stored.firstLeaf());
         if (leaf.meaning() == StoredColumn.Meaning.DATE && field.type() == ColumnType.TIMESTAMP) {
-            throw new FileFault(Code.TABLE_UNSUPPORTED, "a date was promoted to a timestamp; have an engine rewrite the file")
+            throw new FileFault(
+                            Code.TABLE_UNSUPPORTED,
+                            "a date was promoted to a timestamp; have an engine rewrite the file")
                     .inColumn(field.name());
         }
         ValueTrap.all(format, field.type(), leaf, writer).stream()
                 .filter(trap -> trap.misreading().misleads(readers))
                 .forEach(trap -> trapsByLeaf.put(stored.firstLeaf(), trap));
-        boolean onlyNulls = leaf.meaning() == StoredColumn.Meaning.OTHER && stored.element().isSetLogicalType() && stored.element().logicalType.isSetUNKNOWN();
+        boolean onlyNulls = leaf.meaning() == StoredColumn.Meaning.OTHER
+                && stored.element().isSetLogicalType()
+                && stored.element().logicalType.isSetUNKNOWN();
         return StoredForms.readersOf(format, leaf, onlyNulls, field);
     }
 
     private @Nullable FileFault formFault(List<QueryEngine> shown, String column, String form) {
-        return shown.containsAll(readers) ? null : Misreading.STORED_FORM.fault(readers.stream().filter(engine -> !shown.contains(engine)).toList(), column, form);
+        return shown.containsAll(readers)
+                ? null
+                : Misreading.STORED_FORM.fault(
+                        readers.stream()
+                                .filter(engine -> !shown.contains(engine))
+                                .toList(),
+                        column,
+                        form);
     }
 
     private void note(@Nullable FileFault fault) {

@@ -1,17 +1,17 @@
 package shardproof.format.parquet;
 
-import org.jspecify.annotations.Nullable;
-import shardproof.job.TableSettings;
-import java.util.stream.Stream;
-import shardproof.format.SignedUuids;
-import shardproof.format.Misreading;
-import shardproof.format.Meanings;
-import java.time.LocalDate;
-import java.util.List;
-import shardproof.row.ColumnType;
-import java.util.ArrayList;
 import com.google.common.math.LongMath;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 import org.apache.parquet.format.Type;
+import org.jspecify.annotations.Nullable;
+import shardproof.format.Meanings;
+import shardproof.format.Misreading;
+import shardproof.format.SignedUuids;
+import shardproof.job.TableSettings;
+import shardproof.row.ColumnType;
 
 /** Some values of a sound file that one of a table's engines misreads. */
 record ValueTrap(Misreading misreading, Test test) {
@@ -43,12 +43,20 @@ record ValueTrap(Misreading misreading, Test test) {
             traps.add(new ValueTrap(Misreading.SIGNED_UUID, ValueTrap::holdAsSigned));
         }
         if (format == TableSettings.Format.DELTA && leaf.meaning() == StoredColumn.Meaning.FLOAT) {
-            traps.add(new ValueTrap(Misreading.BOUNDED_NAN, (statistics, values, count) -> statistics == null || !statistics.endsBelowNaN() || !hasNaN(leaf, values, count)));
+            traps.add(new ValueTrap(
+                    Misreading.BOUNDED_NAN,
+                    (statistics, values, count) ->
+                            statistics == null || !statistics.endsBelowNaN() || !hasNaN(leaf, values, count)));
         }
-        if (format == TableSettings.Format.DELTA && (leaf.meaning() == StoredColumn.Meaning.DATE || leaf.meaning() == StoredColumn.Meaning.TIMESTAMP)) {
+        if (format == TableSettings.Format.DELTA
+                && (leaf.meaning() == StoredColumn.Meaning.DATE || leaf.meaning() == StoredColumn.Meaning.TIMESTAMP)) {
             DayCount calendar = Times.of(leaf, writer, Meanings.TODAY, false).dayCount();
             if (!calendar.equals(DayCount.ISO)) {
-                traps.add(ofDays(Misreading.LEGACY_CALENDAR, leaf, Long.MIN_VALUE, calendar.agreesFromSecond() / SECONDS_PER_DAY - 1));
+                traps.add(ofDays(
+                        Misreading.LEGACY_CALENDAR,
+                        leaf,
+                        Long.MIN_VALUE,
+                        calendar.agreesFromSecond() / SECONDS_PER_DAY - 1));
             }
             if (leaf.physical() != Type.INT96) {
                 traps.add(ofDays(Misreading.SKIPPED_DAY, leaf, FIRST_SKIPPED_DAY, LAST_SKIPPED_DAY));
@@ -85,7 +93,8 @@ record ValueTrap(Misreading misreading, Test test) {
                 }
                 for (int i = 0; i < count; i++) {
                     if ((min != null && !SignedUuids.inOrder(min.bytes, min.position, values.data, values.offsets[i]))
-                            || (max != null && !SignedUuids.inOrder(values.data, values.offsets[i], max.bytes, max.position))) {
+                            || (max != null
+                                    && !SignedUuids.inOrder(values.data, values.offsets[i], max.bytes, max.position))) {
                         return false;
                     }
                 }

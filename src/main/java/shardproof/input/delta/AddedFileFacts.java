@@ -1,6 +1,5 @@
 package shardproof.input.delta;
 
-import shardproof.format.Misreading;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static shardproof.input.table.MetadataRows.field;
 
@@ -13,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import shardproof.common.Json;
 import shardproof.format.FileFault;
+import shardproof.format.Misreading;
 import shardproof.format.TableField;
 import shardproof.input.InputException;
 import shardproof.input.table.DeletedRows;
@@ -63,13 +63,14 @@ record AddedFileFacts(DeltaTable table, DeltaSchema.Bound schema) {
                 new Statistics(stated.path("minValues"), stated.path("maxValues"), stated.path("nullCount"));
         List<FieldClaim> claims = new ArrayList<>();
         List<TableFile.Flaw> flaws = new ArrayList<>(0);
-List<TableField> fields = new ArrayList<>(); for (TableField field : schema.binding().fields()) {
+        List<TableField> fields = new ArrayList<>();
+        for (TableField field : schema.binding().fields()) {
             if (field.storedNames().isEmpty()) {
                 fields.add(field);
             } else if (schema.partitioned().contains(field.storedNames().getFirst())) {
                 // The log decides, so a file that stores the column too must agree with it.
-                var partition =
-                        new FieldClaim.Partition(FieldClaim.Partition.IDENTITY, partitionValue(path, add, field, flaws));
+                var partition = new FieldClaim.Partition(
+                        FieldClaim.Partition.IDENTITY, partitionValue(path, add, field, flaws));
                 claims.add(new FieldClaim(List.of(field.name()), null, null, null, null, null, List.of(partition)));
                 fields.add(withoutDefault(claims.getLast().bind(field)));
             } else {
@@ -81,12 +82,17 @@ List<TableField> fields = new ArrayList<>(); for (TableField field : schema.bind
                 table.id(),
                 schema.binding().with(fields),
                 count(stated.path("numRecords")),
-                DeletedRows.encode(deleted), claims, flaws); }
+                DeletedRows.encode(deleted),
+                claims,
+                flaws);
+    }
 
     /** A partition's column takes no default, although its files lack it. */
     private static TableField withoutDefault(TableField field) {
         TableField.Declared own = field.declared();
-        return own == null ? field : field.declaring(new TableField.Declared(own.required(), own.padded(), false, own.unknown()));
+        return own == null
+                ? field
+                : field.declaring(new TableField.Declared(own.required(), own.padded(), false, own.unknown()));
     }
 
     private static void addStruct(List<TableField> parts, String name, List<TableField> fields, boolean counts) {
@@ -120,7 +126,12 @@ List<TableField> fields = new ArrayList<>(); for (TableField field : schema.bind
         }
     }
 
-    private void addClaims(TableField field, List<String> above, Statistics statistics, List<FieldClaim> claims, List<TableFile.Flaw> flaws) {
+    private void addClaims(
+            TableField field,
+            List<String> above,
+            Statistics statistics,
+            List<FieldClaim> claims,
+            List<TableFile.Flaw> flaws) {
         List<String> names = FieldClaim.pathOf(above, field);
         if (field.type() == ColumnType.STRUCT) {
             field.children().forEach(child -> addClaims(child, names, statistics.of(child), claims, flaws));
@@ -175,23 +186,25 @@ List<TableField> fields = new ArrayList<>(); for (TableField field : schema.bind
         String text = stated.asString();
         try {
             byte[] value = parse(field, text);
-                if (!upper || field.type() != ColumnType.TIMESTAMP || value.length < Encoding.TIMESTAMP_BYTES) {
-                    return HEX.formatHex(value);
-                }
-                out.putTimestamp(
-                        Encoding.longAt(value, Encoding.HEADER_BYTES),
-                        (long) Encoding.intAt(value, Encoding.HEADER_BYTES + Long.BYTES) + CUT_NANOS);
+            if (!upper || field.type() != ColumnType.TIMESTAMP || value.length < Encoding.TIMESTAMP_BYTES) {
+                return HEX.formatHex(value);
+            }
+            out.putTimestamp(
+                    Encoding.longAt(value, Encoding.HEADER_BYTES),
+                    (long) Encoding.intAt(value, Encoding.HEADER_BYTES + Long.BYTES) + CUT_NANOS);
         } catch (InvalidValueException | NumberFormatException e) {
             return null;
         }
         return HEX.formatHex(out.toByteArray());
     }
 
-    private String partitionValue(String path, JsonNode add, TableField field, List<TableFile.Flaw> flaws) throws InputException {
+    private String partitionValue(String path, JsonNode add, TableField field, List<TableFile.Flaw> flaws)
+            throws InputException {
         String name = field.storedNames().getFirst();
         JsonNode stated = add.path("partitionValues").path(name);
         String text = stated.isNull() ? "" : stated.asString("");
-        if (stated.isMissingNode() && add.path("partitionValues").propertyNames().stream().anyMatch(name::equalsIgnoreCase)) {
+        if (stated.isMissingNode()
+                && add.path("partitionValues").propertyNames().stream().anyMatch(name::equalsIgnoreCase)) {
             throw TableFaults.damaged(path, "its partition values spell " + FileFault.quote(name) + " in another case");
         }
         if (text.isEmpty()) {

@@ -1,6 +1,5 @@
 package shardproof.input.delta;
 
-import tools.jackson.databind.node.MissingNode;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -12,6 +11,7 @@ import shardproof.input.table.TableSchema;
 import shardproof.row.ColumnType;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.MissingNode;
 
 /** Delta's fields. A field's one stored name is its physical one, by which the log's statistics know it too. */
 final class DeltaSchema extends TableSchema<JsonNode> {
@@ -41,11 +41,16 @@ final class DeltaSchema extends TableSchema<JsonNode> {
     @Override
     protected List<JsonNode> children(JsonNode field) {
         JsonNode type = field.required("type");
-        return FieldMetadata.handDown(field, switch (type.required("type").asString()) {
-            case "array" -> List.of(part("element", type.required("elementType"), type.path("containsNull")));
-            case "map" -> List.of(part("key", type.required("keyType"), MissingNode.getInstance()), part("value", type.required("valueType"), type.path("valueContainsNull")));
-            default -> type.required("fields").valueStream().toList();
-        });
+        return FieldMetadata.handDown(
+                field,
+                switch (type.required("type").asString()) {
+                    case "array" -> List.of(part("element", type.required("elementType"), type.path("containsNull")));
+                    case "map" ->
+                        List.of(
+                                part("key", type.required("keyType"), MissingNode.getInstance()),
+                                part("value", type.required("valueType"), type.path("valueContainsNull")));
+                    default -> type.required("fields").valueStream().toList();
+                });
     }
 
     @Override
@@ -96,7 +101,16 @@ final class DeltaSchema extends TableSchema<JsonNode> {
         int id = isMapped(field)
                 ? field.path("metadata").required("delta.columnMapping.id").asInt()
                 : TableField.NO_ID;
-        return new TableField(jobName, id, List.of(physicalName(field)), type, width, precision, null, List.of(), FieldMetadata.declared(field, type));
+        return new TableField(
+                jobName,
+                id,
+                List.of(physicalName(field)),
+                type,
+                width,
+                precision,
+                null,
+                List.of(),
+                FieldMetadata.declared(field, type));
     }
 
     private boolean isMapped(JsonNode field) {
@@ -108,7 +122,8 @@ final class DeltaSchema extends TableSchema<JsonNode> {
         return JsonNodeFactory.instance
                 .objectNode()
                 .put("name", name)
-                .put("part", true).put("nullable", nullable.asBoolean(true))
+                .put("part", true)
+                .put("nullable", nullable.asBoolean(true))
                 .set("type", type);
     }
 }

@@ -1,11 +1,11 @@
 package shardproof.input.delta;
 
-import java.net.URI;
-import java.util.HashMap;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +43,7 @@ final class DeltaState {
         TableFolder table = look.unread();
         reads = table.reads();
         this.segment = segment;
-root = table.root();
+        root = table.root();
         for (StoredFile file : segment.checkpoint()) {
             LogFiles.read(
                     table,
@@ -53,7 +53,8 @@ root = table.root();
                     action -> checkpointed(table, file, action));
         }
         for (StoredFile file : checkpointFiles()) {
-            LogFiles.read(table, file, LogFiles.TOMBSTONES, RowReader.RowGroups.ALL, action -> noteTombstone(file, action));
+            LogFiles.read(
+                    table, file, LogFiles.TOMBSTONES, RowReader.RowGroups.ALL, action -> noteTombstone(file, action));
         }
         List<Replay.Commit> commits = new ArrayList<>();
         for (StoredFile commit : segment.commits()) {
@@ -63,7 +64,8 @@ root = table.root();
         long first = segment.checkpointVersion() + 1;
         for (LogSegment.Compaction compaction : segment.compactions()) {
             String path = compaction.file().path();
-            Replay other = new Replay(root, 
+            Replay other = new Replay(
+                    root,
                     protocol,
                     metadata,
                     Iterables.concat(
@@ -102,7 +104,7 @@ root = table.root();
     /** Whether a later commit has removed a file of the checkpoint, or added it anew. */
     boolean supersedes(FileAction checkpointed) throws InputException {
         FileAction.Key key = checkpointed.key(root);
-checkpointed.requireSpelling(tombstones.getOrDefault(key, checkpointed.spelling()));
+        checkpointed.requireSpelling(tombstones.getOrDefault(key, checkpointed.spelling()));
         boolean superseded = replay.supersedes(key, checkpointed);
         for (Map.Entry<String, Replay> other : compacted.entrySet()) {
             if (other.getValue().supersedes(key, checkpointed) != superseded) {
@@ -150,7 +152,8 @@ checkpointed.requireSpelling(tombstones.getOrDefault(key, checkpointed.spelling(
         if (action.hasNonNull("remove")) {
             FileAction removal = new FileAction(file.path(), action.path("remove"));
             FileAction.Key key = removal.key(root);
-            if (removal.spelling().startsWith("/") || URI.create(removal.spelling()).isAbsolute()) {
+            if (removal.spelling().startsWith("/")
+                    || URI.create(removal.spelling()).isAbsolute()) {
                 tombstones.put(key, removal.spelling());
             }
         }

@@ -1,8 +1,8 @@
 package shardproof.input.delta;
 
-import com.google.common.collect.Sets;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -24,15 +24,31 @@ final class DeltaTable {
     private static final Set<String> READER_FEATURES = Set.of(
             COLUMN_MAPPING, DELETION_VECTORS, "timestampNtz", "typeWidening", "v2Checkpoint", "vacuumProtocolCheck");
 
-    
     /** These leave every commit in the log's folder. Others, such as coordinated commits, may keep the latest ones elsewhere. */
-    private static final Set<String> WRITER_FEATURES = Set.of("allowColumnDefaults", "appendOnly", "changeDataFeed", "checkConstraints", "checkpointProtection", "clustering",
-            "collations", "collations-preview", "domainMetadata", "generatedColumns", "icebergCompatV1", "icebergCompatV2", "icebergCompatV3", "icebergWriterCompatV1", "identityColumns",
-            "inCommitTimestamp", "inCommitTimestamp-preview", "invariants", "materializePartitionColumns", "rowTracking");
+    private static final Set<String> WRITER_FEATURES = Set.of(
+            "allowColumnDefaults",
+            "appendOnly",
+            "changeDataFeed",
+            "checkConstraints",
+            "checkpointProtection",
+            "clustering",
+            "collations",
+            "collations-preview",
+            "domainMetadata",
+            "generatedColumns",
+            "icebergCompatV1",
+            "icebergCompatV2",
+            "icebergCompatV3",
+            "icebergWriterCompatV1",
+            "identityColumns",
+            "inCommitTimestamp",
+            "inCommitTimestamp-preview",
+            "invariants",
+            "materializePartitionColumns",
+            "rowTracking");
 
     private static final int VERSION_WITH_MAPPING = 2;
     private static final int VERSION_WITH_FEATURES = 3;
-    
 
     private final String path;
     private final String id;
@@ -40,7 +56,6 @@ final class DeltaTable {
     private final String mappingMode;
     private final JsonNode schema;
     private final List<String> partitionColumns;
-    
 
     DeltaTable(String path, JsonNode protocol, JsonNode metadata) throws InputException {
         this.path = path;
@@ -63,7 +78,7 @@ final class DeltaTable {
                             .asString("none")
                             .toLowerCase(Locale.ROOT)
                     : "none";
-            
+
             id = metadata.required("id").asString();
             schema = Json.MAPPER.readTree(metadata.required("schemaString").asString());
             partitionColumns = metadata.path("partitionColumns")
@@ -91,8 +106,6 @@ final class DeltaTable {
     boolean hasDeletionVectors() {
         return features.contains(DELETION_VECTORS);
     }
-
-    
 
     boolean readsAs(DeltaTable other) {
         return id.equals(other.id)

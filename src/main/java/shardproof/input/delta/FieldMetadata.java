@@ -1,14 +1,15 @@
 package shardproof.input.delta;
 
-import shardproof.format.TableField;
-import java.util.regex.Pattern;
-import tools.jackson.databind.node.ObjectNode;
-import java.util.regex.Matcher;
-import java.util.List;
-import tools.jackson.databind.JsonNode;
-import java.util.Comparator;
-import shardproof.row.ColumnType;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import shardproof.format.TableField;
+import shardproof.row.ColumnType;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
 /** Finds what a field's entry in a Delta schema makes engines do, beside its type. */
 final class FieldMetadata {
     /** Holds a column's whole type in SQL, if a CHAR or VARCHAR lies anywhere in it. */
@@ -34,7 +35,8 @@ final class FieldMetadata {
                 type == ColumnType.STRING && padded.find() ? Integer.parseInt(padded.group(1)) : 0,
                 !metadata.path("EXISTS_DEFAULT").asString("NULL").equalsIgnoreCase("NULL"),
                 metadata.propertyNames().stream()
-                        .filter(RESERVED.asMatchPredicate().and(KNOWN.asMatchPredicate().negate()))
+                        .filter(RESERVED.asMatchPredicate()
+                                .and(KNOWN.asMatchPredicate().negate()))
                         .min(Comparator.naturalOrder())
                         .orElse(null));
     }
@@ -50,7 +52,10 @@ final class FieldMetadata {
         for (JsonNode child : children) {
             ObjectNode copy = (ObjectNode) child.deepCopy();
             // If a struct has changed since, any of its texts may be the padded one.
-            copy.withObjectProperty("metadata").put(SQL_TYPE, sqlType(child) + " " + (parts.size() == children.size() ? parts.get(typed.size()) : whole));
+            copy.withObjectProperty("metadata")
+                    .put(
+                            SQL_TYPE,
+                            sqlType(child) + " " + (parts.size() == children.size() ? parts.get(typed.size()) : whole));
             typed.add(copy);
         }
         return typed;
@@ -58,7 +63,8 @@ final class FieldMetadata {
 
     /** Without quoted names and comments. */
     private static String sqlType(JsonNode field) {
-        return QUOTED.matcher(field.path("metadata").path(SQL_TYPE).asString("")).replaceAll("");
+        return QUOTED.matcher(field.path("metadata").path(SQL_TYPE).asString(""))
+                .replaceAll("");
     }
 
     /** What commas separate within the outermost angle brackets. */

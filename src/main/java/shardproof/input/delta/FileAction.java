@@ -1,9 +1,9 @@
 package shardproof.input.delta;
 
-import shardproof.format.FileFault;
-import shardproof.common.Code;
 import java.net.URI;
 import java.net.URISyntaxException;
+import shardproof.common.Code;
+import shardproof.format.FileFault;
 import shardproof.input.InputException;
 import shardproof.input.table.TableFaults;
 import shardproof.input.table.TableFolder;
@@ -15,7 +15,8 @@ import tools.jackson.databind.JsonNode;
  * @param statedIn the file of the log that holds it
  */
 record FileAction(String statedIn, JsonNode action) {
-    private static final String MEND = "In the commit, spell the path as the action that first added the file does, with %20 for a blank, and delete any later checkpoint";
+    private static final String MEND =
+            "In the commit, spell the path as the action that first added the file does, with %20 for a blank, and delete any later checkpoint";
 
     /** What a replay matches actions by: the file to which the path leads, however it is spelt, and its deletion vector. */
     record Key(String path, String vector) {}
@@ -24,7 +25,8 @@ record FileAction(String statedIn, JsonNode action) {
     Key key(String root) throws InputException {
         JsonNode vector = deletionVector();
         return new Key(
-                TableFolder.inStore(location(root, spelling())), vector.isObject()
+                TableFolder.inStore(location(root, spelling())),
+                vector.isObject()
                         ? text(vector, "storageType") + text(vector, "pathOrInlineDv") + "@"
                                 + vector.path("offset").asLong(0)
                         : "");
@@ -37,9 +39,12 @@ record FileAction(String statedIn, JsonNode action) {
     /** Engines differ on which spellings of a path are one file, so one may keep rows that another has removed. */
     void requireSpelling(String other) throws InputException {
         if (!spelling().equals(other)) {
-            throw InputException.at(Code.TABLE_DAMAGED, statedIn,
-                    "the log names one file both as " + FileFault.quote(spelling()) + " and as " + FileFault.quote(other)
-                            + ", so engines differ on whether the table has its rows. " + MEND);
+            throw InputException.at(
+                    Code.TABLE_DAMAGED,
+                    statedIn,
+                    "the log names one file both as " + FileFault.quote(spelling()) + " and as "
+                            + FileFault.quote(other) + ", so engines differ on whether the table has its rows. "
+                            + MEND);
         }
     }
 
@@ -67,7 +72,11 @@ record FileAction(String statedIn, JsonNode action) {
             }
             return (uri.getScheme() == null ? "" : uri.getScheme() + ":") + uri.getSchemeSpecificPart();
         } catch (URISyntaxException e) {
-            throw InputException.at(Code.TABLE_DAMAGED, statedIn, "it names " + FileFault.quote(name) + ", which is no URI of a file, so Spark cannot read the table. " + MEND);
+            throw InputException.at(
+                    Code.TABLE_DAMAGED,
+                    statedIn,
+                    "it names " + FileFault.quote(name)
+                            + ", which is no URI of a file, so Spark cannot read the table. " + MEND);
         }
     }
 

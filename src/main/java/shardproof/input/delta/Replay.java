@@ -1,7 +1,7 @@
 package shardproof.input.delta;
 
-import java.util.HashMap;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,16 +29,16 @@ final class Replay {
     record Commit(String path, List<JsonNode> actions) {}
 
     /** Starts from the checkpoint's protocol and metadata. */
-    Replay(String root, @Nullable JsonNode protocol, @Nullable JsonNode metadata, Iterable<Commit> commits) throws InputException {
+    Replay(String root, @Nullable JsonNode protocol, @Nullable JsonNode metadata, Iterable<Commit> commits)
+            throws InputException {
         this.root = root;
-this.protocol = protocol;
+        this.protocol = protocol;
         this.metadata = metadata;
         for (Commit commit : commits) {
             Set<FileAction.Key> own = new HashSet<>();
             for (JsonNode action : commit.actions()) {
                 apply(commit.path(), action, own);
             }
-            
         }
     }
 

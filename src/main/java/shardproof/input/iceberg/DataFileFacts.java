@@ -1,6 +1,5 @@
 package shardproof.input.iceberg;
 
-import shardproof.format.Misreading;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
+import shardproof.format.Misreading;
 import shardproof.format.TableBinding;
 import shardproof.format.TableField;
 import shardproof.input.InputException;
@@ -46,7 +46,8 @@ final class DataFileFacts {
             @Nullable Map<Integer, ByteBuffer> lower,
             @Nullable Map<Integer, ByteBuffer> upper,
             Encoder encoder,
-            List<FieldClaim> claims, List<TableFile.Flaw> flaws) {}
+            List<FieldClaim> claims,
+            List<TableFile.Flaw> flaws) {}
 
     DataFileFacts(TableProjection projection, String path, TableMetadata table) throws InputException {
         this.table = table;
@@ -73,12 +74,16 @@ final class DataFileFacts {
                     table.spec(file.specId()),
                     file.lowerBounds(),
                     file.upperBounds(),
-                    new Encoder(), claims, new ArrayList<>(0));
+                    new Encoder(),
+                    claims,
+                    new ArrayList<>(0));
             return new TableFile(
                     Objects.requireNonNullElse(table.uuid(), ""),
                     new TableBinding(TableSettings.Format.ICEBERG, match, bind(entry, fields, List.of())),
                     file.recordCount(),
-                    DeletedRows.encode(deleted), claims, entry.flaws);
+                    DeletedRows.encode(deleted),
+                    claims,
+                    entry.flaws);
         } catch (RuntimeException e) {
             throw TableFaults.damaged(path, "its partition or its bounds are no values of their types");
         }

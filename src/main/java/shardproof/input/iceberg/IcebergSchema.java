@@ -62,7 +62,9 @@ final class IcebergSchema extends TableSchema<Types.NestedField> {
                 own,
                 width(type),
                 type instanceof Types.DecimalType decimal ? decimal.precision() : 0,
-                initial == null ? null : IcebergValues.hex(type, initial), List.of(), field.isRequired() ? TableField.Declared.REQUIRED : null);
+                initial == null ? null : IcebergValues.hex(type, initial),
+                List.of(),
+                field.isRequired() ? TableField.Declared.REQUIRED : null);
     }
 
     private static int width(Type type) {
@@ -71,7 +73,7 @@ final class IcebergSchema extends TableSchema<Types.NestedField> {
             case LONG, DOUBLE -> Long.SIZE;
             case DECIMAL -> ((Types.DecimalType) type).scale();
             case FIXED -> ((Types.FixedType) type).length();
-case TIME, TIMESTAMP -> IcebergValues.MICROS;
+            case TIME, TIMESTAMP -> IcebergValues.MICROS;
             case TIMESTAMP_NANO -> IcebergValues.NANOS;
             default -> 0;
         };

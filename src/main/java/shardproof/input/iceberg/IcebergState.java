@@ -1,11 +1,9 @@
 package shardproof.input.iceberg;
 
-import com.google.common.collect.Lists;
-import shardproof.format.FileFault;
-import org.apache.iceberg.DataFile;
-import com.google.common.primitives.Longs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashSet;
@@ -16,6 +14,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.PartitionSpec;
@@ -27,6 +26,7 @@ import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.util.PartitionSet;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Json;
+import shardproof.format.FileFault;
 import shardproof.input.InputException;
 import shardproof.input.table.TableFaults;
 import shardproof.input.table.TableFolder;
@@ -156,8 +156,10 @@ final class IcebergState {
             if (snapshot.equals(table.currentSnapshot())) {
                 continue;
             }
-            String list = ownPath(name, Objects.requireNonNullElse(snapshot.manifestListLocation(), "no manifest list"));
-            for (ManifestFile manifest : new FetchedFile(folder, folder.require(list, -1)).parse(snapshot::dataManifests)) {
+            String list =
+                    ownPath(name, Objects.requireNonNullElse(snapshot.manifestListLocation(), "no manifest list"));
+            for (ManifestFile manifest :
+                    new FetchedFile(folder, folder.require(list, -1)).parse(snapshot::dataManifests)) {
                 if (seen.add(manifest.path())) {
                     new ManifestReading(folder, specs()).dataFiles(manifest, batch -> {
                         for (DataFile file : batch) {
@@ -173,8 +175,10 @@ final class IcebergState {
         try {
             return folder.pathOf(location);
         } catch (InputException _) {
-            throw TableFaults.unsupported(folder.root(), "its branch or tag " + FileFault.quote(reference) + " needs " + location
-                    + ", which lies outside it, and may be deleted with a source. Drop that branch or tag, or make it anew from a snapshot whose files all lie in the table's folder");
+            throw TableFaults.unsupported(
+                    folder.root(),
+                    "its branch or tag " + FileFault.quote(reference) + " needs " + location
+                            + ", which lies outside it, and may be deleted with a source. Drop that branch or tag, or make it anew from a snapshot whose files all lie in the table's folder");
         }
     }
 

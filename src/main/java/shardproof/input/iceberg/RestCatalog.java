@@ -27,7 +27,7 @@ import tools.jackson.databind.JsonNode;
  */
 public record RestCatalog(URI table, Authorization headers) {
     private static final int EXPIRED_CREDENTIALS = 419;
-private static final Duration TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     public interface Authorization {
         Map<String, String> get() throws IOException;

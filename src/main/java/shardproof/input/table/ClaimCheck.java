@@ -1,8 +1,5 @@
 package shardproof.input.table;
 
-import shardproof.job.TableSettings;
-import shardproof.format.Misreading;
-import shardproof.job.QueryEngine;
 import static shardproof.row.Encoding.HEADER_BYTES;
 
 import java.util.ArrayList;
@@ -18,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.format.ColumnValues;
 import shardproof.format.FileFault;
+import shardproof.format.Misreading;
 import shardproof.format.TableField;
+import shardproof.job.QueryEngine;
+import shardproof.job.TableSettings;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
 import shardproof.row.Encoder;
@@ -42,8 +42,8 @@ final class ClaimCheck implements ColumnCheck {
     private final Map<Integer, Nulls> nullsByRowGroup = new HashMap<>();
     private final Encoder encoder = new Encoder();
     private final TableSettings.Format format;
-private final List<QueryEngine> readers;
-private @Nullable FileFault fault;
+    private final List<QueryEngine> readers;
+    private @Nullable FileFault fault;
 
     /** Whether every value within the bounds meets all other claims too. */
     private final boolean onlyBounds;
@@ -74,11 +74,13 @@ private @Nullable FileFault fault;
             int column,
             TableField top,
             FieldClaim claim,
-            TableFile file, List<QueryEngine> readers, BiFunction<TableField, String, UnaryOperator<byte[]>> transforms) {
+            TableFile file,
+            List<QueryEngine> readers,
+            BiFunction<TableField, String, UnaryOperator<byte[]>> transforms) {
         this.column = column;
         this.claim = claim;
-this.readers = readers;
-format = file.binding().format();
+        this.readers = readers;
+        format = file.binding().format();
         TableField field = top;
         places = new int[claim.path().size() - 1];
         for (int depth = 0; depth < places.length; depth++) {
@@ -98,13 +100,15 @@ format = file.binding().format();
         Long values = claim.values() != null ? claim.values() : file.records();
         claimsOnlyNulls = values != null && values.equals(claim.nulls());
         claimsOnlyNans = values != null && values.equals(claim.nans());
-        onlyBounds = places.length == 0 && !(type == ColumnType.UUID && Misreading.SIGNED_UUID.misleads(readers))
+        onlyBounds = places.length == 0
+                && !(type == ColumnType.UUID && Misreading.SIGNED_UUID.misleads(readers))
                 && !claimsOnlyNulls
                 && !claimsOnlyNans
                 && (partitions.isEmpty() || boundsLieInPartitions());
     }
 
-    @Override public int column() {
+    @Override
+    public int column() {
         return column;
     }
 
@@ -121,7 +125,8 @@ format = file.binding().format();
         return nullsByRowGroup;
     }
 
-    @Override public void add(int rowGroup, ColumnValues values, boolean @Nullable [] unknown) {
+    @Override
+    public void add(int rowGroup, ColumnValues values, boolean @Nullable [] unknown) {
         int nulls = values.size() - values.count();
         boolean allWithin = isAllWithin(values) && unknown == null;
         int known = allWithin ? values.count() : 0;
@@ -148,7 +153,10 @@ format = file.binding().format();
         nullsByRowGroup.merge(rowGroup, new Nulls(values.size(), nulls), Nulls::plus);
     }
 
-    @Override public @Nullable FileFault fault() { return fault; }
+    @Override
+    public @Nullable FileFault fault() {
+        return fault;
+    }
 
     static FileFault readBack(String cause) {
         return new FileFault(
@@ -230,7 +238,7 @@ format = file.binding().format();
         } else {
             require(!claimsOnlyNans, "a row is a number, and the table counts only NaNs");
             require(bounds.contain(encoded, at), "a row lies outside the bounds that the table gives for its file");
-require(type != ColumnType.UUID || bounds.containAsSigned(encoded, at), Misreading.SIGNED_UUID);
+            require(type != ColumnType.UUID || bounds.containAsSigned(encoded, at), Misreading.SIGNED_UUID);
         }
         for (Partition partition : partitions) {
             require(

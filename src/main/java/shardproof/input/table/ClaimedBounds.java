@@ -1,6 +1,5 @@
 package shardproof.input.table;
 
-import shardproof.format.SignedUuids;
 import static java.util.Objects.requireNonNull;
 import static shardproof.row.Encoding.HEADER_BYTES;
 
@@ -11,6 +10,7 @@ import java.util.HexFormat;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import shardproof.format.SignedUuids;
 import shardproof.job.RangeBounds;
 import shardproof.row.ColumnType;
 import shardproof.row.ColumnVector;

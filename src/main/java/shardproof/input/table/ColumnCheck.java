@@ -1,8 +1,9 @@
 package shardproof.input.table;
 
 import org.jspecify.annotations.Nullable;
-import shardproof.format.FileFault;
 import shardproof.format.ColumnValues;
+import shardproof.format.FileFault;
+
 /** Holds one column's live values to something that the table says of them. One thread uses it, for one read. */
 interface ColumnCheck {
     /** The index of the job's column. */

@@ -1,17 +1,19 @@
 package shardproof.input.table;
 
-import static java.util.Objects.requireNonNullElse;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import shardproof.format.TableField;
-import org.jspecify.annotations.Nullable;
-import shardproof.format.Misreading;
-import java.util.List;
+import static java.util.Objects.requireNonNullElse;
 import static shardproof.row.Encoding.HEADER_BYTES;
-import shardproof.format.FileFault;
-import shardproof.job.QueryEngine;
-import shardproof.row.Encoding;
-import shardproof.row.Encoder;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import shardproof.format.ColumnValues;
+import shardproof.format.FileFault;
+import shardproof.format.Misreading;
+import shardproof.format.TableField;
+import shardproof.job.QueryEngine;
+import shardproof.row.Encoder;
+import shardproof.row.Encoding;
+
 /** Holds a column's values, at every depth, to what the table's schema {@link TableField.Declared declares}. */
 final class DeclaredCheck implements ColumnCheck {
     private final int column;
@@ -33,7 +35,9 @@ final class DeclaredCheck implements ColumnCheck {
     }
 
     static boolean isNeeded(TableField field) {
-        return declared(field).required() || declared(field).padded() > 0 || field.children().stream().anyMatch(DeclaredCheck::isNeeded);
+        return declared(field).required()
+                || declared(field).padded() > 0
+                || field.children().stream().anyMatch(DeclaredCheck::isNeeded);
     }
 
     @Override

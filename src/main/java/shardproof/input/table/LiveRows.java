@@ -1,6 +1,5 @@
 package shardproof.input.table;
 
-import shardproof.log.raft.Batch;
 import static java.util.Objects.requireNonNull;
 import static shardproof.format.RowReader.BATCH_ROWS;
 

@@ -1,12 +1,12 @@
 package shardproof.input.table;
 
-import shardproof.format.Misreading;
 import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_EMPTY;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import shardproof.format.Misreading;
 import shardproof.format.TableBinding;
 import shardproof.input.Split;
 
@@ -26,12 +26,13 @@ public record TableFile(
         TableBinding binding,
         @Nullable Long records,
         @Nullable String deleted,
-        @JsonInclude(NON_EMPTY) List<FieldClaim> claims, @JsonInclude(NON_EMPTY) List<Flaw> flaws) {
+        @JsonInclude(NON_EMPTY) List<FieldClaim> claims,
+        @JsonInclude(NON_EMPTY) List<Flaw> flaws) {
     public record Flaw(String column, Misreading misreading) {}
 
     public TableFile {
         claims = requireNonNullElse(claims, List.of());
-flaws = requireNonNullElse(flaws, List.of());
+        flaws = requireNonNullElse(flaws, List.of());
     }
 
     public static TableFile of(Split split) {

@@ -25,8 +25,8 @@ public final class TableFileText {
     /** The text up to the end of the binding. */
     private record Head(String table, TableBinding binding, String text) {
         static Head of(TableFile file) {
-            String whole =
-                    Json.MAPPER.writeValueAsString(new TableFile(file.table(), file.binding(), null, null, List.of(), List.of()));
+            String whole = Json.MAPPER.writeValueAsString(
+                    new TableFile(file.table(), file.binding(), null, null, List.of(), List.of()));
             return new Head(file.table(), file.binding(), whole.substring(0, whole.length() - 1));
         }
     }
@@ -69,7 +69,7 @@ public final class TableFileText {
         Long records = null;
         String deleted = null;
         List<FieldClaim> claims = new ArrayList<>();
-List<TableFile.Flaw> flaws = List.of();
+        List<TableFile.Flaw> flaws = List.of();
         if (rest[0] == ',') {
             rest[0] = '{';
             try (JsonParser json = Json.MAPPER.createParser(rest)) {
@@ -79,10 +79,10 @@ List<TableFile.Flaw> flaws = List.of();
                         case "records" -> records = json.nextLongValue(0);
                         case "deleted" -> deleted = json.nextStringValue();
                         case "flaws" -> {
-json.nextToken();
-flaws = List.of(json.readValueAs(TableFile.Flaw[].class));
-}
-case "claims" -> {
+                            json.nextToken();
+                            flaws = List.of(json.readValueAs(TableFile.Flaw[].class));
+                        }
+                        case "claims" -> {
                             json.nextToken();
                             while (json.nextToken().isStructStart()) {
                                 claims.add(parseClaim(json));

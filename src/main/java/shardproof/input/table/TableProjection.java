@@ -43,7 +43,9 @@ public record TableProjection(
                 Stream.concat(terms.columns().stream(), others.stream()).toList(),
                 Stream.concat(terms.optional().stream(), Column.names(others).stream())
                         .toList(),
-                SideSettings.NONE.withColumns(names, Map.of(), Map.of()).withTable(job.archiveSettings().table()),
+                SideSettings.NONE
+                        .withColumns(names, Map.of(), Map.of())
+                        .withTable(job.archiveSettings().table()),
                 false);
     }
 

@@ -1,6 +1,5 @@
 package shardproof.input.table;
 
-import shardproof.job.QueryEngine;
 import static shardproof.row.Encoding.HEADER_BYTES;
 
 import com.google.common.collect.Sets;
@@ -26,6 +25,7 @@ import shardproof.format.TableBinding;
 import shardproof.format.TableField;
 import shardproof.format.parquet.ParquetReader;
 import shardproof.input.RowSource;
+import shardproof.job.QueryEngine;
 import shardproof.job.SideSettings;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
@@ -77,15 +77,16 @@ final class TableRows implements RowSource {
         RowReader.Result read = readAndCheck(bytes, reader, options, groups, sink);
         // Claims are in the order of the table's types, so a column that the job reads as another is read twice.
         List<Column> retyped = reader.columns().stream()
-                .filter(column ->
-                        !readsAsTheTable(column, options) && (!claimsOf(column).isEmpty() || DeclaredCheck.isNeeded(fieldOf(column))))
+                .filter(column -> !readsAsTheTable(column, options)
+                        && (!claimsOf(column).isEmpty() || DeclaredCheck.isNeeded(fieldOf(column))))
                 .map(column -> fieldOf(column).column())
                 .toList();
         if (retyped.isEmpty() || read.deferredFault() != null) {
             return read;
         }
         try (RowReader second = new ParquetReader(retyped)) {
-            ReadOptions plain = new ReadOptions(SideSettings.NONE.withTable(options.side().table()), Set.of(), true);
+            ReadOptions plain =
+                    new ReadOptions(SideSettings.NONE.withTable(options.side().table()), Set.of(), true);
             RowReader.BatchSink everyColumn = batch -> {
                 for (int column = 0; column < retyped.size(); column++) {
                     batch.takeValues(column);

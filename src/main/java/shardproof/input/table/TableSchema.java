@@ -99,7 +99,10 @@ public abstract class TableSchema<F> {
             TableField own = bind(projection, child, part, dotted + "." + name(part));
             // The reader itself refuses a NULL key.
             boolean isKey = bound.type() == ColumnType.MAP && children.isEmpty();
-            children.add(isKey && TableField.Declared.REQUIRED.equals(own.declared()) ? own.declaring(TableField.Declared.NOTHING) : own);
+            children.add(
+                    isKey && TableField.Declared.REQUIRED.equals(own.declared())
+                            ? own.declaring(TableField.Declared.NOTHING)
+                            : own);
         }
         if (bound.type() == ColumnType.STRUCT) {
             List<String> unlisted =

@@ -1,23 +1,7 @@
 package shardproof.input.delta;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import shardproof.job.SideSettings;
-import java.nio.file.Path;
-import org.junit.jupiter.params.ParameterizedTest;
-import tools.jackson.databind.node.ObjectNode;
-import java.util.Map;
-import java.util.List;
-import shardproof.job.Job;
-import shardproof.input.Inputs;
-import java.io.IOException;
-import java.nio.file.Files;
-import org.junit.jupiter.params.provider.CsvSource;
-import shardproof.common.Code;
-import org.junit.jupiter.api.BeforeEach;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static shardproof.input.delta.DeltaFolder.COLUMNS;
 import static shardproof.input.delta.DeltaFolder.json;
 import static shardproof.input.delta.DeltaFolder.metadata;
@@ -25,6 +9,23 @@ import static shardproof.input.delta.DeltaFolder.protocol;
 import static shardproof.input.delta.DeltaFolder.remove;
 import static shardproof.input.delta.DeltaFolder.with;
 import static shardproof.input.delta.DeltaFolder.withStatistics;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.common.Code;
+import shardproof.input.Inputs;
+import shardproof.job.Job;
+import shardproof.job.SideSettings;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Logs that Spark and delta-rs read in different ways, or that declare more of the rows than their types. */
 class DeltaReadingsTest {
@@ -69,8 +70,7 @@ class DeltaReadingsTest {
         commit("""
                 {'type': 'array', 'containsNull': false, 'elementType': {'type': 'struct', 'fields': [
                   {'name': 'b', 'type': 'string', 'nullable': false}, {'name': 'a', 'type': 'string'}]}},
-                'metadata': {'__CHAR_VARCHAR_TYPE_STRING': 'array<struct<b:string,a:char(2)>>'}""",
-                delta.write("SELECT 1 AS id, " + value + " AS body"));
+                'metadata': {'__CHAR_VARCHAR_TYPE_STRING': 'array<struct<b:string,a:char(2)>>'}""", delta.write("SELECT 1 AS id, " + value + " AS body"));
         assertReadsBack(fault);
     }
 
@@ -78,20 +78,28 @@ class DeltaReadingsTest {
     @CsvSource({"float,", "double, bounds"})
     void aWidenedFloatsBoundIsReadAsADouble(String type, String fault) throws Exception {
         job = Inputs.job(delta.folder, "id int", "body float");
-        commit("'" + type + "'", withStatistics(delta.write("SELECT 1 AS id, 0.1::FLOAT AS body"), "{'maxValues': {'body': 0.1}}"));
+        commit(
+                "'" + type + "'",
+                withStatistics(delta.write("SELECT 1 AS id, 0.1::FLOAT AS body"), "{'maxValues': {'body': 0.1}}"));
         assertReadsBack(fault);
     }
 
     @ParameterizedTest
-    @CsvSource(quoteCharacter = '`', value = {"null,", "'', empty"})
+    @CsvSource(
+            quoteCharacter = '`',
+            value = {"null,", "'', empty"})
     void anEmptyPartitionValueIsNotNullToSpark(String value, String fault) throws Exception {
-        delta.commit(protocol(), metadata(COLUMNS, "'body'", ""), with(delta.write("SELECT 1 AS id"), "'partitionValues': {'body': " + value + "}"));
+        delta.commit(
+                protocol(),
+                metadata(COLUMNS, "'body'", ""),
+                with(delta.write("SELECT 1 AS id"), "'partitionValues': {'body': " + value + "}"));
         assertReadsBack(fault);
     }
 
     @ParameterizedTest
     @CsvSource({"%20, ' ', none", "%20, ' ', after", "^, file:, none", "^, file:, before", "^, file:, after"})
-    void aRemovalSpellsItsPathAsTheAdditionDoes(String pattern, String replacement, String checkpoint) throws Exception {
+    void aRemovalSpellsItsPathAsTheAdditionDoes(String pattern, String replacement, String checkpoint)
+            throws Exception {
         ObjectNode relative = delta.write("SELECT 1 AS id");
         String path = delta.folder + "/" + relative.at("/add/path").asString();
         ObjectNode add = with(relative, "'path': '" + path + "'");
@@ -128,7 +136,9 @@ class DeltaReadingsTest {
     @Test
     void aStructsNewFieldCanBeLeftUncompared() throws Exception {
         job = Inputs.job(delta.folder, "id int", "body struct<a: int>");
-        commit("{'type': 'struct', 'fields': [{'name': 'a', 'type': 'long'}, {'name': 'b', 'type': 'long'}]}", delta.write("SELECT 1 AS id, {a: 2} AS body"));
+        commit(
+                "{'type': 'struct', 'fields': [{'name': 'a', 'type': 'long'}, {'name': 'b', 'type': 'long'}]}",
+                delta.write("SELECT 1 AS id, {a: 2} AS body"));
         assertThatThrownBy(this::rows).hasMessageContaining("'body.b'");
         job = Inputs.withArchive(job, new SideSettings(null, Map.of(), List.of("body.b"), List.of()));
         assertThat(rows()).hasSize(1);

@@ -338,7 +338,8 @@ class DeltaTrapsTest {
         job = Inputs.job(delta.folder, "id int", "body timestamp");
         ObjectNode add = delta.write("SELECT 1::BIGINT AS id");
         ObjectNode metadata = metadata(COLUMNS.replace("string", "timestamp"), "'body'", "");
-        delta.commit(PROTOCOL, metadata, with(add, "'partitionValues': {'body': '2020-01-01 10:00:00'}")); assertThat(refusal()).isEqualTo(READ_BACK);
+        delta.commit(PROTOCOL, metadata, with(add, "'partitionValues': {'body': '2020-01-01 10:00:00'}"));
+        assertThat(refusal()).isEqualTo(READ_BACK);
         delta.commit(with(add, "'partitionValues': {'body': '2020-01-01T10:00:00.000000Z'}"));
         assertThat(rows()).containsExactly("1|2020-01-01T10:00:00Z");
     }

@@ -1,15 +1,15 @@
 package shardproof.input.iceberg;
 
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
-import org.apache.iceberg.ManageSnapshots;
 import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.ManageSnapshots;
 import org.apache.iceberg.RewriteFiles;
 import org.apache.iceberg.types.Types;
 import shardproof.input.table.EditableTable;
@@ -90,7 +90,10 @@ public final class EditableIceberg implements EditableTable {
 
     /** Tags a snapshot that also has this file, wherever it lies, and takes the file out of the main branch again. */
     public void tagWith(Path file) throws IOException {
-        DataFile imported = iceberg.append(DataFiles.builder(iceberg.table.spec()).withPath(file.toString()).withFileSizeInBytes(Files.size(file)).withRecordCount(1));
+        DataFile imported = iceberg.append(DataFiles.builder(iceberg.table.spec())
+                .withPath(file.toString())
+                .withFileSizeInBytes(Files.size(file))
+                .withRecordCount(1));
         ManageSnapshots tags = iceberg.table.manageSnapshots();
         if (iceberg.table.refs().containsKey("hold")) {
             tags.removeTag("hold");

@@ -116,7 +116,11 @@ class IcebergTrapsTest {
     @CsvSource({"'a', true", "NULL, false"})
     void aRequiredFieldHoldsNoNull(String value, boolean sound) throws Exception {
         iceberg = new IcebergFolder(folder, 2);
-        iceberg.table.updateSchema().allowIncompatibleChanges().requireColumn("body").commit();
+        iceberg.table
+                .updateSchema()
+                .allowIncompatibleChanges()
+                .requireColumn("body")
+                .commit();
         iceberg.append(iceberg.write("SELECT 1::BIGINT AS id, nullif('" + value + "', 'NULL') AS body", IDS, 1));
         if (!sound) {
             assertThat(refusal()).isEqualTo(READ_BACK);

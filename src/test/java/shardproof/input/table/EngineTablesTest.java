@@ -1,9 +1,5 @@
 package shardproof.input.table;
 
-import shardproof.job.TableSettings;
-import java.util.Set;
-import shardproof.job.QueryEngine;
-import shardproof.common.Code;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -13,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -20,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import shardproof.common.Code;
 import shardproof.format.RowReader;
 import shardproof.format.Tables;
 import shardproof.input.Input;
@@ -31,7 +29,9 @@ import shardproof.input.iceberg.IcebergInput;
 import shardproof.job.FileRole;
 import shardproof.job.Job;
 import shardproof.job.Layout;
+import shardproof.job.QueryEngine;
 import shardproof.job.ShardRule;
+import shardproof.job.TableSettings;
 import shardproof.scan.RowScanner;
 
 /** Tables that Spark and deltalake write now, each held to Spark's own reading of it, and Delta's to Kernel's. Spark starts once for all. */

@@ -1,32 +1,33 @@
 package shardproof.input.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.TreeSet;
-import org.junit.jupiter.api.io.TempDir;
-import shardproof.format.Tables;
-import shardproof.job.TableSettings;
-import java.util.stream.Stream;
-import java.util.Set;
-import shardproof.job.QueryEngine;
-import java.util.function.Predicate;
-import java.nio.file.Path;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Map;
-import com.google.common.collect.Lists;
-import java.util.List;
-import shardproof.job.Layout;
-import shardproof.job.Job;
-import shardproof.input.Inputs;
-import shardproof.input.InputException;
-import shardproof.input.folder.FolderInput;
-import java.nio.file.Files;
-import shardproof.format.FileFault;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.api.BeforeAll;
-import shardproof.input.archive.ArchiveTable;
+
 import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Lists;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import shardproof.format.FileFault;
+import shardproof.format.Tables;
+import shardproof.input.InputException;
+import shardproof.input.Inputs;
+import shardproof.input.archive.ArchiveTable;
+import shardproof.input.folder.FolderInput;
+import shardproof.job.Job;
+import shardproof.job.Layout;
+import shardproof.job.QueryEngine;
+import shardproof.job.TableSettings;
 
 /**
  * Holds what passes to what the engines read, on the tables of {@code read_back_cases.py}. Spark takes ten minutes for them all,
@@ -52,14 +53,17 @@ class EnginesReadBackTest {
             run(tool, "write");
         }
         try (Stream<Path> written = Files.list(folder.resolve("tables"))) {
-            tables = written.map(table -> table.getFileName().toString()).sorted().toList();
+            tables = written.map(table -> table.getFileName().toString())
+                    .sorted()
+                    .toList();
         }
         misread = Files.readAllLines(Path.of("src/test/resources/misread-tables.txt"));
     }
 
     @Test
     void theEnginesStillReadAsRecorded() throws Exception {
-        List<String> sample = Lists.partition(tables, EVERY).stream().map(List::getFirst).toList();
+        List<String> sample =
+                Lists.partition(tables, EVERY).stream().map(List::getFirst).toList();
         for (QueryEngine engine : QueryEngine.values()) {
             Files.write(folder.resolve(engine + ".txt"), sample);
         }
@@ -67,8 +71,11 @@ class EnginesReadBackTest {
         for (String tool : TOOLS) {
             run(tool, "read").lines().forEach(line -> found.add(line.replaceFirst(" \".*", "")));
         }
-        assertThat(found).isNotEmpty().containsExactlyInAnyOrderElementsOf(
-                misread.stream().filter(line -> sample.contains(tableOf(line))).toList());
+        assertThat(found)
+                .isNotEmpty()
+                .containsExactlyInAnyOrderElementsOf(misread.stream()
+                        .filter(line -> sample.contains(tableOf(line)))
+                        .toList());
     }
 
     @Test
@@ -84,7 +91,8 @@ class EnginesReadBackTest {
     @Test
     void everydayTablesPassAndSoDoCuredOnes() {
         assertThat(tables)
-                .filteredOn(name -> name.matches(".*__(everyday_.*|cured_.*|partition_everyday_(bool|int..|string|date))"))
+                .filteredOn(
+                        name -> name.matches(".*__(everyday_.*|cured_.*|partition_everyday_(bool|int..|string|date))"))
                 .hasSizeGreaterThan(95)
                 .filteredOn(name -> !passes(name, _ -> true))
                 .isEmpty();
@@ -105,17 +113,21 @@ class EnginesReadBackTest {
 
     /** Whether the table gives the source's rows without a fault, if only these engines read it. */
     private static boolean passes(String name, Predicate<QueryEngine> reads) {
-        TableSettings.Format format = name.startsWith("delta") ? TableSettings.Format.DELTA : TableSettings.Format.ICEBERG;
+        TableSettings.Format format =
+                name.startsWith("delta") ? TableSettings.Format.DELTA : TableSettings.Format.ICEBERG;
         Path source = folder.resolve("sources").resolve(name);
         try {
             Job plain = Inputs.job(source.toString(), Tables.columns(Tables.load(source.resolve("rows.parquet"))));
-            List<String> meant = new Inputs(plain, Inputs.LOCAL).rows(new FolderInput(new Layout(plain), Inputs.LOCAL::listing));
+            List<String> meant =
+                    new Inputs(plain, Inputs.LOCAL).rows(new FolderInput(new Layout(plain), Inputs.LOCAL::listing));
             Job job = Inputs.inTable(
                     Inputs.job(folder.resolve("tables").resolve(name).toString(), plain.columns()),
-                    format, format.engines().stream().filter(reads.negate()).toList());
+                    format,
+                    format.engines().stream().filter(reads.negate()).toList());
             try {
-                return ImmutableMultiset.copyOf(meant).equals(ImmutableMultiset.copyOf(
-                        new Inputs(job, Inputs.LOCAL).rows(ArchiveTable.of(job, Inputs.LOCAL).orElseThrow())));
+                return ImmutableMultiset.copyOf(meant)
+                        .equals(ImmutableMultiset.copyOf(new Inputs(job, Inputs.LOCAL)
+                                .rows(ArchiveTable.of(job, Inputs.LOCAL).orElseThrow())));
             } catch (FileFault | InputException _) {
                 return false;
             }
@@ -129,6 +141,12 @@ class EnginesReadBackTest {
     }
 
     private static String run(String tool, String step) throws Exception {
-        return Engines.run(folder, tool, "read_back_" + tool + ".py", Map.of("TZ", "UTC", "PYTHONDONTWRITEBYTECODE", "1"), folder, step);
+        return Engines.run(
+                folder,
+                tool,
+                "read_back_" + tool + ".py",
+                Map.of("TZ", "UTC", "PYTHONDONTWRITEBYTECODE", "1"),
+                folder,
+                step);
     }
 }

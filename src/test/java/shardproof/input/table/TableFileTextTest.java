@@ -1,6 +1,5 @@
 package shardproof.input.table;
 
-import shardproof.format.Misreading;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import shardproof.common.Json;
+import shardproof.format.Misreading;
 import shardproof.format.TableBinding;
 import shardproof.format.TableField;
 import shardproof.input.Split;
@@ -31,7 +31,8 @@ class TableFileTextTest {
                     bindings.get(round / 600 + random.nextInt(2)),
                     count(),
                     oneOf(null, "Oj+/AA==", "A".repeat(40_000)),
-                    some(this::claim), some(() -> new TableFile.Flaw(name(), Misreading.EMPTY_PARTITION)));
+                    some(this::claim),
+                    some(() -> new TableFile.Flaw(name(), Misreading.EMPTY_PARTITION)));
 
             Split split = text.toSplit(TableFolder.named("/t/a", 1), file);
 
