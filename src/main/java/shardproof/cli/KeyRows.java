@@ -2,6 +2,8 @@ package shardproof.cli;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -17,7 +19,7 @@ import shardproof.row.Values;
 /** Chooses the rows of one key from a whole file, as far as they lie in the job's range. */
 final class KeyRows implements RowReader.RowChoice {
     private final List<Column> columns;
-    private final Map<String, String> key;
+    private final Map<String, byte[]> key = new HashMap<>();
     private final @Nullable RangeBounds range;
     private final Encoder encoder = new Encoder();
     private final Queue<Long> numbers = new ArrayDeque<>();
@@ -27,7 +29,7 @@ final class KeyRows implements RowReader.RowChoice {
     KeyRows(Job job, Map<String, String> key) {
         columns = job.columns();
         range = job.rangeBounds();
-        this.key = key;
+        key.forEach((column, shown) -> this.key.put(column, Values.fromDisplay(job.typeOf(column), shown)));
     }
 
     @Override
@@ -71,12 +73,10 @@ final class KeyRows implements RowReader.RowChoice {
         return List.copyOf(values);
     }
 
-    /** Compares as text, since the text of a key that is not UTF-8 does not parse back to its bytes. */
     private boolean hasKey(RowReader.Batch batch, int row) throws FileFault {
         for (int index = 0; index < columns.size(); index++) {
-            Column column = columns.get(index);
-            String text = key.get(column.name());
-            if (text != null && !text.equals(Values.text(column.type(), value(batch, index, row)))) {
+            byte[] wanted = key.get(columns.get(index).name());
+            if (wanted != null && !Arrays.equals(wanted, value(batch, index, row))) {
                 return false;
             }
         }

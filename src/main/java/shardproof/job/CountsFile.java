@@ -14,7 +14,7 @@ public final class CountsFile {
     public static Map<Integer, Long> load(Path file, int shardCount) {
         Map<Integer, Long> counts = new TreeMap<>();
         Map<Integer, Long> lines = new HashMap<>();
-        CsvFile.readPairs(file, "shard", "rows", Job.MAX_SHARDS, (shardText, rows, line) -> {
+        CsvFile.readPairs(file, "shard", false, "rows", Job.MAX_SHARDS, (shardText, rows, line) -> {
             int shard = (int) TextFile.number("shard", shardText, 0, shardCount - 1);
             Long earlier = lines.put(shard, line);
             JobRules.require(earlier == null, "shard %d is already counted on line %d", shard, earlier);

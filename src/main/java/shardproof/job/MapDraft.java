@@ -34,7 +34,7 @@ public final class MapDraft {
         byte[] map = Objects.requireNonNull(file.map());
         if (map.length > 0) {
             for (var entry = new MapCursor(map, draft.type, draft.job.shardCount()); entry.advance(); ) {
-                draft.shardsByValue.put(draft.text(Arrays.copyOf(entry.value, entry.length)), (int) entry.shard);
+                draft.shardsByValue.put(draft.literal(Arrays.copyOf(entry.value, entry.length)), (int) entry.shard);
             }
         }
         return draft;
@@ -53,7 +53,7 @@ public final class MapDraft {
         if (value.length > MapFile.MAX_VALUE_BYTES) {
             throw MapFile.tooLong();
         }
-        int known = shardsByValue.computeIfAbsent(text(value), _ -> shard);
+        int known = shardsByValue.computeIfAbsent(literal(value), _ -> shard);
         JobRules.require(size() <= MapFile.MAX_ENTRIES, "a map holds at most %d values", MapFile.MAX_ENTRIES);
         return known;
     }
@@ -62,11 +62,17 @@ public final class MapDraft {
         return Values.text(type, value);
     }
 
+    private String literal(byte[] value) {
+        return Values.literal(type, value)
+                .orElseThrow(() -> new BadInputException(
+                        "the value '" + text(value) + "' is not UTF-8, so no map can hold it; use another shard rule"));
+    }
+
     /** Throws a {@code BadInputException} if the file exists, and is no map. A mistyped name could be a file of the archive. */
     public static void requireReplaceable(Path file) throws IOException {
         if (Files.exists(file) && Files.size(file) > 0) {
             try {
-                CsvFile.readPairs(file, "value", "shard", MapFile.MAX_ENTRIES, (_, _, _) -> {});
+                CsvFile.readPairs(file, "value", false, "shard", MapFile.MAX_ENTRIES, (_, _, _) -> {});
             } catch (BadInputException e) {
                 throw new BadInputException(file + ": exists, and is no shard map; give --out another name");
             }
@@ -78,7 +84,7 @@ public final class MapDraft {
         CSVFormat format = CSVFormat.DEFAULT
                 .builder()
                 .setRecordSeparator('\n')
-                .setQuoteMode(type == ColumnType.STRING ? QuoteMode.NON_NUMERIC : QuoteMode.MINIMAL)
+                .setQuoteMode(Values.isText(type) ? QuoteMode.NON_NUMERIC : QuoteMode.MINIMAL)
                 .get();
         String[] values = shardsByValue.keySet().toArray(String[]::new);
         Arrays.sort(values, Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()));

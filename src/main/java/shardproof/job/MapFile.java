@@ -57,6 +57,7 @@ final class MapFile {
         CsvFile.readPairs(
                 file,
                 "value",
+                Values.isText(type),
                 "shard",
                 MAX_ENTRIES,
                 (value, shard, line) -> map.add(value, (int) TextFile.number("shard", shard, 0, shardCount - 1), line));

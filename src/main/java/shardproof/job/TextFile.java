@@ -1,10 +1,15 @@
 package shardproof.job;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.CharMatcher;
+import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Longs;
 import java.io.BufferedReader;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.nio.CharBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,9 +19,10 @@ import shardproof.common.BadInputException;
 /** What the files that operators write have in common: UTF-8, and errors that name the file and the line. */
 final class TextFile {
     private static final int BYTE_ORDER_MARK = 0xFEFF;
-    private static final int MAX_LINE_BYTES = 1 << 16;
+    static final int MAX_LINE_BYTES = 1 << 16;
     private static final int MAX_CAUSE_LENGTH = 1_000;
     private static final int MAX_NUMBER_LENGTH = 100;
+    private static final int EXACT_FLOAT_DIGITS = 15;
     private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
     private static final Pattern AMBIGUOUS = Pattern.compile("-?[1-9][0-9]{0,2}[.,]000");
     private static final Pattern GROUPED =
@@ -25,8 +31,30 @@ final class TextFile {
 
     private TextFile() {}
 
-    static BufferedReader open(Path file) throws IOException {
-        BufferedReader reader = Files.newBufferedReader(file);
+    /** Refuses too many or too long lines. A regular file is checked first, which is a hundred times faster than parsing it. */
+    static BufferedReader open(Path file, int maxLines) throws IOException {
+        if (Files.isRegularFile(file)) {
+            try (InputStream in = new BoundedLines(Files.newInputStream(file), maxLines)) {
+                ByteStreams.exhaust(in);
+            }
+        }
+        return decode(new BoundedLines(Files.newInputStream(file), maxLines));
+    }
+
+    /** The next characters, which are left to be read again. */
+    static String peek(BufferedReader reader, int most) throws IOException {
+        reader.mark(most + 1);
+        CharBuffer text = CharBuffer.allocate(most);
+        int read = 0;
+        while (read >= 0 && text.hasRemaining()) {
+            read = reader.read(text);
+        }
+        reader.reset();
+        return text.flip().toString();
+    }
+
+    private static BufferedReader decode(InputStream bytes) throws IOException {
+        BufferedReader reader = new BufferedReader(new InputStreamReader(bytes, UTF_8.newDecoder()));
         try {
             reader.mark(1);
             if (reader.read() != BYTE_ORDER_MARK) {
@@ -40,7 +68,7 @@ final class TextFile {
     }
 
     static String readSmall(Path file, int maxCharacters) {
-        try (BufferedReader reader = open(file)) {
+        try (BufferedReader reader = decode(Files.newInputStream(file))) {
             StringBuilder text = new StringBuilder();
             CharBuffer buffer = CharBuffer.allocate(1 << 13);
             while (reader.read(buffer.clear()) >= 0) {
@@ -54,26 +82,31 @@ final class TextFile {
         }
     }
 
-    /** Refuses a file of too many or too long lines, at the speed of the disk. Parsing it would take a hundred times as long. */
-    static void checkSize(Path file, int maxLines) throws IOException {
-        if (!Files.isRegularFile(file)) {
-            return;
+    private static final class BoundedLines extends FilterInputStream {
+        private final int maxLines;
+        private long lines;
+        private int length;
+
+        BoundedLines(InputStream in, int maxLines) {
+            super(in);
+            this.maxLines = maxLines;
         }
-        try (InputStream in = Files.newInputStream(file)) {
-            byte[] buffer = new byte[1 << 16];
-            long lines = 0;
-            int length = 0;
-            for (int read = in.read(buffer); read >= 0; read = in.read(buffer)) {
-                for (int at = 0; at < read; at++) {
-                    boolean end = buffer[at] == '\n' || buffer[at] == '\r';
-                    lines += !end && length == 0 ? 1 : 0;
-                    length = end ? 0 : length + 1;
-                    if (length > MAX_LINE_BYTES) {
-                        throw new BadInputException(file + ": has a line of over " + MAX_LINE_BYTES + " bytes");
-                    }
+
+        @Override
+        public int read(byte[] buffer, int from, int most) throws IOException {
+            int read = super.read(buffer, from, most);
+            for (int at = from; at < from + read; at++) {
+                boolean end = buffer[at] == '\n' || buffer[at] == '\r';
+                lines += !end && length == 0 ? 1 : 0;
+                length = end ? 0 : length + 1;
+                if (length > MAX_LINE_BYTES) {
+                    throw new IOException("has a line of over " + MAX_LINE_BYTES + " bytes");
                 }
-                JobRules.require(lines <= maxLines, "%s: has over %d lines", file, maxLines);
             }
+            if (lines > maxLines) {
+                throw new IOException("has over " + maxLines + " lines");
+            }
+            return read;
         }
     }
 
@@ -112,6 +145,11 @@ final class TextFile {
         if (GROUPED.matcher(text).matches()) {
             return DIGIT.or(CharMatcher.is('-')).retainFrom(text);
         }
-        return ZERO_FRACTION.matcher(text).replaceFirst("$1");
+        String whole = ZERO_FRACTION.matcher(text).replaceFirst("$1");
+        JobRules.require(
+                whole.equals(text) || DIGIT.countIn(whole) <= EXACT_FLOAT_DIGITS,
+                "'%s' was written from a float, and may be rounded; export it as an integer",
+                text);
+        return whole;
     }
 }

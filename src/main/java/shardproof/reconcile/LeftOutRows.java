@@ -18,7 +18,7 @@ import shardproof.scan.RowScanner;
  *
  * @param extent of all its rows; null if the job has no range, or the file was not read to its end
  * @param unmappedRows the rows in the range whose values the map lacks
- * @param unmappedValues those values as text, or none if they are too many
+ * @param unmappedValues those values as {@link Values#text} shows them, or none if they are too many
  */
 public record LeftOutRows(@Nullable Extent extent, long unmappedRows, List<String> unmappedValues) {
     static final LeftOutRows NONE = new LeftOutRows(null, 0, List.of());
@@ -45,7 +45,7 @@ public record LeftOutRows(@Nullable Extent extent, long unmappedRows, List<Strin
         try {
             return (unmappedRows > 0 && unmappedValues.isEmpty())
                     || unmappedValues.stream()
-                            .map(text -> Values.parse(type, text))
+                            .map(text -> Values.fromDisplay(type, text))
                             .anyMatch(value -> rule.shardOf(value, 0, value.length) != ShardRule.UNPLACED);
         } catch (InvalidValueException e) {
             return true;

@@ -1,17 +1,21 @@
 package shardproof.row;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static shardproof.row.Encoding.HEADER_BYTES;
 import static shardproof.row.Encoding.intAt;
 import static shardproof.row.Encoding.longAt;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Utf8;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
+import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
@@ -20,8 +24,10 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Json;
@@ -35,9 +41,12 @@ public final class Values {
     private static final String FAR_SECONDS = " seconds from 1970";
 
     /** The timestamps that are shown, but lie beyond the years that are parsed. */
-    private static final Pattern FAR_TIMESTAMP = Pattern.compile("[+-][0-9]{8,}-.*Z|.*" + FAR_SECONDS);
+    private static final Pattern FAR_TIMESTAMP =
+            Pattern.compile("[+-][0-9]{8,}-.*Z|-?[0-9]{1,19}(\\.[0-9]{1,9})?" + FAR_SECONDS);
 
     private static final Pattern LIKE_AN_ESCAPE = Pattern.compile("\\\\(?=x(?:5c|[89a-f][0-9a-f]))");
+
+    private static final Pattern ESCAPE = Pattern.compile("\\\\x(5c|[89a-f][0-9a-f])");
 
     private Values() {}
 
@@ -78,16 +87,63 @@ public final class Values {
         }
     }
 
+    /** Whether a value of this type is any text, as it stands. */
+    public static boolean isText(ColumnType type) {
+        return type == ColumnType.STRING || type == ColumnType.JSON;
+    }
+
+    /** The text that {@link #parse} turns into this value, which is not NULL. A string that is not UTF-8 has none. */
+    public static Optional<String> literal(ColumnType type, byte[] encoded) {
+        if (!isText(type)) {
+            return Optional.of(text(type, encoded));
+        }
+        int length = Encoding.payloadLength(encoded, 0);
+        return Optional.of(new String(encoded, HEADER_BYTES, length, UTF_8))
+                .filter(_ -> Utf8.isWellFormed(encoded, HEADER_BYTES, length));
+    }
+
     /**
-     * The one spelling of a key's value that an operator gives, as {@link #keyText} shows it.
+     * The exact inverse of {@link #text} for a value that is neither NULL nor nested. What {@code text} has written must
+     * never go to {@link #parse}, which takes an escape for four characters.
      *
      * @throws InvalidValueException if the text is not a value of the type
      */
+    public static byte[] fromDisplay(ColumnType type, String text) {
+        Encoder encoder = new Encoder();
+        if (isText(type)) {
+            byte[] bytes = ESCAPE.matcher(new String(text.getBytes(UTF_8), ISO_8859_1))
+                    .replaceAll(escape ->
+                            Matcher.quoteReplacement(Character.toString(HexFormat.fromHexDigits(escape.group(1)))))
+                    .getBytes(ISO_8859_1);
+            encoder.putBytes(type, bytes, 0, bytes.length);
+        } else if (type == ColumnType.TIMESTAMP && FAR_TIMESTAMP.matcher(text).matches()) {
+            putFarTimestamp(text, encoder);
+        } else {
+            return parse(type, text);
+        }
+        return encoder.toByteArray();
+    }
+
+    /** The one spelling of a key's value that an operator gives, as {@link #keyText} shows it. */
     public static String respell(ColumnType type, String text) {
-        boolean shownOnly = type == ColumnType.STRING
-                || type == ColumnType.JSON
-                || (type == ColumnType.TIMESTAMP && FAR_TIMESTAMP.matcher(text).matches());
-        return shownOnly ? text : text(type, parse(type, text));
+        return text(type, fromDisplay(type, text));
+    }
+
+    private static void putFarTimestamp(String text, Encoder out) {
+        try {
+            if (text.endsWith(FAR_SECONDS)) {
+                BigDecimal seconds = new BigDecimal(text.substring(0, text.length() - FAR_SECONDS.length()));
+                BigDecimal whole = seconds.setScale(0, RoundingMode.FLOOR);
+                out.putTimestamp(
+                        whole.longValueExact(),
+                        seconds.subtract(whole).movePointRight(9).longValueExact());
+            } else {
+                Instant time = Instant.parse(text);
+                out.putTimestamp(time.getEpochSecond(), time.getNano());
+            }
+        } catch (ArithmeticException | DateTimeException e) {
+            throw InvalidValueException.of("is no timestamp");
+        }
     }
 
     /**

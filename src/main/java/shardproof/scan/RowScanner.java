@@ -26,6 +26,7 @@ import shardproof.job.Job;
 import shardproof.job.RangeBounds;
 import shardproof.job.ShardRule;
 import shardproof.row.Column;
+import shardproof.row.ColumnType;
 import shardproof.row.ColumnVector;
 import shardproof.row.Encoder;
 import shardproof.row.Encoding;
@@ -239,10 +240,14 @@ public final class RowScanner implements AutoCloseable {
         }
     }
 
-    /** Says that the shard rule cannot place a value. */
+    /** Says that the shard rule cannot place a value, which it spells as a map would. */
     public static String noEntryFor(Job job, String value) {
         String lack = job.mapSha256() != null ? "the shard map has no entry for " : "the shard rule has no place for ";
-        return lack + job.shardColumn() + " " + FileFault.quote(value);
+        ColumnType type = job.typeOf(job.shardColumn());
+        String literal = Values.isText(type)
+                ? Values.literal(type, Values.fromDisplay(type, value)).orElse(value)
+                : value;
+        return lack + job.shardColumn() + " " + FileFault.quote(literal);
     }
 
     @Override

@@ -32,10 +32,11 @@ class MapCommandTest {
     @Test
     void anyTextComesBackAsItWas() throws Exception {
         String rows =
-                "('', 1), (' a', 1), ('a ', 1), ('a,\"b', 1), ('a' || chr(13) || chr(10) || 'b', 1), ('007', 1), ('é;', 1)";
+                "('', 1), (' a', 1), ('a ', 1), ('a,\"b', 1), ('a' || chr(13) || chr(10) || 'b', 1), ('007', 1), ('é;', 1), ('CORP\\xbarnes', 1)";
         export("source/0/part", rows);
         export("source/1/part", "('a', 1)");
         export("archive/part", rows + ", ('a', 1)");
+        map("string").expect(0);
 
         map("string").expect(0);
 
@@ -86,6 +87,32 @@ class MapCommandTest {
             Result.run("map", root.resolve("job.yaml"), "--out", root.resolve(file))
                     .expect(2);
         }
+    }
+
+    @Test
+    void anIgnoredTenantThatLooksLikeAnEscapeIsComparedOnceItIsMapped() throws Exception {
+        Path job = Files.writeString(root.resolve("live.yaml"), """
+                name: notes
+                columns: {tenant: string, id: int}
+                key: [tenant, id]
+                shards: {count: 2, column: tenant, rule: map, map: map.csv}
+                source: {path: 'source/{shard}/'}
+                archive: {path: archive/, live: true, unmapped: ignore}
+                """);
+        Files.writeString(root.resolve("map.csv"), "value,shard\nalice,0\n");
+        export("source/0/part", "('alice', 1)");
+        export("archive/a", "('alice', 1)");
+        export("archive/old", "('CORP\\xbarnes', 9)");
+        Result.run("verify", job, "--shards", "0", "--state", root.resolve("state"))
+                .expect(0);
+
+        Files.writeString(root.resolve("map.csv"), "value,shard\nalice,0\nCORP\\xbarnes,1\n");
+        export("source/1/part", "('CORP\\xbarnes', 1)");
+        export("archive/new", "('CORP\\xbarnes', 1)");
+
+        Result.run("verify", job, "--state", root.resolve("state")).expect(1);
+        Files.delete(root.resolve("archive/old"));
+        Result.run("verify", job, "--state", root.resolve("state")).expect(0);
     }
 
     @Test

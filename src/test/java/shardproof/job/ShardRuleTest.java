@@ -99,7 +99,7 @@ class ShardRuleTest {
 
     @Test
     void quotesKeepAStringsSpaces() {
-        JobFile file = folder.loadMap("title", "value,shard\n a ,1\n\" a \",2\nA,3\n");
+        JobFile file = folder.loadMap("title", "value,shard\na,1\n\" a \",2\nA,3\n");
         ShardRule rule = ShardRule.of(file.job(), file.map());
         assertThat(List.of("a", " a ", "A").stream().map(value -> shardOf(rule, ColumnType.STRING, value)))
                 .containsExactly(1, 2, 3);

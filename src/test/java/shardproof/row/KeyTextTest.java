@@ -7,6 +7,9 @@ import com.google.common.collect.Lists;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -58,5 +61,39 @@ class KeyTextTest {
         Encoder out = new Encoder();
         out.putTimestamp(second, 0);
         return Values.text(ColumnType.TIMESTAMP, out.toByteArray());
+    }
+
+    @Test
+    void theTextOfAnyValueGivesItsEncodingBack() {
+        Random random = new Random(1);
+        List<String> parts = List.of("\\", "x", "e9", "5c", "\u00e9", "\u00c3", "\u00a9", "$", " ", "NULL");
+        for (int round = 0; round < 3000; round++) {
+            long number = random.nextLong() >> random.nextInt(64);
+            byte[] bytes = random.ints(6, 0, parts.size())
+                    .mapToObj(parts::get)
+                    .collect(Collectors.joining())
+                    .getBytes(ISO_8859_1);
+            for (ColumnType type : List.of(ColumnType.STRING, ColumnType.JSON, ColumnType.BYTES)) {
+                assertComesBack(type, out -> out.putBytes(type, bytes, 0, bytes.length));
+            }
+            assertComesBack(ColumnType.BOOL, out -> out.putBool(number < 0));
+            assertComesBack(ColumnType.INT, out -> out.putInt(number));
+            assertComesBack(ColumnType.DECIMAL, out -> out.putDecimal(number, random.nextInt(-30, 30)));
+            assertComesBack(ColumnType.FLOAT, out -> out.putFloat(Double.longBitsToDouble(Long.reverse(number))));
+            assertComesBack(ColumnType.UUID, out -> out.putUuid(number, random.nextLong()));
+            assertComesBack(ColumnType.DATE, out -> out.putDate(number >> 32));
+            assertComesBack(ColumnType.DATE, out -> out.putInfinity(ColumnType.DATE, number < 0));
+            assertComesBack(ColumnType.TIME, out -> out.putTime(Math.floorMod(number, ValueWriter.NANOS_PER_DAY + 1)));
+            assertComesBack(ColumnType.TIMESTAMP, out -> out.putTimestamp(number, random.nextInt(1_000_000_000)));
+            assertComesBack(
+                    ColumnType.INTERVAL, out -> out.putInterval((short) number, random.nextInt(), number >> 24, 5000));
+        }
+    }
+
+    private static void assertComesBack(ColumnType type, Consumer<Encoder> value) {
+        Encoder out = new Encoder();
+        value.accept(out);
+        String text = Values.text(type, out.toByteArray());
+        assertThat(Values.fromDisplay(type, text)).as("%s %s", type, text).isEqualTo(out.toByteArray());
     }
 }

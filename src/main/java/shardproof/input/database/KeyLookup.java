@@ -10,6 +10,7 @@ import shardproof.format.RowReader;
 import shardproof.input.InputException;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
+import shardproof.row.Values;
 
 /** Reads the rows of a table that may have one of the job's keys, which need not be the primary key. */
 public final class KeyLookup {
@@ -21,7 +22,7 @@ public final class KeyLookup {
     /**
      * The server tests only those of the key's columns that it can test without losing a row, so {@code choice} must test all.
      *
-     * @param key each column's value as text
+     * @param key each column's value as {@link Values#text} shows it
      */
     public static void read(
             Database database,
@@ -37,7 +38,11 @@ public final class KeyLookup {
         Dialect dialect = Dialect.of(table.engine());
         List<String> terms = new ArrayList<>(List.of("TRUE"));
         for (Column column : columns) {
-            String value = key.get(column.name());
+            String shown = key.get(column.name());
+            String value = shown == null
+                    ? null
+                    : Values.literal(column.type(), Values.fromDisplay(column.type(), shown))
+                            .orElse(null);
             DatabaseColumn stored = binding.stored(column.name());
             if (value == null || stored == null) {
                 continue;

@@ -61,19 +61,22 @@ abstract class DatabaseContract extends OnDatabase {
                 CREATE TABLE visits (id int PRIMARY KEY, who varchar(9), day date);
                 INSERT INTO visits VALUES (1, 'é''s', '2024-01-01'), (2, 'é''s', '2024-01-02'), (3, 'bob', '2024-01-02')
                 """);
+        admin.execute("INSERT INTO visits VALUES (4, concat(left('\\\\', 1), 'xbarnes'), '2024-01-02')");
         Job job = job("who: string, day: date");
         List<Integer> fetched = new ArrayList<>();
 
-        KeyLookup.read(
-                database,
-                "visits",
-                Map.of("who", "é's", "day", "2024-01-02"),
-                job.columns(),
-                ReadOptions.of(job, 0),
-                null,
-                batch -> fetched.add(batch.size()));
+        for (String who : List.of("é's", "\\x5cxbarnes")) {
+            KeyLookup.read(
+                    database,
+                    "visits",
+                    Map.of("who", who, "day", "2024-01-02"),
+                    job.columns(),
+                    ReadOptions.of(job, 0),
+                    null,
+                    batch -> fetched.add(batch.size()));
+        }
 
-        assertThat(fetched).containsExactly(1);
+        assertThat(fetched).containsExactly(1, 1);
     }
 
     @Test
