@@ -35,10 +35,11 @@ public record ComparedTable(
     /** Which server answered, and how far its log had got. A PostgreSQL replica shares its primary's identifier. */
     public record Server(String version, String identifier, boolean readOnly, String logPosition) {}
 
-    /** Whether both let the same rows go in the same way, whenever they were read. */
+    /** Whether both let the same rows go in the same way and on the same server, whenever they were read. */
     public boolean licensesSame(ComparedTable other) {
-        return other.equals(
-                new ComparedTable(place, table, rows, wholeTable, uncompared, slicesSha256, script, other.server));
+        return server.identifier().equals(other.server.identifier())
+                && other.equals(new ComparedTable(
+                        place, table, rows, wholeTable, uncompared, slicesSha256, script, other.server));
     }
 
     public String describe() {

@@ -1,5 +1,7 @@
 package shardproof.rules;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multisets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -67,9 +69,7 @@ public record DatabaseRule(
         Digest found = digests.stream().reduce(Digest.EMPTY, Digest::plus);
         // Otherwise the scanner has left out a row that a script would delete.
         boolean allHashed = found.count() == counted;
-        boolean known = expected().anyMatch(rows -> isLeftOver(found.minus(rows)))
-                || isUnchanged(content)
-                || (repeated != null && repeated.tails().contains(commitment(found)));
+        boolean known = expected().anyMatch(rows -> isLeftOver(found.minus(rows))) || isLeftOfRepeated(found, digests);
         return allHashed && known ? null : differs(label + " holds other rows than the certificate covers");
     }
 
@@ -81,12 +81,13 @@ public record DatabaseRule(
                         Code.ROW_COUNT,
                         content.selection().table().label() + " has " + counted
                                 + " rows to compare, but its primary key leads to " + content.rows()
-                                + ". Stop the writes to these rows; if there are none, check the index for damage.");
+                                + ". Stop the writes to these rows; if there are none, check the index for damage, and the partitions for rows of others.");
     }
 
-    /** Whether each slice is as the repeated release read it, or empty, so that its script still fits. */
-    public boolean isUnchanged(TableContent content) {
+    /** Whether each slice is as the repeated release read it under this very reading, or empty, so that its script still fits. */
+    public boolean isUnchanged(TableContent content, String reading) {
         return repeated != null
+                && reading.equals(repeated.reading())
                 && repeated.content().selection().equals(content.selection())
                 && Set.copyOf(repeated.content().slices())
                         .containsAll(content.slices().stream()
@@ -95,14 +96,33 @@ public record DatabaseRule(
     }
 
     /** What a release keeps of a content that has passed. */
-    public ReleasedSlices released(TableContent content, List<Digest> digests) {
+    public ReleasedSlices released(TableContent content, List<Digest> digests, String reading) {
         List<String> tails = new ArrayList<>();
         Digest tail = Digest.EMPTY;
         for (Digest slice : digests.reversed()) {
             tail = tail.plus(slice);
             tails.add(commitment(tail));
         }
-        return new ReleasedSlices(content, List.copyOf(tails.reversed()));
+        return new ReleasedSlices(
+                content,
+                List.copyOf(tails.reversed()),
+                digests.stream().map(this::commitment).toList(),
+                reading);
+    }
+
+    /**
+     * Whether the commitments of these slices stand for released rows. Version 0.7.0 passed unchanged bytes whatever their
+     * digests, and then committed to those. So its slices count only if they add up to rows that were certified.
+     */
+    public static boolean isProven(ReleasedSlices slices, String hashKey, Decision.Source released) {
+        return slices.commitments() != null
+                || Stream.of(released.exportedRows(), released.rows())
+                        .anyMatch(rows -> slices.tails().indexOf(commitment(hashKey, rows)) == 0);
+    }
+
+    /** Whether these rows are what the script of those slices leaves when it stops. */
+    public static boolean isTail(ReleasedSlices slices, String hashKey, Digest rows) {
+        return slices.tails().contains(commitment(hashKey, rows));
     }
 
     @Override
@@ -117,11 +137,27 @@ public record DatabaseRule(
     }
 
     private boolean isLeftOver(Digest rows) {
-        return rows.equals(Digest.EMPTY)
-                || earlier.stream().anyMatch(each -> each.tails().contains(commitment(rows)));
+        return rows.equals(Digest.EMPTY) || earlier.stream().anyMatch(each -> isTail(each, hashKey, rows));
+    }
+
+    private boolean isLeftOfRepeated(Digest found, List<Digest> slices) {
+        if (repeated == null) {
+            return false;
+        }
+        List<String> filled = slices.stream()
+                .filter(slice -> slice.count() > 0)
+                .map(this::commitment)
+                .toList();
+        List<String> known = repeated.commitments() == null ? List.of() : repeated.commitments();
+        return isTail(repeated, hashKey, found)
+                || Multisets.containsOccurrences(HashMultiset.create(known), HashMultiset.create(filled));
     }
 
     private String commitment(Digest rows) {
+        return commitment(hashKey, rows);
+    }
+
+    private static String commitment(String hashKey, Digest rows) {
         return Json.sha256("shardproof slices 1", hashKey, rows);
     }
 
@@ -131,7 +167,7 @@ public record DatabaseRule(
                 finding
                         + (!begun
                                 ? ". To find the keys, export the shard again with an exporter that keeps every value exactly, and run verify."
-                                : ", so export the shard again and run verify, unless a released row has already been deleted. In that case, "
+                                : ", as the job now reads it. Export the shard again and run verify, unless a released row has already been deleted. In that case, "
                                         + FINISH_THE_DELETION));
     }
 }

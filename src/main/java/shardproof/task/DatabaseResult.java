@@ -15,12 +15,14 @@ public sealed interface DatabaseResult extends Result {
     /**
      * A table, as one connection saw it.
      *
-     * @param wholeTable whether no row lies outside the range. A script tests that itself, so then it is null.
+     * @param origin names the very table and server, which every later step of the read must find again
+     * @param wholeTable whether the table has no other rows than these. A script tests that itself, so then it is null.
      * @param unguarded why a read of this server licenses no deletion without a script; null if it does
      */
     @JsonTypeName("table-count")
     record TableCount(
             RowSelection selection,
+            String origin,
             long rows,
             @Nullable Boolean wholeTable,
             @Nullable Refusal unguarded,
@@ -35,9 +37,18 @@ public sealed interface DatabaseResult extends Result {
      *
      * @param rows how many the checksum covers
      * @param digest of those of them that the job compares
+     * @param guardSum of the same rows, if they were hashed on MySQL
      */
     @JsonTypeName("slice-read")
-    record SliceRead(long rows, String sha256, Digest digest) implements DatabaseResult {}
+    record SliceRead(
+            long rows,
+            String sha256,
+            Digest digest,
+            @Nullable Long guardSum) implements DatabaseResult {
+        public SliceRead(long rows, String sha256, Digest digest) {
+            this(rows, sha256, digest, null);
+        }
+    }
 
     /**
      * A read of a table that is a source. The ledger keeps each shard's last.

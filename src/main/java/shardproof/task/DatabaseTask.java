@@ -36,6 +36,7 @@ public sealed interface DatabaseTask<R extends Result> extends Task<R> {
     /**
      * Hashes a slice's rows, and checksums the same bytes.
      *
+     * @param origin the count's. Any other table or server refuses the task.
      * @param expectedRows what the scheduler books against the server's rate
      * @param hashed false for the checksum alone. The digest is then empty.
      */
@@ -44,15 +45,11 @@ public sealed interface DatabaseTask<R extends Result> extends Task<R> {
             SourceDatabase database,
             int shard,
             RowSelection selection,
+            String origin,
             KeySlice slice,
             long expectedRows,
             boolean hashed)
-            implements OnServer<DatabaseResult.SliceRead>, Task.Kept<DatabaseResult.SliceRead> {
-        public ReadSlice(
-                SourceDatabase database, int shard, RowSelection selection, KeySlice slice, long expectedRows) {
-            this(database, shard, selection, slice, expectedRows, true);
-        }
-    }
+            implements OnServer<DatabaseResult.SliceRead>, Task.Kept<DatabaseResult.SliceRead> {}
 
     /**
      * Makes a chunk of each slice that has rows.

@@ -111,7 +111,7 @@ final class DatabaseRunner {
                 case DatabaseTask.CountTable task -> count(database, task, context.job);
                 case DatabaseTask.CutTable task ->
                     new DatabaseResult.TableCut(database.slices(task.selection(), task.sliceRows()));
-                case DatabaseTask.ReadSlice task -> read(database, task, context);
+                case DatabaseTask.ReadSlice task -> read(database.at(task.origin()), task, context);
             };
         }
     }
@@ -119,15 +119,20 @@ final class DatabaseRunner {
     private static Result count(Database database, DatabaseTask.CountTable task, Job job) throws InputException {
         RowSelection selection =
                 RowSelection.of(database.inspect(task.database().table()), job, task.shard());
+        String origin = database.origin(selection.table());
+        // A pooler may send each transaction of one connection to another server.
+        database.at(origin);
         ScriptOptions script = task.script();
         if (script != null) {
             database.requireSafe(selection, script);
         }
         ServerPosition server = database.position(selection.table());
+        long rows = database.count(selection);
         return new DatabaseResult.TableCount(
                 selection,
-                database.count(selection),
-                script == null ? database.isWhole(selection) : null,
+                origin,
+                rows,
+                script == null ? database.isWhole(selection, rows) : null,
                 database.unguardedRefusal(selection.table()),
                 server);
     }

@@ -31,7 +31,7 @@ public final class SliceScan {
             Database database, RowSelection selection, KeySlice slice, int shard, RowScanner scanner)
             throws IOException {
         var scan = new SliceScan();
-        var rows = new SliceRows(database, selection, slice);
+        var rows = new SliceRows(database, selection, slice).withGuardSum();
         try {
             scanner.scan(rows, new FileRole.Data(shard, shard, Map.of()), RowReader.RowGroups.ALL, null, scan::add);
         } catch (FileFault e) {
@@ -39,7 +39,7 @@ public final class SliceScan {
         } catch (UncheckedIOException e) {
             throw e.getCause();
         }
-        return new DatabaseResult.SliceRead(rows.sum().rows(), rows.sum().sha256(), scan.found);
+        return new DatabaseResult.SliceRead(rows.sum().rows(), rows.sum().sha256(), scan.found, rows.guardSum());
     }
 
     private void add(RowBatch batch) {

@@ -54,6 +54,7 @@ class ExchangePartitionTest {
                     INSERT INTO revisions VALUES (0, 0.5), (1, 0.5), (2, 1234567), (3, 0.5)
                     """);
             sql.execute(statements.getFirst().strip());
+            sql.execute(grant(product));
             Manual.bash("shardproof cluster up --dir cluster", work, environment)
                     .expect(0);
             Result rounded = Manual.bash(release, work, environment).expect(ExitCode.FAILED);
@@ -87,10 +88,10 @@ class ExchangePartitionTest {
         Manual.bash("! grep -r s3cret .", work, environment).expect(0);
     }
 
-    /** With only SELECT, a release takes this replica of MySQL for a primary. MariaDB's must also lose its position, as a copy would. */
+    /** To a user with only SELECT, this replica of MySQL looks like a primary. MariaDB's must also lose its position, as a copy would. */
     @ParameterizedTest
     @EnumSource(names = {"MYSQL", "MARIADB"})
-    void aReleaseThatHasReadAStoppedReplicaDropsNothing(Product product) throws Exception {
+    void aStoppedReplicaIsRefusedAndOnceItIsACopyDropsOnlyItsOwnTable(Product product) throws Exception {
         boolean mysql = product == Product.MYSQL;
         try (var primary = DatabaseServer.ownMysql(product, "--server-id=1", NO_GTIDS, "--log-bin=writes");
                 var replica = DatabaseServer.ownMysql(
@@ -119,23 +120,37 @@ class ExchangePartitionTest {
             Path work = Files.createDirectory(root.resolve("work"));
             describe(work, replica);
 
-            Result release = Manual.bash(
-                            "server=--state=state\n" + String.join("", Manual.blocks(PAGE)), work, passwords())
-                    .expect(0);
+            String commands = "server=--state=state\n" + String.join("", Manual.blocks(PAGE));
 
-            assertThatThrownBy(() -> drop(onPrimary, release)).isInstanceOf(SQLSyntaxErrorException.class);
-            assertThat(onPrimary.executeUpdate("DELETE FROM revisions_2024")).isEqualTo(3);
             try (Connection toReplica = replica.admin("app");
                     Statement onReplica = toReplica.createStatement()) {
+                assertThat(Manual.bash(commands, work, passwords()).expect(1).err())
+                        .contains("GRANT");
+                onReplica.execute(grant(product));
+                assertThat(Manual.bash(commands, work, passwords()).expect(1).err())
+                        .contains("replicates from");
+                onReplica.execute("RESET REPLICA ALL");
+                Result release = Manual.bash(commands, work, passwords()).expect(0);
+
+                assertThatThrownBy(() -> drop(onPrimary, release)).isInstanceOf(SQLSyntaxErrorException.class);
+                assertThat(onPrimary.executeUpdate("DELETE FROM revisions_2024"))
+                        .isEqualTo(3);
                 if (mysql) {
+                    onReplica.execute(
+                            "CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_PORT = " + primary.port);
                     assertThatThrownBy(() -> drop(onReplica, release))
                             .as("in a circular pair, this would reach the primary")
                             .isInstanceOf(SQLSyntaxErrorException.class);
+                    onReplica.execute("RESET REPLICA ALL");
                 }
-                onReplica.execute("RESET REPLICA ALL");
                 drop(onReplica, release);
             }
         }
+    }
+
+    private static String grant(Product product) {
+        return "GRANT " + (product == Product.MYSQL ? "REPLICATION CLIENT" : "REPLICA MONITOR")
+                + " ON *.* TO reader@'127.0.0.1'";
     }
 
     /** Gives the manual's guarded DROP the last line that its commands have printed. */

@@ -157,7 +157,7 @@ class ServerLimitsTest {
                         id,
                         id,
                         "revision",
-                        new DatabaseTask.ReadSlice(database, 0, NOTES, KeySlice.ALL, 100),
+                        new DatabaseTask.ReadSlice(database, 0, NOTES, "", KeySlice.ALL, 100, true),
                         false,
                         false,
                         null,

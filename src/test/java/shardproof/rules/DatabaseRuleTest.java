@@ -29,7 +29,7 @@ class DatabaseRuleTest {
 
     private final DatabaseRule first =
             new DatabaseRule("secret", digest(1, 2, 11, 21), null, List.of(), false, List.of());
-    private final ReleasedSlices released = first.released(content(1, 2, 11, 21), digests(1, 2, 11, 21));
+    private final ReleasedSlices released = first.released(content(1, 2, 11, 21), digests(1, 2, 11, 21), "first");
     private final DatabaseRule repeat =
             new DatabaseRule("secret", first.certified(), released, List.of(), true, List.of(first.certified()));
     private final DatabaseRule topUp =
@@ -63,6 +63,14 @@ class DatabaseRuleTest {
                         .map(rule -> rule.refusal(rows.length, content(rows), digests(rows)) == null
                                 && rule.countRefusal(TABLE, rows.length) == null))
                 .containsExactly(atFirst, inRepeat, inTopUp, inTopUp);
+    }
+
+    @Test
+    void unchangedBytesDoNotPassWithOtherDigests() {
+        assertThat(repeat.refusal(4, content(1, 2, 11, 21), digests(1, 3, 11, 21)))
+                .isNotNull();
+        assertThat(repeat.isUnchanged(content(11, 21), "first")).isTrue();
+        assertThat(repeat.isUnchanged(content(11, 21), "edited")).isFalse();
     }
 
     @Test

@@ -9,10 +9,12 @@ import com.google.common.collect.Maps;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.common.Json;
@@ -38,6 +40,9 @@ public final class TableRead {
     /** A low rate makes slices smaller, but never so small that a table has more than these. */
     private static final int MOST_SMALL_SLICES = 10_000;
 
+    /** A read starts again after a restart or a fail-over, but not for ever behind an address that serves several servers. */
+    private static final int MAX_RESTARTS = 3;
+
     final DatabaseTask.CountTable count;
 
     private final Session session;
@@ -50,8 +55,13 @@ public final class TableRead {
      *
      * @param count the last that was made
      * @param digests of each slice
+     * @param guardSum of all slices, if they have one
      */
-    public record Found(DatabaseResult.TableCount count, TableContent content, List<Digest> digests) {}
+    public record Found(
+            DatabaseResult.TableCount count,
+            TableContent content,
+            List<Digest> digests,
+            @Nullable Long guardSum) {}
 
     /**
      * @param scope a slice that was finished under the same one is not read again
@@ -92,8 +102,22 @@ public final class TableRead {
         });
     }
 
-    /** Keeps the bounds of an {@code earlier} read, so that a late or deleted row changes only its own slice. */
+    /** All that it finds comes from one table on one server, which is that of its count. */
     public CompletableFuture<Found> read(DatabaseResult.TableCount table, @Nullable TableContent earlier) {
+        return read(table, earlier, MAX_RESTARTS);
+    }
+
+    private CompletableFuture<Found> read(
+            DatabaseResult.TableCount table, @Nullable TableContent earlier, int restarts) {
+        return readOnce(table, earlier)
+                .exceptionallyCompose(failure ->
+                        restarts > 0 && refusalOf(failure).code() == Code.TRY_AGAIN
+                                ? count(earlier).thenCompose(again -> read(again, earlier, restarts - 1))
+                                : CompletableFuture.failedFuture(failure));
+    }
+
+    /** Keeps the bounds of an {@code earlier} read, so that a late or deleted row changes only its own slice. */
+    private CompletableFuture<Found> readOnce(DatabaseResult.TableCount table, @Nullable TableContent earlier) {
         if (earlier == null || earlier.rows() == 0 || !earlier.selection().equals(table.selection())) {
             return session.run(new DatabaseTask.CutTable(count.database(), table.selection(), sliceRows(table)))
                     .thenCompose(cut -> readWithin(table, cut.slices()));
@@ -102,7 +126,7 @@ public final class TableRead {
                         table,
                         table.rows() == 0 ? List.of(KeySlice.ALL) : Lists.transform(earlier.slices(), SliceSum::slice))
                 .exceptionallyCompose(failure -> refusalOf(failure).code() == Code.FILE_OVER_LIMIT
-                        ? read(table, null)
+                        ? readOnce(table, null)
                         : CompletableFuture.failedFuture(failure));
     }
 
@@ -141,6 +165,7 @@ public final class TableRead {
     private CompletableFuture<Found> readWithin(DatabaseResult.TableCount table, List<KeySlice> slices) {
         var sums = new SliceSum[slices.size()];
         var digests = new Digest[slices.size()];
+        var guardSums = new Long[slices.size()];
         Queue<Integer> unread = new ArrayDeque<>(ContiguousSet.closedOpen(0, slices.size()));
         String reading = Json.sha256(
                 scope,
@@ -148,6 +173,7 @@ public final class TableRead {
                 session.state().readingOf(count.shard()),
                 count.database().address().place(),
                 table.selection(),
+                table.origin(),
                 table.rows());
         IntFunction<CompletableFuture<Void>> one = index -> session.run(
                         count.shard(),
@@ -155,6 +181,7 @@ public final class TableRead {
                                 count.database(),
                                 count.shard(),
                                 table.selection(),
+                                table.origin(),
                                 slices.get(index),
                                 sliceRows(table),
                                 hashed),
@@ -162,11 +189,25 @@ public final class TableRead {
                 .thenAccept(read -> {
                     sums[index] = new SliceSum(slices.get(index), read.rows(), read.sha256());
                     digests[index] = read.digest();
+                    guardSums[index] = read.guardSum();
                 });
         return Futures.each(Collections.nCopies(count.database().connections(), unread), queue -> drain(queue, one))
                 .thenCompose(done -> recount(table, slices))
-                .thenApply(
-                        last -> new Found(last, new TableContent(table.selection(), List.of(sums)), List.of(digests)));
+                .thenApply(last -> {
+                    require(
+                            last.origin().equals(table.origin())
+                                            && last.selection().equals(table.selection())
+                                    ? null
+                                    : table.selection().table().moved());
+                    return new Found(
+                            last,
+                            new TableContent(table.selection(), List.of(sums)),
+                            List.of(digests),
+                            Stream.of(guardSums)
+                                    .filter(Objects::nonNull)
+                                    .reduce((sum, next) -> sum ^ next)
+                                    .orElse(null));
+                });
     }
 
     private CompletableFuture<Void> drain(Queue<Integer> unread, IntFunction<CompletableFuture<Void>> read) {
@@ -186,6 +227,8 @@ public final class TableRead {
     /** Without a script, nothing else would notice a row that arrived in a slice after that was read. */
     private CompletableFuture<DatabaseResult.TableCount> recount(
             DatabaseResult.TableCount table, List<KeySlice> slices) {
-        return (count.script() != null || slices.size() == 1) ? completedFuture(table) : session.run(count);
+        return (count.script() != null || (slices.size() == 1 && !hashed))
+                ? completedFuture(table)
+                : session.run(count);
     }
 }

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -63,27 +64,39 @@ public final class TableSurveys {
         this.session = session;
     }
 
-    /** Before a run's first listing. A shard without a verdict can start from old slices, since it is surveyed before it gets one. */
-    public CompletableFuture<?> beforeRun(List<Integer> shards) {
+    /**
+     * Before a run's first listing. A shard without a verdict or a release can start from old slices, since it is surveyed
+     * before it gets one.
+     *
+     * @param unread takes each shard of whose table the listing will know nothing current
+     */
+    public CompletableFuture<?> beforeRun(List<Integer> shards, BiConsumer<Integer, Refusal> unread) {
         List<Integer> tables = tablesOf(shards);
         Map<Integer, DatabaseResult.Surveyed> last = last(tables);
         return forRun(
                 tables.stream()
                         .filter(shard -> session.state().shard(shard).standing() != null
+                                || session.state().shard(shard).release() != null
                                 || !last.containsKey(shard)
                                 || last.get(shard).refusal() != null)
                         .toList(),
-                "start");
+                "start",
+                unread);
     }
 
     /** Before the listing that precedes these shards' verdicts. */
-    public CompletableFuture<?> beforeVerdicts(List<Integer> shards) {
-        return forRun(tablesOf(shards), "verdict");
+    public CompletableFuture<?> beforeVerdicts(List<Integer> shards, BiConsumer<Integer, Refusal> unread) {
+        return forRun(tablesOf(shards), "verdict", unread);
     }
 
     /** Outside a run. No slice of an interrupted survey is taken over. */
     public CompletableFuture<?> afresh(List<Integer> shards) {
-        return forRun(tablesOf(shards), session.environment.randomId());
+        return forRun(tablesOf(shards), session.environment.randomId(), (_, refusal) -> TableRead.require(refusal));
+    }
+
+    /** Whether a read has failed because of the table itself, and not because of its server. */
+    public static boolean isFinding(Refusal refusal) {
+        return FINDINGS.contains(refusal.code());
     }
 
     /**
@@ -149,11 +162,12 @@ public final class TableSurveys {
     }
 
     /** A finding is left to the listing, which refuses only its shard. A release would stand in for an unreadable table, and hide its late rows. */
-    private CompletableFuture<?> forRun(List<Integer> tables, String step) {
+    private CompletableFuture<?> forRun(List<Integer> tables, String step, BiConsumer<Integer, Refusal> unread) {
         return Futures.each(tables, shard -> {
             JobState state = session.state();
+            // A slice that was read before the newest run was asked for may not serve that run.
             String scope = Json.sha256(
-                    state.runs().keySet().stream().limit(1).toList(),
+                    state.runs().sequencedKeySet().reversed().stream().limit(1).toList(),
                     state.shard(shard).generation(),
                     step);
             var count = new DatabaseTask.CountTable(requireNonNull(source(shard).database()), shard, null);
@@ -162,9 +176,11 @@ public final class TableSurveys {
                     .exceptionally(failure -> {
                         Refusal refusal = TableRead.refusalOf(failure);
                         boolean listed = state.shard(shard).release() == null
-                                ? FINDINGS.contains(refusal.code())
+                                ? isFinding(refusal)
                                 : refusal.code() == Code.SOURCE_ABSENT;
-                        TableRead.require(listed ? null : refusal);
+                        if (!listed) {
+                            unread.accept(shard, refusal);
+                        }
                         return null;
                     });
         });
@@ -185,7 +201,7 @@ public final class TableSurveys {
             TableRead read, @Nullable TableContent earlier, CompletableFuture<T> step) {
         return step.exceptionallyCompose(failure -> {
             Refusal refusal = TableRead.refusalOf(failure);
-            boolean ofTable = read.count.script() == null && FINDINGS.contains(refusal.code());
+            boolean ofTable = read.count.script() == null && isFinding(refusal);
             return (ofTable ? save(read.count.shard(), earlier, refusal) : Futures.done())
                     .thenCompose(saved -> CompletableFuture.failedFuture(failure));
         });

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNullElseGet;
 
 import com.google.common.base.Ascii;
-import com.google.common.collect.Streams;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import shardproof.api.Request;
 import shardproof.certificate.ComparedTable;
 import shardproof.common.Code;
+import shardproof.common.Json;
 import shardproof.common.Refusal;
 import shardproof.control.database.LicensedRows;
 import shardproof.control.database.TableRead;
@@ -24,12 +24,15 @@ import shardproof.control.database.TableSurveys;
 import shardproof.control.runtime.Futures;
 import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.tasks.Session;
+import shardproof.format.ReaderVersion;
 import shardproof.input.database.DatabaseColumn;
+import shardproof.input.database.GuardSum;
 import shardproof.input.database.ReleasedSlices;
 import shardproof.input.database.ScriptOptions;
 import shardproof.input.database.ServerPosition;
 import shardproof.input.database.TableContent;
 import shardproof.job.Job;
+import shardproof.job.SideSettings;
 import shardproof.job.SourceDatabase;
 import shardproof.reconcile.Digest;
 import shardproof.rules.DatabaseRule;
@@ -45,9 +48,6 @@ import shardproof.workstore.EvidenceStore;
  */
 final class DatabaseStep {
 
-    /** A script guards its rows itself, so any command that asks for one may go on with slices that another has read. */
-    private static final String GUARDED = "guarded";
-
     private static final int MAX_POSITION_CHARACTERS = 2_000;
 
     private final Candidates candidates;
@@ -55,7 +55,7 @@ final class DatabaseStep {
     private final Request.Check request;
     private final Patience patience;
     private final TableSurveys surveys;
-    private final boolean hashed;
+    private final boolean afterLoss;
     private final Map<Integer, ComparedTable> compared = new HashMap<>();
     private final Set<Integer> read = new HashSet<>();
     private final Map<Integer, Digest> held = new HashMap<>();
@@ -66,8 +66,7 @@ final class DatabaseStep {
         this.patience = patience;
         session = candidates.session;
         request = candidates.request;
-        hashed = request.release()
-                || !LossStep.unproved(candidates.before.custody()).isEmpty();
+        afterLoss = !LossStep.unproved(candidates.before.custody()).isEmpty();
     }
 
     /** Reads the tables of these shards, which nothing is known against so far. */
@@ -82,11 +81,10 @@ final class DatabaseStep {
             read.add(shard);
             return candidates.objectIfFailed(
                     List.of(shard),
-                    !request.release()
-                            ? survey(shard, database)
-                            : session.offLoop(() -> LicensedRows.of(candidates.before.shard(shard), evidence))
-                                    .thenCompose(licensed -> compare(shard, database, licensed))
-                                    .thenAccept(table -> compared.put(shard, table)));
+                    session.offLoop(() -> LicensedRows.of(candidates.before.shard(shard), evidence))
+                            .thenCompose(licensed -> request.release()
+                                    ? compare(shard, database, licensed).thenAccept(table -> compared.put(shard, table))
+                                    : survey(shard, database, ruleOf(shard, licensed))));
         });
     }
 
@@ -111,10 +109,18 @@ final class DatabaseStep {
         return read.isEmpty() ? Futures.done() : TableRead.forgetSlices(session, read);
     }
 
-    /** The gate's listing then voids the verdict if a slice has changed. */
-    private CompletableFuture<?> survey(int shard, SourceDatabase database) {
-        return surveys.survey(readOf(shard, database), _ -> {})
-                .thenAccept(found -> note(shard, found))
+    /**
+     * The gate's listing then voids the verdict if a slice has changed. It takes released slices for gone, however the job
+     * now reads them, so those are held to their digests here.
+     */
+    private CompletableFuture<Void> survey(int shard, SourceDatabase database, DatabaseRule rule) {
+        return surveys.survey(readOf(shard, database, afterLoss || rule.begun()), _ -> {})
+                .thenAccept(found -> {
+                    note(shard, found);
+                    if (rule.begun() && found.content().rows() > 0) {
+                        candidates.object(shard, rule.refusal(found.count().rows(), found.content(), found.digests()));
+                    }
+                })
                 .exceptionally(failure -> {
                     Refusal refusal = TableRead.refusalOf(failure);
                     boolean dropped = refusal.code() == Code.SOURCE_ABSENT
@@ -128,17 +134,16 @@ final class DatabaseStep {
         held.put(shard, found.digests().stream().reduce(Digest.EMPTY, Digest::plus));
     }
 
-    private TableRead readOf(int shard, SourceDatabase database) {
-        String scope = request.sql() != null
-                ? GUARDED
-                : "command " + requireNonNullElseGet(request.id(), session.environment::randomId);
+    /** Only this command goes on with its slices, since a row may change before the next one begins. */
+    private TableRead readOf(int shard, SourceDatabase database, boolean hashed) {
+        String scope = "command " + requireNonNullElseGet(request.id(), session.environment::randomId);
         return new TableRead(
                 session, new DatabaseTask.CountTable(database, shard, request.sql()), scope, hashed, patience::require);
     }
 
     /** One read serves a table that is the source as its survey too. Beside an export, a wrong count spares the read. */
     private CompletableFuture<TableRead.Found> read(int shard, SourceDatabase database, DatabaseRule rule) {
-        TableRead table = readOf(shard, database);
+        TableRead table = readOf(shard, database, true);
         TableContent earlier = rule.repeated() == null ? null : rule.repeated().content();
         return isSource(shard)
                 ? surveys.survey(table, this::requireCurrent)
@@ -149,14 +154,31 @@ final class DatabaseStep {
                 });
     }
 
-    private ReleasedSlices judge(TableRead.Found found, DatabaseRule rule) {
+    private ReleasedSlices judge(int shard, TableRead.Found found, DatabaseRule rule) {
         requireCurrent(found.count());
         TableRead.require(rule.refusal(found.count().rows(), found.content(), found.digests()));
         // A drop insists on every slice of its script, so it must not name those that have been deleted.
         boolean drops = request.sql() != null && request.sql().action() == ScriptOptions.Action.DROP;
-        return rule.isUnchanged(found.content()) && !drops
+        return drops
+                ? rule.released(found.content(), found.digests(), readingOf(shard))
+                : licensed(shard, found.content(), found.digests(), rule);
+    }
+
+    /**
+     * A repeat licenses the earlier slices again, although it has not seen those that are gone. That holds only while the
+     * archive owes all their rows, and the job reads them as it did then.
+     */
+    private ReleasedSlices licensed(int shard, TableContent content, List<Digest> digests, DatabaseRule rule) {
+        return !afterLoss && rule.isUnchanged(content, readingOf(shard))
                 ? requireNonNull(rule.repeated())
-                : rule.released(found.content(), found.digests());
+                : rule.released(content, digests, readingOf(shard));
+    }
+
+    private String readingOf(int shard) {
+        Job job = session.job;
+        SideSettings side = job.settingsOf(shard);
+        return Json.sha256(
+                ReaderVersion.CURRENT, job.columns(), side.names(), side.uncompared(), side.units(), side.nulls());
     }
 
     private void requireCurrent(DatabaseResult.TableCount count) {
@@ -167,43 +189,61 @@ final class DatabaseStep {
         return session.job.sources().get(shard).readsDatabase();
     }
 
-    private CompletableFuture<ComparedTable> compare(int shard, SourceDatabase database, List<LicensedRows> licensed) {
+    /** The last license for these very rows. One that found the table empty knows no slices, so any other goes before it. */
+    private @Nullable LicensedRows repeated(int shard, List<LicensedRows> licensed) {
         Digest certified = candidates.basis(shard).source().exportedRows();
-        LicensedRows last = Streams.findLast(
-                        licensed.stream().filter(each -> each.certified().equals(certified)))
+        return licensed.stream()
+                .filter(each -> each.certified().equals(certified))
+                .reduce((earlier, later) -> later.slices().content().rows() > 0 ? later : earlier)
                 .orElse(null);
+    }
+
+    private DatabaseRule ruleOf(int shard, List<LicensedRows> licensed) {
+        String hashKey = candidates.before.context().hashKey();
+        Digest certified = candidates.basis(shard).source().exportedRows();
+        LicensedRows last = repeated(shard, licensed);
         List<Release> releases = candidates.before.shard(shard).releases();
-        var rule = new DatabaseRule(
-                candidates.before.context().hashKey(),
+        return new DatabaseRule(
+                hashKey,
                 certified,
-                last == null ? null : last.slices(),
+                last == null ? null : last.proven(hashKey),
                 licensed.stream()
                         .filter(each -> !each.certified().equals(certified))
-                        .map(LicensedRows::slices)
+                        .map(each -> each.proven(hashKey))
                         .toList(),
                 releases.stream().anyMatch(release -> !release.tables().isEmpty()),
                 releases.stream()
                         .flatMap(release -> Stream.of(
                                 release.source().rows(), release.source().exportedRows()))
                         .toList());
+    }
+
+    private CompletableFuture<ComparedTable> compare(int shard, SourceDatabase database, List<LicensedRows> licensed) {
+        LicensedRows last = repeated(shard, licensed);
+        DatabaseRule rule = ruleOf(shard, licensed);
         return read(shard, database, rule)
                 .thenCompose(found -> {
                     note(shard, found);
-                    return save(shard, database, judge(found, rule), found.count(), last);
+                    return save(shard, database, judge(shard, found, rule), found, last);
                 })
-                .exceptionallyCompose(failure -> last != null && isDropped(failure, database, last.table())
-                        ? save(shard, database, last.slices(), null, last)
-                        : CompletableFuture.failedFuture(failure));
+                .exceptionallyCompose(failure -> {
+                    if (last == null || !isDropped(failure, database, last.table())) {
+                        return CompletableFuture.failedFuture(failure);
+                    }
+                    var nothing = new TableContent(last.slices().content().selection(), List.of());
+                    return save(shard, database, licensed(shard, nothing, List.of(), rule), null, last);
+                });
     }
 
-    /** A repeat that asks for no script keeps the one that still fits. A dropped table has no {@code count}. */
+    /** A repeat that asks for no script keeps the one that still fits. Nothing is {@code found} of a dropped table. */
     private CompletableFuture<ComparedTable> save(
             int shard,
             SourceDatabase database,
             ReleasedSlices slices,
-            DatabaseResult.@Nullable TableCount count,
+            TableRead.@Nullable Found found,
             @Nullable LicensedRows last) {
         ScriptOptions options = request.sql();
+        DatabaseResult.TableCount count = found == null ? null : found.count();
         ComparedTable.Script kept =
                 last != null && last.slices().equals(slices) ? last.table().script() : null;
         List<String> uncompared = slices.content().selection().table().columns().stream()
@@ -222,7 +262,7 @@ final class DatabaseStep {
                                 ? kept
                                 : new ComparedTable.Script(
                                         options.action().toString(), options.allow(), requireNonNull(saved.script())),
-                        count == null ? requireNonNull(last).table().server() : describe(count.server())));
+                        found == null ? requireNonNull(last).table().server() : describe(found)));
     }
 
     private @Nullable SourceDatabase databaseOf(int shard) {
@@ -238,10 +278,11 @@ final class DatabaseStep {
                 && released.table().equals(database.table());
     }
 
-    private static ComparedTable.Server describe(ServerPosition server) {
+    private static ComparedTable.Server describe(TableRead.Found found) {
+        ServerPosition server = found.count().server();
         return new ComparedTable.Server(
                 server.version(),
-                server.identifier(),
+                GuardSum.identifier(server, found.content().rows(), found.guardSum()),
                 server.readOnly(),
                 Ascii.truncate(server.logPosition(), MAX_POSITION_CHARACTERS, "..."));
     }

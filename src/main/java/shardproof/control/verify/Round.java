@@ -12,6 +12,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import shardproof.common.Refusal;
 import shardproof.control.audit.AuditStage;
 import shardproof.control.listing.ChangeDetector;
 import shardproof.control.listing.LiveArchive;
@@ -40,6 +41,9 @@ import shardproof.task.Result;
 final class Round {
 
     final TaskFailures failures = new TaskFailures();
+
+    /** The shards that got no verdict because their tables could not be read just before it. */
+    final Map<Integer, Refusal> unreadTables = new TreeMap<>();
 
     private final Session session;
     private final ChangeDetector detector;
@@ -248,6 +252,7 @@ final class Round {
                         .thenApply(again -> all.stream()
                                 .filter(decision -> citesCurrentFiles(decision) && !isNewlyRefused(decision, again))
                                 .filter(decision -> listing.isInLedger(decision.shard()))
+                                .filter(decision -> !unreadTables.containsKey(decision.shard()))
                                 .toList()))
                 .thenCompose(
                         all -> pin(all).thenCompose(pinned -> Futures.inTurn(Decisions.entries(all), this::record)));
@@ -255,10 +260,13 @@ final class Round {
 
     /** An audit, which gives verdicts only to released shards, reads no source. */
     private CompletableFuture<?> surveyTables(List<Decision> decisions) {
-        return detector.survey(tables -> tables.beforeVerdicts(decisions.stream()
-                .map(Decision::shard)
-                .filter(shard -> !(afresh && listing.state().shard(shard).sourceIsReleased()))
-                .toList()));
+        return detector.survey(tables -> tables.beforeVerdicts(
+                decisions.stream()
+                        .map(Decision::shard)
+                        .filter(shard ->
+                                !(afresh && listing.state().shard(shard).sourceIsReleased()))
+                        .toList(),
+                unreadTables::put));
     }
 
     private CompletableFuture<Void> pin(List<Decision> decisions) {

@@ -3,13 +3,17 @@ package shardproof.control.verify;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -22,6 +26,8 @@ import shardproof.api.UnavailableException;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.control.audit.AuditStage;
+import shardproof.control.database.TableRead;
+import shardproof.control.database.TableSurveys;
 import shardproof.control.listing.ChangeDetector;
 import shardproof.control.listing.Findings;
 import shardproof.control.listing.Housekeeping;
@@ -50,6 +56,7 @@ import shardproof.task.Result;
 
 /** Serves the runs that were waiting when it began, with as many {@link Round}s as their shards need. */
 public final class Verification {
+    private static final String NOT_COMPARED = "the stores could not be compared: ";
     private static final int MAX_CHANGED_ROUNDS = 8;
 
     /** Each round finds the losses of one more stage. */
@@ -75,6 +82,9 @@ public final class Verification {
 
     /** Shards whose verdict stands, but has to be borne out by reading again. */
     private final Set<Integer> toReview = new TreeSet<>();
+
+    /** Shards whose table could not be read. The run goes on without them, and refuses them at its end. */
+    private final NavigableMap<Integer, Refusal> unreadTables = new TreeMap<>();
 
     private final Set<Integer> settled = new TreeSet<>();
     private List<Refusal> faults = List.of();
@@ -112,7 +122,7 @@ public final class Verification {
         var lists = new ListReview(session, session.state(), caller);
         return Futures.done()
                 .thenRun(() -> session.places.begin(runs))
-                .thenCompose(begun -> detector.survey(tables -> tables.beforeRun(shardsOf(run -> run.audit() == null))))
+                .thenCompose(begun -> surveyTables())
                 .thenCompose(surveyed -> round(() -> session.manifests
                         .vouchesFor(afresh ? List.of() : scope())
                         .thenCompose(this::findReviews)))
@@ -129,6 +139,7 @@ public final class Verification {
                 .thenCompose(done -> keeping)
                 .thenCompose(done -> detector.betweenListings(tidying::clear))
                 .exceptionallyCompose(this::giveUp)
+                .thenCompose(done -> refuseUnreadTables())
                 .thenCompose(done -> audits.record(note))
                 .thenCompose(done -> {
                     JobLog.phase(session.job, "run " + lastRun + " has ended" + (note == null ? "" : ": " + note));
@@ -139,6 +150,38 @@ public final class Verification {
                     List<String> reasons = faults.stream().map(Refusal::reason).toList();
                     return session.commit(new Command.Finish(session.job.name(), lastRun, note, reasons));
                 });
+    }
+
+    private CompletableFuture<Void> surveyTables() {
+        return detector.survey(tables -> tables.beforeRun(shardsOf(run -> run.audit() == null), unreadTables::put))
+                .thenRun(() -> TableRead.require(
+                        scope().isEmpty() && !unreadTables.isEmpty()
+                                ? unreadTables.firstEntry().getValue()
+                                : null));
+    }
+
+    /** An outage shows no change, so only a fault of the table itself voids a verdict that stands. */
+    private CompletableFuture<Void> refuseUnreadTables() {
+        if (unreadTables.isEmpty()) {
+            return Futures.done();
+        }
+        note = Objects.requireNonNullElse(
+                note, NOT_COMPARED + unreadTables.firstEntry().getValue().reason());
+        faults = Stream.concat(
+                        faults.stream(), Stream.of(unreadTables.firstEntry().getValue()))
+                .distinct()
+                .toList();
+        Map<Integer, Refusal> findings = Maps.filterValues(unreadTables, TableSurveys::isFinding);
+        return Futures.inTurn(
+                        List.copyOf(findings.entrySet()),
+                        found -> session.state().shard(found.getKey()).standing() == null
+                                ? Futures.done()
+                                : session.commit(new VerdictCommand.Invalidate(
+                                        session.job.name(),
+                                        List.of(found.getKey()),
+                                        found.getValue().reason(),
+                                        session.environment.stamp(caller))))
+                .thenCompose(voided -> refuse(unreadTables));
     }
 
     /** A step that fails leaves the lists as they are, and the next run tries again. */
@@ -272,6 +315,7 @@ public final class Verification {
 
     private CompletableFuture<Void> after(Round round) {
         settled.addAll(round.settled());
+        unreadTables.putAll(round.unreadTables);
         JobState state = session.state();
         // A later round may cover fewer shards, so earlier faults stay for as long as any shard is refused.
         round.failures.add(faults);
@@ -366,12 +410,17 @@ public final class Verification {
             throw new IllegalStateException("a round handles its own losses", failure);
         }
         Refusal reason = refused.refusals().getFirst();
-        JobState state = session.state();
-        note = "the stores could not be compared: " + reason.reason();
+        note = NOT_COMPARED + reason.reason();
         faults = reason.code() == Code.PLACE_DIFFERS ? List.of() : List.of(reason);
         audits.giveUp(reason);
-        List<Decision> refusals = scope().stream()
-                .map(shard -> Decision.refused(shard, state.shard(shard).generation(), reason))
+        return refuse(Maps.toMap(scope(), _ -> reason));
+    }
+
+    private CompletableFuture<Void> refuse(Map<Integer, Refusal> reasons) {
+        JobState state = session.state();
+        List<Decision> refusals = reasons.entrySet().stream()
+                .map(each -> Decision.refused(
+                        each.getKey(), state.shard(each.getKey()).generation(), each.getValue()))
                 .toList();
         return session.commit(
                 refusals,
@@ -392,7 +441,7 @@ public final class Verification {
         return runs.stream()
                 .filter(which)
                 .flatMap(run -> run.shards().stream()
-                        .filter(shard -> shard < session.job.shardCount())
+                        .filter(shard -> shard < session.job.shardCount() && !unreadTables.containsKey(shard))
                         .filter(shard -> run.audit() == null
                                 || (!state.temporary() && state.shard(shard).sourceIsReleased())))
                 .distinct()

@@ -18,7 +18,6 @@ import shardproof.common.Refusal;
 import shardproof.format.FileFault;
 import shardproof.input.InputException;
 import shardproof.job.DatabaseUrl;
-import shardproof.job.Engine;
 import shardproof.job.SourceDatabase;
 
 /**
@@ -37,6 +36,7 @@ public final class Database implements AutoCloseable {
     private final Dialect dialect;
     private @Nullable ConnectionLease lease;
     private @Nullable Connection connection;
+    private @Nullable String expectedOrigin;
     private boolean hasPassword;
 
     private interface Step<T, E extends Exception> {
@@ -59,6 +59,21 @@ public final class Database implements AutoCloseable {
     public Database under(ConnectionLease granted) {
         lease = granted;
         return this;
+    }
+
+    /** Refuses each later step that finds another {@link #origin} than this one. */
+    public Database at(String origin) {
+        expectedOrigin = origin;
+        return this;
+    }
+
+    /** Names the very table and server that the address now leads to. */
+    public String origin(DatabaseTable table) throws InputException {
+        return locked(table, sql -> origin(sql, table));
+    }
+
+    private String origin(Sql sql, DatabaseTable table) throws SQLException {
+        return String.join(" ", dialect.origin(sql, table));
     }
 
     /** Takes the name as SQL spells it, and refuses a table whose rows cannot all be read. */
@@ -84,16 +99,12 @@ public final class Database implements AutoCloseable {
 
     /** On MySQL the identifier also names the table, since the manual's guarded DROP may take no other. */
     public ServerPosition position(DatabaseTable table) throws InputException {
-        ServerPosition server = position();
-        String identifier = url.engine() == Engine.MYSQL
-                ? String.join(" ", server.identifier(), table.schema(), table.name())
-                : server.identifier();
-        return new ServerPosition(server.version(), identifier, server.readOnly(), server.logPosition());
+        return locked(table, sql -> dialect.position(sql, table));
     }
 
     /** See {@link Dialect#whyMayLag}. */
     public @Nullable Refusal unguardedRefusal(DatabaseTable table) throws InputException {
-        return transaction(limits.statementTimeout(), sql -> Optional.ofNullable(dialect.whyMayLag(sql, table)))
+        return locked(table, sql -> Optional.ofNullable(dialect.whyMayLag(sql, table)))
                 .map(reason -> new Refusal(Code.DATABASE_UNSUPPORTED, url.place() + ": " + reason))
                 .orElse(null);
     }
@@ -103,17 +114,14 @@ public final class Database implements AutoCloseable {
         return locked(selection, COUNT_TIMEOUT, sql -> dialect.count(sql, selection));
     }
 
-    /** Whether the table has no row outside the selection. */
-    public boolean isWhole(RowSelection selection) throws InputException {
+    /** Whether the table has no other rows than the so many selected ones. */
+    public boolean isWhole(RowSelection selection, long rows) throws InputException {
         return selection.range() == null
-                || locked(
-                        selection,
-                        COUNT_TIMEOUT,
-                        sql -> sql.rows("SELECT 1 FROM %s WHERE (%s) IS NOT TRUE LIMIT 1"
-                                        .formatted(
-                                                dialect.from(selection.table()),
-                                                dialect.where(selection, KeySlice.ALL)))
-                                .isEmpty());
+                || locked(selection, COUNT_TIMEOUT, sql -> {
+                    dialect.avoidIndexes(sql);
+                    return sql.rows("SELECT 1 FROM " + dialect.from(selection.table()) + " LIMIT 1 OFFSET " + rows)
+                            .isEmpty();
+                });
     }
 
     /** Refuses a table for which there is no such script, or on which that would take or set off more than it may. */
@@ -123,7 +131,9 @@ public final class Database implements AutoCloseable {
             SideEffects.requireNone(sql, selection.table(), script);
             return script;
         });
-        if (script.action() == ScriptOptions.Action.DROP && !isWhole(selection)) {
+        if (script.action() == ScriptOptions.Action.DROP
+                && selection.range() != null
+                && !isWhole(selection, count(selection))) {
             throw new InputException(
                     Code.DATABASE_DIFFERS,
                     selection.table().label()
@@ -192,7 +202,7 @@ public final class Database implements AutoCloseable {
 
     void find(DatabaseTable table, String condition, List<Dialect.ComputedField> computed, Dialect.RecordSink sink)
             throws InputException, FileFault {
-        locked(new RowSelection(table, null), limits.statementTimeout(), sql -> {
+        locked(table, sql -> {
             dialect.fetch(sql, table, condition, computed, sink);
             return table;
         });
@@ -203,6 +213,10 @@ public final class Database implements AutoCloseable {
         disconnect(false);
     }
 
+    private <T, E extends Exception> T locked(DatabaseTable table, Step<T, E> step) throws InputException, E {
+        return locked(new RowSelection(table, null), limits.statementTimeout(), step);
+    }
+
     /** The lock comes before the step's snapshot, to which a table that was rewritten meanwhile would look empty. */
     private <T, E extends Exception> T locked(RowSelection selection, Duration timeout, Step<T, E> step)
             throws InputException, E {
@@ -211,6 +225,10 @@ public final class Database implements AutoCloseable {
                 throw new InputException(
                         Code.FILE_CHANGED,
                         "the definition of " + selection.table().label() + " has changed since it was inspected");
+            }
+            if (expectedOrigin != null && !expectedOrigin.equals(origin(sql, selection.table()))) {
+                Refusal moved = selection.table().moved();
+                throw new InputException(moved.code(), moved.reason());
             }
             return step.run(sql);
         });

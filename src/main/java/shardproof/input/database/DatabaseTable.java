@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import shardproof.common.Code;
+import shardproof.common.Refusal;
 import shardproof.format.FileFault;
 import shardproof.input.InputException;
 import shardproof.job.Engine;
@@ -32,6 +33,14 @@ public record DatabaseTable(
         return Stream.of(schema, name)
                 .map(part -> quote + part.replace(quote, quote + quote) + quote)
                 .collect(Collectors.joining("."));
+    }
+
+    /** For a read whose steps have not all reached the same table on the same server. */
+    public Refusal moved() {
+        return new Refusal(
+                Code.TRY_AGAIN,
+                label()
+                        + " was replaced during the read, or its server was. Try again, with an address that leads to one server only.");
     }
 
     static String label(String schema, String name) {

@@ -52,6 +52,14 @@ abstract sealed class Dialect permits PostgresDialect, MysqlDialect {
 
     abstract ServerPosition position(Sql sql) throws SQLException;
 
+    /** The same, with as much of a locked table in its identifier as a guard needs. */
+    ServerPosition position(Sql sql, DatabaseTable table) throws SQLException {
+        return position(sql);
+    }
+
+    /** The server's own ids for itself and for a locked table. A copy of either has others, unless it is a standby. */
+    abstract List<String> origin(Sql sql, DatabaseTable table) throws SQLException;
+
     /** Why the server may lack writes to the table, and what to do. Null if it shows that no other server feeds it. */
     abstract @Nullable String whyMayLag(Sql sql, DatabaseTable table) throws SQLException;
 
@@ -60,6 +68,9 @@ abstract sealed class Dialect permits PostgresDialect, MysqlDialect {
 
     /** Counts without any index that could be damaged apart from the rows. */
     abstract long count(Sql sql, RowSelection selection) throws SQLException;
+
+    /** Keeps the rest of the transaction from using such an index. */
+    void avoidIndexes(Sql sql) throws SQLException {}
 
     /** Hands over every column of the rows that meet the condition, and then the computed fields. It throws unless the result is whole. */
     abstract void fetch(Sql sql, DatabaseTable table, String condition, List<ComputedField> computed, RecordSink sink)

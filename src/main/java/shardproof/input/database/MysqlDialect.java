@@ -132,6 +132,29 @@ final class MysqlDialect extends Dialect {
         return new ServerPosition(row.get(0), row.get(2), Boolean.parseBoolean(row.get(1)), row.get(3));
     }
 
+    /** The names are in hex, which keeps their case in a comparison, and needs no quoting in the guard. */
+    @Override
+    ServerPosition position(Sql sql, DatabaseTable table) throws SQLException {
+        ServerPosition server = position(sql);
+        String names = String.join(" ", describe(sql, table, "HEX(table_schema), HEX(table_name)"));
+        return new ServerPosition(
+                server.version(), server.identifier() + " " + names, server.readOnly(), server.logPosition());
+    }
+
+    /** InnoDB's id of a table needs the right PROCESS. The {@link GuardSum} makes up for it. */
+    @Override
+    List<String> origin(Sql sql, DatabaseTable table) throws SQLException {
+        return describe(sql, table, IDENTIFIER + ", CAST(create_time AS CHAR)");
+    }
+
+    private static List<String> describe(Sql sql, DatabaseTable table, String fields) throws SQLException {
+        return sql.rows(
+                        "SELECT " + fields + " FROM information_schema.tables" + MysqlCatalog.OF_TABLE,
+                        table.schema(),
+                        table.name())
+                .getFirst();
+    }
+
     @Override
     @Nullable
     String whyMayLag(Sql sql, DatabaseTable table) throws SQLException {
@@ -142,19 +165,19 @@ final class MysqlDialect extends Dialect {
 
     @Override
     List<String> estimate(Sql sql, DatabaseTable table) throws SQLException {
-        return sql.rows(
-                        "SELECT COALESCE(table_rows, 0), COALESCE(data_length, 0) FROM information_schema.tables"
-                                + MysqlCatalog.OF_TABLE,
-                        table.schema(),
-                        table.name())
-                .getFirst();
+        return describe(sql, table, "COALESCE(table_rows, 0), COALESCE(data_length, 0)");
     }
 
-    /** InnoDB keeps the rows in the primary key itself. */
+    /** InnoDB keeps the rows in the primary key itself. A row can lie in the wrong partition, so no WHERE may prune any. */
     @Override
     long count(Sql sql, RowSelection selection) throws SQLException {
+        DatabaseTable table = selection.table();
+        String condition = where(selection, KeySlice.ALL);
+        boolean partitioned = describe(sql, table, "create_options").getFirst().contains("partitioned");
         return Long.parseLong(sql.values(
-                        "SELECT COUNT(*) FROM " + from(selection.table()) + " WHERE " + where(selection, KeySlice.ALL))
+                        partitioned
+                                ? "SELECT COUNT(IF(" + condition + ", 1, NULL)) FROM " + from(table)
+                                : "SELECT COUNT(*) FROM " + from(table) + " WHERE " + condition)
                 .getFirst());
     }
 

@@ -1,6 +1,5 @@
 package shardproof.input.database;
 
-import com.google.common.base.Splitter;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -18,13 +17,6 @@ final class MysqlReplication {
     private static final Map<String, String> CAUSAL_READS = Map.of(
             "wsrep_sync_wait", "wsrep_sync_wait = 1",
             "group_replication_group_name", "group_replication_consistency = 'BEFORE'");
-
-    private static final int SEVERAL_CHANNELS = 3079;
-
-    private static final String REPLICA_COUNTERS = """
-            SHOW GLOBAL STATUS WHERE Value <> '0' AND Variable_name IN ('Slaves_running', 'Com_change_master',
-              'Com_change_replication_source', 'Com_replica_start', 'Com_replica_stop', 'Com_slave_start', 'Com_slave_stop')
-            """;
 
     private MysqlReplication() {}
 
@@ -56,49 +48,10 @@ final class MysqlReplication {
             if (e.getErrorCode() != PRIVILEGE_DENIED) {
                 throw e;
             }
-            if (!showsSigns(sql, version)) {
-                return null;
-            }
+
             boolean monitor = version.isMariaDBServer() && version.versionGreaterOrEqual(10, 5, 9);
-            return "the server is or has been a replica, which could lack some writes, and the user may not ask which. Run GRANT %s ON *.* TO %s"
+            return "the user may not ask whether the server is a replica, which could lack some writes. Run GRANT %s ON *.* TO %s"
                     .formatted(monitor ? "REPLICA MONITOR" : "REPLICATION CLIENT", account(sql));
-        }
-    }
-
-    /** What a user with only SELECT sees of a channel. A promoted primary shows some of the same. */
-    private static boolean showsSigns(Sql sql, ServerVersion version) throws SQLException {
-        if (!sql.rows(REPLICA_COUNTERS).isEmpty()) {
-            return true;
-        }
-        if (version.isMariaDBServer()) {
-            return !sql.values("SELECT @@gtid_slave_pos").getFirst().isEmpty();
-        }
-        List<String> own = sql.rows(
-                        "SELECT @@server_uuid, @@gtid_executed, SUBSTRING_INDEX(@@log_bin_basename, '/', -1)")
-                .getFirst();
-        return Splitter.on(',')
-                        .trimResults()
-                        .omitEmptyStrings()
-                        .splitToStream(own.get(1))
-                        .anyMatch(set -> !set.startsWith(own.getFirst()))
-                || isApplying(sql, version, List.of(own.get(2), "binlog", "mysql-bin"));
-    }
-
-    /** Anybody may wait for a position that is long past. The answer is NULL unless an applier is at a log of that name. */
-    private static boolean isApplying(Sql sql, ServerVersion version, List<String> logs) throws SQLException {
-        String wait = "SELECT " + (hasNewNames(version) ? "SOURCE" : "MASTER") + "_POS_WAIT(?, 0, 1)";
-        try {
-            for (String log : logs) {
-                if (!sql.values(wait, log + ".000001").getFirst().isEmpty()) {
-                    return true;
-                }
-            }
-            return false;
-        } catch (SQLException e) {
-            if (e.getErrorCode() != SEVERAL_CHANNELS) {
-                throw e;
-            }
-            return true;
         }
     }
 

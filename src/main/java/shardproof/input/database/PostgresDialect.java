@@ -111,6 +111,19 @@ final class PostgresDialect extends Dialect {
         return new ServerPosition(row.get(0), identifier, Boolean.parseBoolean(row.get(1)), row.get(2));
     }
 
+    /** A system's standbys count as one, since they may share an address, and none licenses a deletion without a script. */
+    @Override
+    List<String> origin(Sql sql, DatabaseTable table) throws SQLException {
+        return sql.rows("""
+                SELECT ?::text, CASE WHEN NOT pg_is_in_recovery() THEN pg_postmaster_start_time()::text END, ?::text::regclass::oid
+                """, position(sql).identifier(), table.qualifiedName()).getFirst();
+    }
+
+    @Override
+    void avoidIndexes(Sql sql) throws SQLException {
+        sql.execute(String.join("; ", PostgresSql.WITHOUT_INDEXES));
+    }
+
     @Override
     @Nullable
     String whyMayLag(Sql sql, DatabaseTable table) throws SQLException {
@@ -135,7 +148,7 @@ final class PostgresDialect extends Dialect {
 
     @Override
     long count(Sql sql, RowSelection selection) throws SQLException {
-        sql.execute(String.join("; ", PostgresSql.WITHOUT_INDEXES));
+        avoidIndexes(sql);
         return Long.parseLong(sql.values("SELECT pg_catalog.count(*) FROM " + from(selection.table()) + " WHERE "
                         + where(selection, KeySlice.ALL))
                 .getFirst());

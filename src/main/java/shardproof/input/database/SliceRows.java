@@ -2,7 +2,9 @@ package shardproof.input.database;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Code;
 import shardproof.format.FileFault;
@@ -10,6 +12,7 @@ import shardproof.format.ReadOptions;
 import shardproof.format.RowReader;
 import shardproof.input.InputException;
 import shardproof.input.RowSource;
+import shardproof.row.Encoding;
 
 /**
  * The rows of a slice, as one row group. Every read fetches all of them, and must find the checksum that the first found.
@@ -20,6 +23,8 @@ public final class SliceRows implements RowSource {
     private final RowSelection selection;
     private final KeySlice slice;
     private @Nullable SliceSum sum;
+    private Dialect.@Nullable ComputedField guardField;
+    private long guardSum;
 
     public SliceRows(Database database, RowSelection selection, KeySlice slice) {
         this.database = database;
@@ -31,6 +36,16 @@ public final class SliceRows implements RowSource {
     public SliceRows(Database database, RowSelection selection, SliceSum expected) {
         this(database, selection, expected.slice());
         sum = expected;
+    }
+
+    /** Has each read take the {@link GuardSum} too, from the very rows that it hands over. */
+    public SliceRows withGuardSum() {
+        guardField = GuardSum.field(selection.table());
+        return this;
+    }
+
+    public @Nullable Long guardSum() {
+        return guardField == null ? null : guardSum;
     }
 
     public SliceSum sum() {
@@ -51,7 +66,14 @@ public final class SliceRows implements RowSource {
         try {
             ColumnBinding binding = ColumnBinding.of(selection.table(), reader.columns(), options);
             var batch = new SliceBatch(binding, reader.columns(), choice, sink);
-            SliceSum found = database.read(selection, slice, binding.computed(), batch::add);
+            List<Dialect.ComputedField> computed = Stream.concat(
+                            binding.computed().stream(), Stream.ofNullable(guardField))
+                    .toList();
+            guardSum = 0;
+            SliceSum found = database.read(selection, slice, computed, row -> {
+                guardSum ^= guardField == null ? 0 : Encoding.longAt(row.bytes(), row.offset(row.fields() - 1));
+                batch.add(row);
+            });
             batch.flush();
             if (sum != null && !sum.equals(found)) {
                 throw new FileFault(Code.FILE_CHANGED, "its rows have changed since they were first read");

@@ -91,6 +91,27 @@ class DatabaseFaultsTest extends OnNotes {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"note 2, 0", "only here, 1"})
+    void aReleaseComparesAllRowsOnTheServerThatItNames(String onSuccessor, int exitCode) throws Exception {
+        try (DatabaseServer other = server.replica();
+                Connection promoted = other.admin(name);
+                ServerSocket address = new ServerSocket(0, 16, InetAddress.getLoopbackAddress())) {
+            new Sql(promoted).execute("SELECT pg_promote()");
+            new Sql(promoted).execute("UPDATE notes SET body = '" + onSuccessor + "' WHERE id = 2");
+            servingPort = server.port;
+            var _ = inBackground(() -> relay(address, new FutureTask<>(() -> servingPort = other.port)));
+            describeSourceAt(address, 1);
+            Files.writeString(
+                    jobFile, Files.readString(jobFile).replace("source: {", "source: {path: 'source/shard=0/', "));
+            certify();
+
+            release(exitCode);
+
+            assertThat(servingPort).isEqualTo(other.port);
+        }
+    }
+
     @Test
     void aWorkerThatIsCutOffFromTheLeaderHangsUpBeforeAnotherConnects() throws Exception {
         var ledger = new Ledger();

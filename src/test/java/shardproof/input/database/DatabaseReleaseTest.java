@@ -200,16 +200,17 @@ class DatabaseReleaseTest extends OnNotes {
         assertThat(receipt().database().uncompared()).containsExactly("secret");
     }
 
-    @Test
-    void onlyAScriptGoesOnWithTheSlicesOfAnInterruptedCommand() throws Exception {
-        interruptAfterASlice(new ScriptOptions(ScriptOptions.Action.DELETE, List.of()));
-        release(0, "--sql", "delete");
-        assertThat(finished(DatabaseTask.ReadSlice.class)).isEqualTo(3);
-
-        interruptAfterASlice(null);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noReleaseGoesOnWithTheSlicesOfAnInterruptedOne(boolean guarded) throws Exception {
+        Object[] options = guarded ? new Object[] {"--sql=delete"} : new Object[0];
+        interruptAfterASlice(guarded ? new ScriptOptions(ScriptOptions.Action.DELETE, List.of()) : null);
         admin.execute("UPDATE notes SET body = 'edited' WHERE id = 0");
+        assertThat(refusal(options)).isEqualTo("database-differs");
+
+        admin.execute("UPDATE notes SET body = 'note 0' WHERE id = 0");
         describe("");
-        assertThat(refusal()).isEqualTo("database-differs");
+        release(0, options);
     }
 
     private void interruptAfterASlice(ScriptOptions options) throws Exception {

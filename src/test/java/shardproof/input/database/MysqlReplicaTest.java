@@ -30,17 +30,19 @@ class MysqlReplicaTest extends OnDatabase {
     }
 
     @Test
-    void aWritableReplicaIsKnownByItsSignsOrElseByItsChannel() throws Exception {
+    void onlyAServerThatShowsThatItHasNoChannelIsAPrimary() throws Exception {
         boolean mysql = product == Product.MYSQL;
         try (var _ = server) {
             admin.execute("CREATE TABLE notes (id int PRIMARY KEY)");
-            assertThat(refusal()).as("SELECT is enough on a plain primary").isNull();
+            String advice = refusal().reason();
+            admin.execute(advice.substring(advice.indexOf("GRANT")));
+            assertThat(refusal()).isNull();
 
             admin.execute(
                     "SET GLOBAL " + (mysql ? "gtid_purged = '+" + new UUID(1, 1) + ":1'" : "gtid_slave_pos = '0-9-1'"));
-            assertThat(refusal().reason()).as("it has another server's writes").contains("GRANT");
-            admin.execute(mysql ? "RESET BINARY LOGS AND GTIDS" : "SET GLOBAL gtid_slave_pos = ''");
-            assertThat(refusal()).isNull();
+            assertThat(refusal())
+                    .as("a promoted replica has another server's writes")
+                    .isNull();
 
             String source =
                     "@_HOST = '127.0.0.1', @_USER = 'nobody', @_LOG_FILE = 'binlog.000007', @_PORT = " + server.port;
@@ -48,18 +50,17 @@ class MysqlReplicaTest extends OnDatabase {
                     mysql
                             ? "CHANGE REPLICATION SOURCE TO " + source.replace("@", "SOURCE")
                             : "CHANGE MASTER 'second' TO " + source.replace("@", "MASTER"));
-            assertThat(refusal().reason()).as("it was given a channel").contains("GRANT");
+            assertThat(refusal().reason()).as("it was given a channel").contains("replicates from");
 
+            database.close();
             server.restartMysql();
             admin = new Sql(server.admin(name));
-            String advice = refusal().reason();
-            admin.execute(advice.substring(advice.indexOf("GRANT")));
             assertThat(database.position().readOnly()).isFalse();
             assertThat(refusal().code()).isEqualTo(Code.DATABASE_UNSUPPORTED);
             assertThat(refusal().reason()).doesNotContain("GRANT");
 
             admin.execute(mysql ? "STOP REPLICA; RESET REPLICA ALL" : "STOP SLAVE 'second'; RESET SLAVE 'second' ALL");
-            assertThat(refusal()).as("the channels outweigh old signs").isNull();
+            assertThat(refusal()).isNull();
         }
     }
 

@@ -1,0 +1,171 @@
+package shardproof.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.ObjectArrays;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLSyntaxErrorException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import shardproof.input.database.DatabaseServer;
+import shardproof.input.database.DatabaseServer.Product;
+import shardproof.oracle.DuckDb;
+
+/** Runs the manual's guarded DROP as it is printed. */
+@Tag("slow")
+@Tag("tools")
+class GuardedDropTest {
+    private static final AtomicInteger SCHEMAS = new AtomicInteger();
+    private static final String CREATE = """
+            CREATE TABLE revisions_2024 (id int PRIMARY KEY, score float, `a"'``é` char(5), made timestamp(6) NULL, doc json,
+              raw longblob, flags bit(9), spot point, old varchar(5) CHARACTER SET latin1, hidden int DEFAULT 1 INVISIBLE);
+            INSERT INTO revisions_2024 (id) VALUES (1);
+            INSERT INTO revisions_2024 VALUES (2, 1234567, 'é', '2024-01-01', '[1]', X'ff', 3, POINT(1, 2), 'é');
+            """;
+
+    private final String schema = "guarded" + SCHEMAS.incrementAndGet();
+
+    @TempDir
+    Path root;
+
+    private DatabaseServer server;
+
+    @ParameterizedTest
+    @EnumSource(names = {"MYSQL", "MARIADB"})
+    void aSchemaWhoseNameDiffersInCaseKeepsItsTable(Product product) throws Exception {
+        create(DatabaseServer.shared(product), CREATE);
+        String guard = guard();
+        String other = schema.toUpperCase(Locale.ROOT);
+        sql("", "CREATE DATABASE " + other + "; USE " + other + ";" + CREATE);
+
+        assertKeepsTheTable(other, guard);
+        assertDrops(guard);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"MYSQL", "MARIADB"})
+    void aTableWithAnyOtherRowIsKept(Product product) throws Exception {
+        create(DatabaseServer.shared(product), CREATE);
+        String guard = guard();
+        for (String change : List.of(
+                "id = 3",
+                "score = 1234568",
+                "`a\"'``é` = 'É'",
+                "made = '2024-01-01 00:00:00.000001'",
+                "doc = 'null'",
+                "raw = X'fe'",
+                "raw = NULL",
+                "flags = 4",
+                "spot = POINT(2, 1)",
+                "old = 'e'",
+                "hidden = 2")) {
+            assertDrops(guard);
+            sql(schema, CREATE + "UPDATE revisions_2024 SET " + change + " WHERE id = 2");
+            assertKeepsTheTable(schema, guard);
+            sql(schema, "DROP TABLE revisions_2024;" + CREATE);
+        }
+        sql(schema, "INSERT INTO revisions_2024 (id) VALUES (200)");
+        assertKeepsTheTable(schema, guard);
+    }
+
+    @Test
+    void aReleaseAfterARestartNamesTheRestartedServer() throws Exception {
+        try (var own = DatabaseServer.ownMysql(Product.MARIADB)) {
+            create(own, CREATE);
+            String before = guard();
+            // The server's start time has whole seconds.
+            sql("", "DO SLEEP(1)");
+            own.restartMysql();
+
+            assertKeepsTheTable(schema, before);
+            assertDrops(guard());
+        }
+    }
+
+    @Test
+    void aRowInTheWrongPartitionIsNotOverlooked() throws Exception {
+        create(DatabaseServer.shared(Product.MYSQL), """
+                CREATE TABLE loaded (id int PRIMARY KEY); INSERT INTO loaded VALUES (99);
+                CREATE TABLE revisions_2024 (id int PRIMARY KEY) PARTITION BY RANGE (id)
+                  (PARTITION early VALUES LESS THAN (100), PARTITION later VALUES LESS THAN MAXVALUE);
+                INSERT INTO revisions_2024 VALUES (1), (2);
+                ALTER TABLE revisions_2024 EXCHANGE PARTITION later WITH TABLE loaded WITHOUT VALIDATION
+                """);
+        assertThat(run("verify", "--json").expect(3).json().at("/shards/0/code").asString())
+                .isEqualTo("row-count");
+
+        sql(schema, "ALTER TABLE revisions_2024 TRUNCATE PARTITION later");
+        assertDrops(guard());
+    }
+
+    private void create(DatabaseServer on, String table) throws Exception {
+        server = on;
+        sql("", "CREATE DATABASE " + schema + "; USE " + schema + ";" + table);
+        try (var duck = new DuckDb(1)) {
+            duck.execute("COPY (SELECT * FROM range(1, 3) r(id)) TO "
+                    + DuckDb.quote(
+                            Files.createDirectory(root.resolve("archive")).resolve("rows.parquet")));
+        }
+        Files.writeString(root.resolve("job.yaml"), """
+                name: revisions
+                columns: {id: int}
+                key: [id]
+                shards: {count: 1, column: id, rule: modulo}
+                range: {column: id, before: 100}
+                source:
+                  database: mysql://admin@127.0.0.1:%d/%s?sslmode=disable
+                  table: revisions_2024
+                  uncompared: [score, a"'`é, made, doc, raw, flags, spot, old, hidden]
+                archive: {path: archive/}
+                """.formatted(server.port, schema));
+    }
+
+    /** Releases the table, and returns the manual's statements with the identifier. */
+    private String guard() throws Exception {
+        Path evidence = root.resolve("evidence");
+        run("verify").expect(0);
+        run("certificate", "--out=" + evidence).expect(0);
+        var table = run("release", evidence.toString(), "--out=" + evidence, "--json", "--job")
+                .expect(0)
+                .json()
+                .at("/shards/0/database");
+        assertThat(table.path("wholeTable").asBoolean()).isTrue();
+        return Manual.blocks("databases.md", "sql")
+                .getLast()
+                .replace("IDENTIFIER", table.at("/server/identifier").asString());
+    }
+
+    private Result run(Object... beforeJobFile) {
+        Object[] rest = {root.resolve("job.yaml"), "--shards=0", "--state=" + root.resolve("state")};
+        return Result.run(ObjectArrays.concat(beforeJobFile, rest, Object.class));
+    }
+
+    private void assertDrops(String guard) throws Exception {
+        sql(schema, guard);
+        assertThatThrownBy(() -> sql(schema, "SELECT 1 FROM revisions_2024")).hasMessageContaining("doesn't exist");
+    }
+
+    private void assertKeepsTheTable(String in, String guard) throws Exception {
+        assertThatThrownBy(() -> sql(in, guard))
+                .isInstanceOf(SQLSyntaxErrorException.class)
+                .hasMessageContaining("that the release read");
+        sql(in, "SELECT 1 FROM revisions_2024");
+    }
+
+    private void sql(String in, String statements) throws Exception {
+        try (Connection admin = server.admin(in);
+                Statement sql = admin.createStatement()) {
+            sql.execute(statements.strip());
+        }
+    }
+}
