@@ -84,9 +84,9 @@ The same tester showed that the announcement itself still went by the top folder
 So two jobs that each see files which the other does not share an erasure only if they are waves: they have the same key, and ranges without a common row (`Scopes.areSeparateArchives`).
 Two tables with the same key, in sibling folders, whose jobs happen to cover different months still pass for waves. Only the words in their folders' names tell them from two months.
 
-**This rule is still a guess from patterns, and a further tester showed that it errs both ways.** Two copies that both have months 1 and 2 share an erasure, since the first's month 1 and the second's month 2 look like waves. After two tables have been migrated into sibling folders, `erase` is refused under both,
-or takes the other's old job if their rows are equal. And `year=1/month=1/` and `year=1/month={*}/` count as separate, although they read the same files, which the rule by top folder had got right. These are open, and have no tests.
-The closed rule would be for the operator to name the jobs of an erasure.
+**This rule was still a guess from patterns, and a further tester showed that it errs both ways.** Two copies that both have months 1 and 2 share an erasure, since the first's month 1 and the second's month 2 look like waves. After two tables have been migrated into sibling folders, `erase` is refused under both,
+or takes the other's old job if their rows are equal. And `year=1/month=1/` and `year=1/month={*}/` count as separate, although they read the same files, which the rule by top folder had got right. 
+The operator now [names the jobs of an erasure](jobs-of-an-erasure.md), and the rule is gone.
 
 ### One state for all jobs
 

@@ -218,6 +218,7 @@ public sealed interface Request<R> {
      *
      * @param gone accept instead, as they are now, the tenants that the selection lists, or else the {@code shards}
      * @param places as in {@link Verify}
+     * @param jobs the names of the jobs whose rows will be erased. Those that read only files of these count too.
      */
     @Route("/v1/erase")
     record Erase(
@@ -227,15 +228,33 @@ public sealed interface Request<R> {
             boolean gone,
             @JsonInclude(NON_EMPTY) List<Integer> shards,
             boolean dryRun,
-            @JsonInclude(NON_EMPTY) Map<String, Place> places)
+            @JsonInclude(NON_EMPTY) Map<String, Place> places,
+            @JsonInclude(NON_EMPTY) List<String> jobs)
             implements Request<Reply.Acted> {
         public Erase {
             shards = requireNonNullElse(shards, List.of());
             places = requireNonNullElse(places, Map.of());
+            jobs = List.copyOf(requireNonNullElse(jobs, List.of()));
+        }
+
+        /** One that names no further jobs. */
+        public Erase(
+                Job job,
+                String reason,
+                @Nullable Selection selection,
+                boolean gone,
+                List<Integer> shards,
+                boolean dryRun,
+                Map<String, Place> places) {
+            this(job, reason, selection, gone, shards, dryRun, places, List.of());
+        }
+
+        public Erase withJobs(List<String> named) {
+            return new Erase(job, reason, selection, gone, shards, dryRun, places, named);
         }
 
         public Erase withPlaces(Map<String, Place> own) {
-            return new Erase(job, reason, selection, gone, shards, dryRun, own);
+            return new Erase(job, reason, selection, gone, shards, dryRun, own, jobs);
         }
 
         /** Throws a {@link BadInputException} unless its parts go together. */
@@ -246,6 +265,9 @@ public sealed interface Request<R> {
                         gone
                                 ? "--gone needs either --match FILE or --shards SET"
                                 : "say which rows to erase, with --match or --before; --shards goes only with --gone");
+            }
+            if (gone && !jobs.isEmpty()) {
+                throw new BadInputException("--gone accepts a loss for one job only, so it takes no --jobs");
             }
             if (selection == null) {
                 return;

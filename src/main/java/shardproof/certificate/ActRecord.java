@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param exact false if {@code rows} is only a lower bound, and otherwise null. Counts show how many rows fewer an archive
  *     has, but not those that were altered, or replaced by late ones.
  * @param unproved those of the obligations that may have lost rows when {@code erase --gone} accepted them
+ * @param jobs those in whose archives an erasure has looked for its rows
  */
 public record ActRecord(
         String id,
@@ -33,22 +34,42 @@ public record ActRecord(
         long rows,
         @Nullable LocalDate keptUntil,
         @Nullable Boolean exact,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unproved) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unproved,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> jobs) {
     private static final Statement<ActRecord> STATEMENT = new Statement<>("act", ActRecord.class);
 
     public ActRecord {
         obligations = List.copyOf(obligations);
         columns = List.copyOf(columns);
         unproved = List.copyOf(requireNonNullElse(unproved, List.of()));
+        jobs = List.copyOf(requireNonNullElse(jobs, List.of()));
+    }
+
+    /** As the record of an erasure in these jobs, whose rows may be only a lower bound. */
+    public ActRecord erasing(List<String> named, boolean counted) {
+        return new ActRecord(
+                id,
+                job,
+                by,
+                at,
+                act,
+                reason,
+                obligations,
+                columns,
+                rows,
+                keptUntil,
+                counted ? null : false,
+                unproved,
+                named);
     }
 
     public ActRecord withKeptUntil(LocalDate day) {
-        return new ActRecord(id, job, by, at, act, reason, obligations, columns, rows, day, exact, unproved);
+        return new ActRecord(id, job, by, at, act, reason, obligations, columns, rows, day, exact, unproved, jobs);
     }
 
     /** As the record of an {@code erase --gone} that has found a difference. */
     public ActRecord accepting(List<String> losing) {
-        return new ActRecord(id, job, by, at, act, reason, obligations, columns, rows, keptUntil, false, losing);
+        return new ActRecord(id, job, by, at, act, reason, obligations, columns, rows, keptUntil, false, losing, jobs);
     }
 
     /** The text that is signed. */

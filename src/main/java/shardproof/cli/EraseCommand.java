@@ -55,6 +55,14 @@ final class EraseCommand extends ActCommand {
     @Option(names = "--shards", paramLabel = "SET", description = "With --gone, these whole shards, such as 0-9,12.")
     private @Nullable String shards;
 
+    @Option(
+            names = "--jobs",
+            paramLabel = "NAME",
+            split = ",",
+            description =
+                    "The jobs whose rows will be erased. It is needed if other jobs may have parts of the table in other folders.")
+    private List<String> jobs = new ArrayList<>();
+
     @Override
     Request<Reply.Acted> request() {
         Job job = JobFile.load(jobFile).job();
@@ -73,7 +81,8 @@ final class EraseCommand extends ActCommand {
                 gone,
                 shards == null ? List.of() : ShardSet.parse(shards, Job.MAX_SHARDS),
                 dryRun,
-                Map.of());
+                Map.of(),
+                jobs);
         request.check();
         return request;
     }

@@ -73,6 +73,7 @@ public enum Code {
     NOTHING_OWED("nothing-owed"),
     ERASURE_OPEN("erasure-open"),
     TALLY_NEEDED("tally-needed"),
+    JOBS_NEEDED("jobs-needed"),
 
     /** A refusal that an earlier release recorded, before there were codes. */
     UNSPECIFIED("unspecified");

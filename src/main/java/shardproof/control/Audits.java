@@ -127,7 +127,6 @@ final class Audits {
         Job job = asked.job();
         Home home = MoveRule.destination(
                 job,
-                kept.restored() || asked.detached(),
                 shards.stream()
                         .flatMap(shard -> kept.custody().open(shard).stream())
                         .toList(),

@@ -99,15 +99,6 @@ public final class Layout {
         return job.range() != null && PathPattern.archive(job).names().stream().anyMatch(NamePattern::spellsOutValue);
     }
 
-    /** Of two jobs with one top folder, whether the second may have archive files that lie outside the first. */
-    public static boolean seesOtherFiles(Job first, Job second) {
-        return !first.archivePath().equals(second.archivePath())
-                && (seesPartOfArchive(first)
-                        || !second.archiveSettings()
-                                .skip()
-                                .containsAll(first.archiveSettings().skip()));
-    }
-
     /** Whether a file lies under another value of such a folder, and so is no part of the job. */
     public boolean liesOutside(StoredFile file) {
         return seesPartOfArchive && file.path().startsWith(archiveRoot) && archive.leadsToOtherValue(file.path());

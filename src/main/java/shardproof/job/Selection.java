@@ -3,12 +3,16 @@ package shardproof.job;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Streams;
+import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.BadInputException;
+import shardproof.common.Json;
 import shardproof.row.Column;
 import shardproof.row.ColumnType;
 import shardproof.row.Encoding;
@@ -77,6 +81,32 @@ public record Selection(
     public Stream<Value> valuesOf(String column) {
         int index = columns.indexOf(column);
         return lines.stream().map(line -> new Value(column, line.get(index)));
+    }
+
+    /** Whether both select and change the same rows, in whatever order they give columns and lines. */
+    public boolean isSameAs(Selection other) {
+        return unordered().equals(other.unordered());
+    }
+
+    /** One byte that tells most selections apart, and is too short to give their values away. */
+    public int checkByte() {
+        return HexFormat.fromHexDigits(Json.sha256(unordered()), 0, 2);
+    }
+
+    private List<?> unordered() {
+        List<String> names = columns.stream().sorted().toList();
+        List<List<String>> rows = lines.stream()
+                .map(line -> names.stream()
+                        .map(name -> line.get(columns.indexOf(name)))
+                        .toList())
+                .sorted(Comparators.lexicographical(Comparator.<String>naturalOrder()))
+                .distinct()
+                .toList();
+        return List.of(
+                names,
+                rows,
+                Stream.ofNullable(before).toList(),
+                set.stream().sorted(Comparator.comparing(Value::column)).toList());
     }
 
     /** Throws a {@link BadInputException} unless it fits the job. */

@@ -1,9 +1,14 @@
 package shardproof.job;
 
-import com.google.common.collect.Collections2;
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
 import shardproof.row.Column;
 
 /**
@@ -11,9 +16,24 @@ import shardproof.row.Column;
  * only in scratch.
  *
  * @param salt random, so that nobody can guess the values from the name under which this is stored
+ * @param named the jobs that the operator has named, the announcing one among them
+ * @param sharing the other jobs that read files of the announcing one, so that a stored name means the same column to both
+ * @param byRange whether some jobs read the columns of the same files differently. Each then counts only the rows in its range.
  */
 public record Selector(
-        Selection selection, List<Column> columns, List<String> optional, SideSettings settings, String salt) {
+        Selection selection,
+        List<Column> columns,
+        List<String> optional,
+        SideSettings settings,
+        String salt,
+        List<String> named,
+        List<String> sharing,
+        boolean byRange) {
+    public Selector {
+        named = List.copyOf(requireNonNullElse(named, List.of()));
+        sharing = List.copyOf(requireNonNullElse(sharing, List.of()));
+    }
+
     public static Selector of(Selection selection, Job job, String salt) {
         List<String> named = selection.named();
         return new Selector(
@@ -23,24 +43,50 @@ public record Selector(
                         .toList(),
                 job.optional().stream().filter(named::contains).toList(),
                 job.archiveSettings().forColumns(named),
-                salt);
+                salt,
+                List.of(job.name()),
+                List.of(),
+                false);
+    }
+
+    public Selector among(List<String> namedJobs, List<String> sharingJobs) {
+        return new Selector(selection, columns, optional, settings, salt, namedJobs, sharingJobs, byRange);
+    }
+
+    public Selector withByRange(boolean other) {
+        return new Selector(selection, columns, optional, settings, salt, named, sharing, other);
+    }
+
+    /** The same for a job's archive: each column that the job compares is read with that job's names, unit, NULL and default. */
+    public Selector in(Job job) {
+        List<Column> read = new ArrayList<>();
+        List<String> mayLack = new ArrayList<>();
+        SideSettings side = SideSettings.NONE;
+        for (Column own : columns) {
+            Column theirs = counterpart(own, job).orElse(null);
+            Column model = requireNonNullElse(theirs, own);
+            read.add(new Column(own.name(), own.type(), own.children(), model.defaultValue()));
+            if ((theirs == null ? optional : job.optional()).contains(model.name())) {
+                mayLack.add(own.name());
+            }
+            side = side.plusColumns(
+                    (theirs == null ? settings : job.archiveSettings()).renamed(Map.of(model.name(), own.name())));
+        }
+        return new Selector(selection, read, mayLack, side, salt, named, sharing, byRange);
     }
 
     /**
-     * The same for a job's archive. A copy may store a column in another way, so where the job knows of no such stored column,
-     * its own column of that name is meant.
+     * Whether it is known what the selection means in a job's files. It is not if the job reads a column as another type, or does
+     * not compare one that needs a unit or a text for NULL, unless the operator vouches for that job by naming it.
      */
-    public Selector in(Job job) {
-        SideSettings side = job.archiveSettings();
-        List<String> renamed = columns.stream()
-                .filter(job.columns()::contains)
-                .map(Column::name)
-                .filter(own -> Collections.disjoint(settings.namesInFiles(own), side.uncompared())
-                        && job.columns().stream().noneMatch(other -> isSame(own, side, other.name())))
-                .toList();
-        SideSettings kept =
-                settings.forColumns(Collections2.filter(Column.names(columns), own -> !renamed.contains(own)));
-        return new Selector(selection, columns, optional, kept.plusColumns(side.forColumns(renamed)), salt);
+    public boolean appliesTo(Job job) {
+        return named.isEmpty()
+                || named.contains(job.name())
+                || selection.selectsBy().stream()
+                        .allMatch(own -> counterpart(column(own), job).isPresent()
+                                || (!settings.units().containsKey(own)
+                                        && !settings.nulls().containsKey(own)
+                                        && storedAs(own, job).findAny().isEmpty()));
     }
 
     public Column column(String name) {
@@ -58,5 +104,24 @@ public record Selector(
                 && column(own).typeText().equals(other.typeText())
                 && Objects.equals(settings.units().get(own), others.units().get(other.name()))
                 && Objects.equals(settings.nulls().get(own), others.nulls().get(other.name()));
+    }
+
+    /** Other files may store a column under any name, so a job that was named for its own files goes by the job's name first. */
+    private Optional<Column> counterpart(Column own, Job job) {
+        boolean byName = named.contains(job.name()) && !sharing.contains(job.name());
+        Stream<Column> namesake = job.columns().stream()
+                .filter(other -> other.name().equals(own.name()))
+                .filter(_ -> byName
+                        || Collections.disjoint(
+                                settings.namesInFiles(own.name()),
+                                job.archiveSettings().uncompared()));
+        Stream<Column> stored = storedAs(own.name(), job);
+        return (byName ? Stream.concat(namesake, stored) : Stream.concat(stored, namesake))
+                .findFirst()
+                .filter(other -> other.typeText().equals(own.typeText()));
+    }
+
+    private Stream<Column> storedAs(String own, Job job) {
+        return job.columns().stream().filter(other -> isSame(own, job.archiveSettings(), other.name()));
     }
 }

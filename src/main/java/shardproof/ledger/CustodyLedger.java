@@ -220,7 +220,7 @@ final class CustodyLedger {
             case ErasureCommand.FinishErasures command ->
                 jobs.lasting()
                         .filter(job -> command.jobs().contains(job.job().name()))
-                        .forEach(job -> job.custody.owed = job.owed().finishing(command.finished()));
+                        .forEach(job -> job.custody.owed = job.owed().replacingErasures(command::applyTo));
             case ErasureCommand.CloseErasures command ->
                 command.ids().forEach(id -> changeAllBut(command.spared(), custody -> custody.closing(id)));
             case ErasureCommand.KeepTallies command -> changeAll(custody -> custody.counting(command.tallies()));
@@ -238,6 +238,10 @@ final class CustodyLedger {
                 .forEach(erasure -> jobs.unswept.remove(erasure.selector().folder()));
         jobs.lasting().forEach(job -> job.custody.subtract(command));
         left = left.after(Proofs.ofHeirs(command.remainders()));
+        if (!command.again().isEmpty()) {
+            changeAll(custody -> custody.replacingErasures(
+                    each -> command.again().contains(each.id()) ? each.announcedAgain() : each));
+        }
         spreadErasures();
         return Outcome.APPLIED;
     }

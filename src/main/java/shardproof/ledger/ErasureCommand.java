@@ -24,6 +24,8 @@ public sealed interface ErasureCommand extends CustodyCommand {
      * @param act null if the remainders follow from erasures that are open already
      * @param opened null if no row is left to erase
      * @param jobs the names of those that keep the act and the erasure, besides any that gets a remainder
+     * @param outdated the ids of the records that an acceptance outdates
+     * @param again the ids of the open erasures that this one announces again, since their selectors are lost
      */
     @JsonTypeName("Subtract")
     record Subtract(
@@ -32,12 +34,37 @@ public sealed interface ErasureCommand extends CustodyCommand {
             @Nullable Erasure opened,
             List<String> jobs,
             List<Heir> remainders,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> outdated,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> again,
             Stamp stamp)
-            implements ErasureCommand {}
+            implements ErasureCommand {
+        public Subtract {
+            outdated = requireNonNullElse(outdated, Set.of());
+            again = requireNonNullElse(again, Set.of());
+        }
+    }
 
-    /** Notes, by id, whether these jobs have finished their open erasures. */
+    /**
+     * Notes, by id, whether these jobs have finished their open erasures.
+     *
+     * @param outdates by finished erasure, the ids of the records that are outdated once it closes
+     */
     @JsonTypeName("FinishErasures")
-    record FinishErasures(List<String> jobs, Map<String, Boolean> finished) implements ErasureCommand {}
+    record FinishErasures(
+            List<String> jobs,
+            Map<String, Boolean> finished,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Set<String>> outdates)
+            implements ErasureCommand {
+        public FinishErasures {
+            outdates = requireNonNullElse(outdates, Map.of());
+        }
+
+        /** What it makes of the copy that one of its jobs keeps. */
+        public Erasure applyTo(Erasure copy) {
+            Boolean now = finished.get(copy.id());
+            return now == null ? copy : copy.withFinished(now, outdates.getOrDefault(copy.id(), Set.of()));
+        }
+    }
 
     /**
      * Closes those of these erasures that are open.

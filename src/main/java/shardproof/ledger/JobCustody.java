@@ -130,7 +130,9 @@ final class JobCustody {
                 && (!reduced.isEmpty()
                         || command.jobs().contains(definition.context.job().name()))) {
             Erasure opened = command.opened();
-            owed = opened == null ? owed.after(act).pruned() : owed.opening(opened.with(verified()), act);
+            owed = opened == null
+                    ? owed.after(act).accepting(command.outdated()).pruned()
+                    : owed.opening(opened.with(verified()), act);
             shards.history.addErasure(act);
             // An open erasure may also take rows that are in the way of a top-up.
             shards.voidIf(
@@ -164,6 +166,7 @@ final class JobCustody {
                 prove(Proofs.ofHomes(
                         Map.of(added.id(), added.home().withNode(earlier.home().node()))));
                 prove(Proofs.ofHeirs(Lists.transform(owed.heirsOf(earlier), heir -> heir.alsoOf(Set.of(added.id())))));
+                owed = owed.isOutdated(earlier) ? owed.outdating(Set.of(added.id())) : owed;
                 return;
             }
         }

@@ -41,9 +41,10 @@ public record SelectedSums(
      * @param taken the digest of the rows that they change, less that of their redacted forms
      * @param by those of them that change a row
      * @param overlapping the pick's own redactions that may concern the same rows
+     * @param rows how many rows they change
      */
-    public record Change(Digest taken, Set<String> by, Set<String> overlapping) {
-        public static final Change NONE = new Change(Digest.EMPTY, Set.of(), Set.of());
+    public record Change(Digest taken, Set<String> by, Set<String> overlapping, long rows) {
+        public static final Change NONE = new Change(Digest.EMPTY, Set.of(), Set.of(), 0);
 
         public Change {
             by = ImmutableSortedSet.copyOf(by);
@@ -52,7 +53,10 @@ public record SelectedSums(
 
         public Change plus(Change other) {
             return new Change(
-                    taken.plus(other.taken), Sets.union(by, other.by), Sets.union(overlapping, other.overlapping));
+                    taken.plus(other.taken),
+                    Sets.union(by, other.by),
+                    Sets.union(overlapping, other.overlapping),
+                    rows + other.rows);
         }
     }
 

@@ -35,12 +35,22 @@ final class ReadingScanner implements AutoCloseable {
     private final boolean sameRule;
     private final RowScanner scanner;
 
+    /** The layout's names for the columns that a migration has renamed. */
+    private final Map<String, String> renamed = new HashMap<>();
+
     /** {@code layout} is the job that gives the files their roles. */
     ReadingScanner(TaskContext context, Job layout, ProofTask.Reading reading) throws IOException {
         this.layout = layout;
         this.reading = reading;
         Job table = reading.table();
         sameRule = placesAlike(table, layout);
+        List<String> known = Column.names(layout.columns());
+        table.archiveSettings()
+                .names()
+                .forEach((own, stored) -> known.stream()
+                        .filter(other -> !known.contains(own)
+                                && stored.equals(layout.archiveSettings().namesInFiles(other)))
+                        .forEach(other -> renamed.put(own, other)));
         String map = table.mapSha256();
         ShardRule rule = placesAlike(table, context.job)
                 ? context.rule()
@@ -72,8 +82,9 @@ final class ReadingScanner implements AutoCloseable {
     FileRole.Data roleFor(List<Column> columns, FileRole.Data role) {
         Map<String, byte[]> values = new HashMap<>();
         columns.forEach(column -> {
-            byte[] value = role.pathValues().get(column.name());
-            if (value != null && layout.typeOf(column.name()) == column.type()) {
+            String name = renamed.getOrDefault(column.name(), column.name());
+            byte[] value = role.pathValues().get(name);
+            if (value != null && layout.typeOf(name) == column.type()) {
                 values.put(column.name(), reading.nullFolderIsText() ? asText(column.type(), value) : value);
             }
         });

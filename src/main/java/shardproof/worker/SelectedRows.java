@@ -5,7 +5,9 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,6 +41,9 @@ final class SelectedRows implements AutoCloseable {
     /** The ids of the pick's erasures, and from {@link #firstAdded} on those of the added ones. */
     private final List<String> ids = new ArrayList<>();
 
+    /** The places in {@link #ids} of those that count only the picked rows. */
+    private final Set<Integer> byRange = new HashSet<>();
+
     private final Set<String> lost = new TreeSet<>();
     private final int firstAdded;
     private final Eraser narrow;
@@ -51,9 +56,9 @@ final class SelectedRows implements AutoCloseable {
 
     /** {@code layout} is the job that gives the files their roles. */
     SelectedRows(TaskContext context, Job layout, ProofTask.Pick pick, List<StoredSelector> added) throws IOException {
-        List<Selector> selectors = load(context, pick.erased());
+        List<Selector> selectors = load(context, layout, pick.erased());
         firstAdded = selectors.size();
-        selectors.addAll(load(context, added));
+        selectors.addAll(load(context, layout, added));
         Job table = pick.reading().table();
         scanner = new ReadingScanner(context, layout, pick.reading());
         narrow = new Eraser(selectors, List.of(), scanner.options(FileRole.ARCHIVE), layout);
@@ -72,10 +77,10 @@ final class SelectedRows implements AutoCloseable {
         Multiset<Eraser.Fate> fates = narrow.count(
                 open.apply(scanner.roleFor(narrow.columns(), role)), scanner.options(FileRole.ARCHIVE), firstAdded);
         for (Eraser.Fate fate : fates.elementSet()) {
-            long rows = counting ? fates.count(fate) : 0;
-            idsOf(fate.selecting(), this::isAdded).forEach(id -> selected.merge(id, rows, Long::sum));
-            idsOf(fate.changing(), this::isAdded).forEach(id -> left.merge(id, rows, Long::sum));
-            if (picked != null && fate.changing().stream().anyMatch(this::isAdded)) {
+            count(fate, counting ? fates.count(fate) : 0, false);
+            if (picked != null
+                    && (fate.changing().stream().anyMatch(this::isAdded)
+                            || !Collections.disjoint(fate.selecting(), byRange))) {
                 try {
                     add(open.apply(scanner.roleFor(wide.columns(), role)), role, picked, fate);
                 } catch (FileFault fault) {
@@ -103,15 +108,25 @@ final class SelectedRows implements AutoCloseable {
         wide.close();
     }
 
+    private void count(Eraser.Fate fate, long rows, boolean inRange) {
+        Predicate<Integer> counts = index -> rows > 0 && isAdded(index) && byRange.contains(index) == inRange;
+        idsOf(fate.selecting(), counts).forEach(id -> selected.merge(id, rows, Long::sum));
+        idsOf(fate.changing(), counts).forEach(id -> left.merge(id, rows, Long::sum));
+    }
+
     private void add(RowSource source, FileRole.Data role, RowScanner.RowFilter picked, Eraser.Fate fate)
             throws FileFault {
         Set<Integer> before = Sets.filter(fate.selecting(), index -> !isAdded(index));
-        if (before.stream().anyMatch(wide::deletes)) {
+        if (!Collections.disjoint(fate.selecting(), byRange)) {
+            scanner.scan(wide.rows(source, fate, Set.of()), role, picked, batch -> count(fate, batch.size(), true));
+        }
+        if (before.stream().anyMatch(wide::deletes) || fate.changing().stream().noneMatch(this::isAdded)) {
             return;
         }
         boolean deleted = fate.selecting().stream().anyMatch(wide::deletes);
         Map<Integer, Digest> taken = new HashMap<>();
         scanner.scan(wide.rows(source, fate, before), role, picked, batch -> add(batch, false, taken));
+        Map<Integer, Digest> stored = Map.copyOf(taken);
         if (!deleted) {
             scanner.scan(wide.rows(source, fate, fate.selecting()), role, picked, batch -> add(batch, true, taken));
         }
@@ -119,8 +134,14 @@ final class SelectedRows implements AutoCloseable {
         Set<String> overlapping = idsOf(
                 ContiguousSet.closedOpen(0, firstAdded),
                 index -> before.contains(index) || wide.redactsItsOwnColumns(index));
-        taken.forEach((shard, rows) ->
-                changes.merge(shard, new SelectedSums.Change(rows, by, overlapping), SelectedSums.Change::plus));
+        taken.forEach((shard, rows) -> changes.merge(
+                shard,
+                new SelectedSums.Change(
+                        rows,
+                        by,
+                        overlapping,
+                        stored.getOrDefault(shard, Digest.EMPTY).count()),
+                SelectedSums.Change::plus));
     }
 
     private void add(RowBatch batch, boolean subtract, Map<Integer, Digest> taken) {
@@ -131,12 +152,19 @@ final class SelectedRows implements AutoCloseable {
         }
     }
 
-    private List<Selector> load(TaskContext context, List<StoredSelector> stored) throws IOException {
+    private List<Selector> load(TaskContext context, Job layout, List<StoredSelector> stored) throws IOException {
         List<Selector> selectors = new ArrayList<>();
         for (StoredSelector each : stored) {
             Optional<Selector> selector = each.read(context::scratchOf);
-            selector.ifPresent(selectors::add);
-            (selector.isPresent() ? ids : lost).add(each.erasure());
+            if (selector.isEmpty()) {
+                lost.add(each.erasure());
+            } else if (selector.get().appliesTo(layout)) {
+                if (selector.get().byRange()) {
+                    byRange.add(ids.size());
+                }
+                selectors.add(selector.get());
+                ids.add(each.erasure());
+            }
         }
         return selectors;
     }

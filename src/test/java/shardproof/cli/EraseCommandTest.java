@@ -45,7 +45,7 @@ class EraseCommandTest {
                 .isEqualTo(query("SELECT count(*) FROM archive WHERE workspace = " + tenant))
                 .isEqualTo(planned.required("rows").asString());
         assertThat(act.propertyNames())
-                .containsExactly("id", "job", "by", "at", "act", "reason", "obligations", "columns", "rows");
+                .containsExactly("id", "job", "by", "at", "act", "reason", "obligations", "columns", "rows", "jobs");
         JsonNode open = audit(0).required("erasures").required(0);
         assertThat(List.of(open.required("id"), open.required("rowsLeft")))
                 .containsExactly(act.required("id"), act.required("rows"));

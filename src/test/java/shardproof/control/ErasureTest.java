@@ -257,7 +257,7 @@ class ErasureTest extends OnErasures {
                             row -> row.id() == 2 ? row : new Row(row.workspace(), row.id(), null, row.body())));
         }
 
-        passes();
+        passes(0);
         site.write("job.yaml", late);
         passes();
     }
@@ -477,7 +477,8 @@ class ErasureTest extends OnErasures {
     void anErasureReachesAJobThatDoesNotCompareItsColumns() throws Exception {
         String narrow = Site.JOB.replace(", body: string", "").replace("  path:", "  uncompared: [body]\n  path:")
                 + "range: {column: id, before: 3}\n";
-        for (String job : List.of(narrow, Site.JOB.replace("notes", "wide") + "range: {column: id, from: 3}\n")) {
+        String wide = Site.JOB.replace("notes", "wide") + "range: {column: id, from: 3}\n";
+        for (String job : List.of(narrow, wide)) {
             site.write("job.yaml", job);
             assertThat(site.verifyAndRelease().shards())
                     .map(ShardStatus::released)
@@ -491,6 +492,8 @@ class ErasureTest extends OnErasures {
         site.write("job.yaml", narrow);
         passes(3);
         site.write(archive(3), Lists.transform(Row.all(3), row -> row.withBody(null)));
+        passes(0);
+        site.write("job.yaml", wide);
         passes();
     }
 

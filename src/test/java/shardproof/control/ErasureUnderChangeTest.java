@@ -319,7 +319,7 @@ class ErasureUnderChangeTest extends OnErasures {
         String one = month(1);
         releaseShard(month(2));
         releaseShard(one);
-        ActRecord erasure = erase(matching("id", 1, 4));
+        ActRecord erasure = recorded(askAmong(matching("id", 1, 4), "month-2"));
         Custody first = ledger().state("month-1").custody();
         Custody second = ledger().state("month-2").custody();
         recorded(withdraw(erasure));
@@ -335,7 +335,7 @@ class ErasureUnderChangeTest extends OnErasures {
         String one = month(1);
         releaseShard(month(2));
         releaseShard(one);
-        ActRecord erasure = erase(matching("id", 1, 4));
+        ActRecord erasure = recorded(askAmong(matching("id", 1, 4), "month-2"));
         site.write("archive/workspace=3/month=1/part.parquet", Row.range(3, 2, 3));
         passes(0);
 
@@ -352,7 +352,7 @@ class ErasureUnderChangeTest extends OnErasures {
         String two = month(2);
         releaseShard(two);
         releaseShard(one);
-        erase(matching("id", 1, 4));
+        recorded(askAmong(matching("id", 1, 4), "month-2"));
         site.write("archive/workspace=3/month=1/part.parquet", Row.range(3, 2, 3));
         passes(0);
         site.write("archive/workspace=3/month=1/part.parquet", Row.range(3, 1, 3));
@@ -379,13 +379,15 @@ class ErasureUnderChangeTest extends OnErasures {
             site.verifyAs(two);
         }
         site.write("job.yaml", one);
-        assertThat(erase(matching("id", firstId, 4, 5)).rows()).isEqualTo(counted);
+        assertThat(recorded(askAmong(matching("id", firstId, 4, 5), second.equals("unknown") ? "month-1" : "month-2"))
+                        .rows())
+                .isEqualTo(counted);
         releaseShard(two);
         if (second.equals("unknown")) {
             // Its folders could be another table's, so the erasure has to be repeated.
             passes();
             site.write("archive/workspace=3/month=1/part.parquet", Row.range(3, 2, 3));
-            erase(matching("id", 4, 5));
+            recorded(askAmong(matching("id", 4, 5), "month-1"));
         }
 
         site.write("archive/workspace=3/month=1/part.parquet", Row.range(3, firstId == 1 ? 2 : 1, 3));

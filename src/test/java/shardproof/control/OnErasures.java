@@ -65,6 +65,11 @@ abstract class OnErasures extends OnSite {
         return recorded(ask(rows, false, false));
     }
 
+    Reply.Acted askAmong(Selection rows, String... jobs) {
+        return site.call(
+                new Request.Erase(site.job(), "a request", rows, false, List.of(), false, Map.of(), List.of(jobs)));
+    }
+
     ActRecord gone(Object... workspaces) {
         return recorded(ask(tenants(workspaces), true, false));
     }
@@ -108,8 +113,12 @@ abstract class OnErasures extends OnSite {
 
     /** The files below the state folder that hold this text. */
     List<Path> holding(String text) throws IOException {
+        return holding("state", text);
+    }
+
+    List<Path> holding(String folder, String text) throws IOException {
         List<Path> found = new ArrayList<>();
-        for (Path file : site.filesBelow("state")) {
+        for (Path file : site.filesBelow(folder)) {
             if (Files.readString(file, StandardCharsets.ISO_8859_1).contains(text)) {
                 found.add(file);
             }

@@ -120,8 +120,13 @@ record RandomOperatorErasures(
         Choice second = choice(pick / 4 % 4, workspace, redacts);
         Choice first = choice(pick / 16 % 4, workspace, variant < 2 && job.compares("text"));
         ActRecord mistake = announce(job, first).act();
-        if (mistake == null || announce(job, second).act() == null) {
+        ActRecord meant = mistake == null ? null : announce(job, second).act();
+        if (mistake == null || meant == null) {
             return "no erasure";
+        }
+        if (meant.equals(mistake)) {
+            require(first.selection().equals(second.selection()), SOUND, "%s answers for another selection", meant);
+            return "erasure repeated";
         }
         List<File> backup = custody.model().archive(job);
         backup.forEach(file -> carryOut(file, second.selects(), redacts));
@@ -267,7 +272,13 @@ record RandomOperatorErasures(
 
     private Reply.Acted announce(RandomOperatorJob job, Request.Erase request, Predicate<Row> selects) {
         custody.service().resume();
-        Reply.Acted acted = custody.service().call(request);
+        Reply.Acted first = custody.service().call(request);
+        Reply.Acted acted = first.code() == Code.JOBS_NEEDED
+                ? custody.service()
+                        .call(request.withJobs(custody.service().jobs().stream()
+                                .filter(other -> custody.service().hasArchive(other, job.archiveTop()))
+                                .toList()))
+                : first;
         custody.note()
                 .accept(
                         "erase" + (request.gone() ? " --gone" : ""),

@@ -172,7 +172,6 @@ class RandomOperatorTest {
     }
 
     @Test
-    @KnownBug("an erasure after an accepted loss fails its audit beside an uncompared row")
     void anErasureFollowsAnAcceptedLossBesideALateRow() {
         String steps = "MAP 2 87, MAP 2 21, EXPORT 4 109, TOP_UP 4 85, ACCEPT_GONE 0 40, LATE_ROW 0 74, ERASE 4 64";
 

@@ -89,7 +89,8 @@ class SpeltOutFolderTest extends OnErasures {
         site.write("job.yaml", JANUARY);
         var one = new Selection(
                 List.of("workspace", "id"), List.of(List.of("1", "4"), List.of("1", "5")), null, List.of());
-        assertThat(erase(onlyInFebruary ? one : tenants(1)).rows()).isEqualTo(onlyInFebruary ? 2 : 5);
+        assertThat(recorded(askAmong(onlyInFebruary ? one : tenants(1), "next")).rows())
+                .isEqualTo(onlyInFebruary ? 2 : 5);
         if (!onlyInFebruary) {
             site.delete(file(1, "01"));
         }

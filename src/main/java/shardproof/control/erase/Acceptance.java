@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
@@ -34,11 +35,14 @@ import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.ErasureRule;
 import shardproof.rules.custody.GoneRule;
 import shardproof.rules.custody.Heir;
+import shardproof.rules.custody.MoveRule;
 import shardproof.rules.custody.Obligation;
+import shardproof.rules.custody.OutdatingRule;
 import shardproof.rules.custody.OwedRows;
 import shardproof.rules.custody.ProofRule;
 import shardproof.rules.custody.Provable;
 import shardproof.rules.custody.Remainder;
+import shardproof.rules.custody.TopUpRule;
 import shardproof.task.ErasureTask;
 import shardproof.task.SelectedSums;
 import shardproof.workstore.EvidenceStore;
@@ -161,6 +165,15 @@ final class Acceptance {
 
     private CompletableFuture<Void> accept(
             List<Integer> shards, BiFunction<List<Obligation>, SelectedSums, CompletableFuture<?>> take) {
+        Optional<Obligation> elsewhere = shards.stream()
+                .distinct()
+                .flatMap(shard -> custody.open(shard).stream())
+                .filter(MoveRule.hasLeft(job.job(), scanned.session().ledger.custodies()))
+                .findFirst();
+        if (elsewhere.isPresent()) {
+            total.refusals.add(ErasureRule.moved(elsewhere.get()));
+            return Futures.done();
+        }
         return new ArchiveProofs(scanned.sides(), scanned.archive(), scanned.open())
                 .search(shards.stream()
                         .filter(shard -> !custody.open(shard).isEmpty())
@@ -172,12 +185,23 @@ final class Acceptance {
                                         .flatMap(each -> failed(each.rows()))
                                         .toList(),
                                 pending))
-                        .thenRun(() -> conclude(found.values())));
+                        .thenCompose(taken -> {
+                            OutdatingRule.Accepted accepted =
+                                    OutdatingRule.byAcceptance(custody, List.copyOf(remainders.values()));
+                            total.outdated.addAll(accepted.outdated());
+                            return Futures.each(accepted.remainders(), new AcceptedShard(scanned, rows)::recordsOf);
+                        })
+                        .thenAccept(records ->
+                                conclude(records.stream().flatMap(List::stream).toList(), found.values())));
     }
 
-    private void conclude(Collection<ArchiveProofs.Found> found) {
-        total.reduce(custody, List.copyOf(remainders.values()), _ -> true);
-        total.rows = missing.values().stream().mapToLong(Long::longValue).sum();
+    private void conclude(List<Heir> records, Collection<ArchiveProofs.Found> found) {
+        total.reduce(custody, records, _ -> true);
+        total.counts.add(new SelectedCount.Part(
+                job.job(),
+                job.home(null),
+                job.job().range(),
+                missing.values().stream().mapToLong(Long::longValue).sum()));
         found.stream()
                 .flatMap(each -> mayHaveLostRows(each.rows()))
                 .map(Obligation::id)
@@ -192,13 +216,18 @@ final class Acceptance {
         return found.open().stream().filter(owed -> !found.proved().contains(owed.id()) || erasing.contains(owed.id()));
     }
 
-    /** Surplus rows fail no obligation, and go to the shard's last release. */
-    private static Stream<Obligation> failed(OwedRows found) {
+    /** Surplus rows fail no obligation, and go to the shard's last release. Without one, they matter only if they may be lost rows that are back. */
+    private Stream<Obligation> failed(OwedRows found) {
+        List<Obligation> latestFirst = found.open().reversed();
+        Obligation last = latestFirst.stream()
+                .filter(owed -> owed.kind() == Obligation.Kind.RELEASE)
+                .findFirst()
+                .orElse(latestFirst.getFirst());
+        boolean mayBeMended = found.whole() == null
+                && found.archiveRows() != null
+                && custody.lineage(last).stream().anyMatch(TopUpRule::wasAccepted);
         return Stream.concat(
-                        found.unproved().stream(),
-                        found.open().reversed().stream()
-                                .filter(owed -> owed.kind() == Obligation.Kind.RELEASE && found.hasOtherRows())
-                                .limit(1))
+                        found.unproved().stream(), Stream.of(last).filter(_ -> found.hasOtherRows() || mayBeMended))
                 .distinct();
     }
 

@@ -5,34 +5,38 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Lists;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import shardproof.common.Refusal;
 import shardproof.control.proof.ErasedRows;
 import shardproof.control.proof.ScannedArchive;
 import shardproof.control.runtime.Futures;
 import shardproof.control.tasks.Session;
+import shardproof.job.Job;
 import shardproof.job.Selector;
 import shardproof.job.ShardRule;
 import shardproof.ledger.JobState;
+import shardproof.ledger.Ledger;
 import shardproof.rules.Placing;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Erasure;
 import shardproof.rules.custody.ErasureRule;
 import shardproof.rules.custody.Home;
+import shardproof.rules.custody.MoveRule;
 import shardproof.rules.custody.Obligation;
 import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.Remainder;
+import shardproof.task.SelectedSums;
 import shardproof.task.StoredSelector;
 
 /** Subtracts the rows that are about to be erased from the records that one job's scans can find. */
 record Announcement(ScannedArchive scanned, Selector selector, StoredSelector stored, Subtraction total) {
-    /** Counts the selected rows, unless another job has in the same files, and holds the selector against those of the open erasures. */
+    /** Counts the selected rows as the scanning job reads them, and holds the selector against those of the open erasures. */
     CompletableFuture<?> examine() {
-        if (total.hasCounted(scanned.job().job())) {
-            return Futures.done();
-        }
-        var log = new ErasureLog(scanned.session());
+        Job job = scanned.job().job();
         return scanned.search()
                 .selectedAnew(stored)
                 .thenCompose(selected -> {
@@ -40,36 +44,104 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
                             .failures()
                             .requireNoneLost(
                                     selected.lost().contains(stored.erasure()) ? List.of(stored.sha256()) : List.of());
-                    total.count(scanned.job().job(), selected.selected().getOrDefault(stored.erasure(), 0L));
+                    total.counts.add(partOf(selected.selected()));
                     if (!selected.left().isEmpty()) {
-                        total.anyLeft = true;
-                        total.sharers.add(scanned.job().job().name());
+                        total.left.add(partOf(selected.left()));
+                        total.sharers.add(job.name());
                     }
                     return scanned.search().pending();
                 })
-                .thenCompose(pending -> Futures.each(
-                        // One with nothing left is open only because a dry run closes none, or a loss keeps it so.
-                        scanned.open().all().stream()
-                                .filter(open -> pending.left().containsKey(open.id()))
-                                .toList(),
-                        open -> scanned.session()
-                                .offLoop(() ->
-                                        log.read(open).map(other -> ErasureRule.clash(selector, open.id(), other)))
-                                .thenAccept(clash -> clash.ifPresent(total.refusals::add))));
+                .thenCompose(pending -> Futures.each(scanned.open().all(), open -> holdAgainst(open, pending)));
     }
 
-    /** For the obligations whose home lies in this archive. The scanning job's others count too, if they are found here. */
-    CompletableFuture<Void> subtract(Custody custody, Home archive) {
-        Predicate<Obligation> here = owed -> owed.home().hasFolderOf(archive);
+    /** For the obligations of a job that names this archive, or a part of it. */
+    CompletableFuture<Void> subtractOwn(JobState job) {
+        Custody custody = job.custody();
+        Predicate<Obligation> moved =
+                MoveRule.hasLeft(job.job(), scanned.session().ledger.custodies());
+        // Rows that a named job has never been seen to hold here are lost, as its audit says.
+        return subtract(
+                custody,
+                moved.negate(),
+                owed -> selector.named().contains(job.job().name())
+                        || owed.home().hasFolderOf(job.home(null)));
+    }
+
+    /** For those of forgotten jobs, and of jobs whose archives have been released into this one. */
+    CompletableFuture<Void> subtractGuests() {
+        Ledger ledger = scanned.session().ledger;
+        Home archive = scanned.job().home(null);
+        Stream<Custody> elsewhere = ledger.others(scanned.job().job().name()).stream()
+                .filter(other -> !other.home(null).hasFolderOf(archive))
+                .map(JobState::custody);
+        return Futures.inTurn(
+                Stream.concat(elsewhere, Stream.of(ledger.custodies().getLast()))
+                        .toList(),
+                custody -> subtract(
+                        custody,
+                        owed -> archive.holds(owed.home()),
+                        // A forgotten job may have left no digest, and nothing can be subtracted from that.
+                        owed -> owed.digest() != null));
+    }
+
+    private SelectedCount.Part partOf(Map<String, Long> byErasure) {
+        Job job = scanned.job().job();
+        return new SelectedCount.Part(
+                job,
+                scanned.job().home(null),
+                selector.byRange() ? job.range() : null,
+                byErasure.getOrDefault(stored.erasure(), 0L));
+    }
+
+    private CompletableFuture<Void> holdAgainst(Erasure open, SelectedSums pending) {
+        Job job = scanned.job().job();
+        Selector own = selector.in(job);
+        if (pending.lost().contains(open.id())) {
+            return scanned.session().offLoop(selector.selection()::checkByte).thenAccept(check -> {
+                if (check.equals(open.checkByte())) {
+                    total.again.add(open.id());
+                }
+            });
+        }
+        return scanned.session()
+                .offLoop(() -> new ErasureLog(scanned.session())
+                        .read(open)
+                        .map(other -> new Relation(
+                                own.selection().isSameAs(other.selection()),
+                                ErasureRule.clash(own, open.id(), other.in(job)))))
+                .thenAccept(found -> found.ifPresent(relation -> {
+                    if (relation.same() && open.job().equals(selector.named().getFirst())) {
+                        total.repeated = open.id();
+                    }
+                    // One with nothing left is open only because a dry run closes none, or a loss keeps it so.
+                    if (relation.clash() != null && pending.left().containsKey(open.id()) && !relation.same()) {
+                        total.refusals.add(relation.clash());
+                    }
+                }));
+    }
+
+    private record Relation(boolean same, @Nullable Refusal clash) {}
+
+    /** Looks for the {@code sought} obligations, and refuses if one that is {@code expected} here is not found. */
+    private CompletableFuture<Void> subtract(
+            Custody custody, Predicate<Obligation> sought, Predicate<Obligation> expected) {
         ErasedRows rows = scanned.search(custody);
-        return rows.find(custody.open().stream()
-                        .filter(here.or(owed -> scanned.open().custody().find(owed.id()) != null))
-                        .toList())
+        List<Obligation> open = custody.open().stream()
+                .filter(sought)
+                .filter(owed -> !total.found.contains(owed.id()))
+                .toList();
+        return rows.find(open)
                 .thenCompose(found -> evenIfAnnouncedAgain(
-                                custody, found.unproved().stream().filter(here).toList())
+                                custody,
+                                found.unproved().stream().filter(expected).toList())
                         .thenCompose(this::refuse)
                         .thenCompose(judged -> rows.subtract(found.records(), stored))
-                        .thenRun(() -> {
+                        .thenAccept(changed -> {
+                            Job job = scanned.job().job();
+                            total.owed.add(
+                                    new SelectedCount.Part(job, scanned.job().home(null), job.range(), changed));
+                            open.forEach(owed -> total.found.add(owed.id()));
+                            found.unproved().forEach(owed -> total.found.remove(owed.id()));
                             if (found.hasRows()) {
                                 total.sharers.add(custody.open().getFirst().job());
                             }
@@ -88,11 +160,7 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
     /** Those that stay unproved if this selector stands in for a lost one, whose rows may be half gone. */
     private CompletableFuture<List<Obligation>> evenIfAnnouncedAgain(Custody custody, List<Obligation> unproved) {
         JobState job = scanned.job();
-        var again = Erasure.announced(
-                stored,
-                job.job().name(),
-                job.home(null),
-                !selector.selection().set().isEmpty());
+        var again = Erasure.announced(stored, job.job().name(), job.home(null), selector.selection(), false);
         var erasures = new OpenErasures(
                 Stream.concat(scanned.open().all().stream(), Stream.of(again)).toList(), custody);
         return scanned.search()
@@ -114,7 +182,7 @@ record Announcement(ScannedArchive scanned, Selector selector, StoredSelector st
                             return unproved.stream()
                                     .filter(owed -> ErasureRule.mayHold(
                                             owed,
-                                            selector,
+                                            selector.in(session.job),
                                             placing.equals(owed.terms().placing()) ? rule : null))
                                     .max(Comparator.comparing(Obligation::kind));
                         })

@@ -18,6 +18,7 @@ import shardproof.api.Caller;
 import shardproof.api.Reply;
 import shardproof.api.Request;
 import shardproof.api.UnavailableException;
+import shardproof.certificate.ActRecord;
 import shardproof.common.Code;
 import shardproof.common.Refusal;
 import shardproof.control.listing.ChangeDetector;
@@ -32,7 +33,6 @@ import shardproof.control.runtime.TaskFailedException;
 import shardproof.control.service.EvidenceRemoval;
 import shardproof.control.tasks.Session;
 import shardproof.job.FileRole;
-import shardproof.job.Layout;
 import shardproof.job.Selection;
 import shardproof.job.Selector;
 import shardproof.ledger.Command;
@@ -44,10 +44,10 @@ import shardproof.rules.Judge;
 import shardproof.rules.PlaceRule;
 import shardproof.rules.custody.Act;
 import shardproof.rules.custody.ActRule;
-import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Erasure;
-import shardproof.rules.custody.Home;
-import shardproof.rules.custody.Scopes;
+import shardproof.rules.custody.ErasureRule;
+import shardproof.rules.custody.MoveRule;
+import shardproof.rules.custody.Obligation;
 import shardproof.task.Result;
 import shardproof.task.StoredSelector;
 
@@ -95,19 +95,41 @@ public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns
             throw new UnavailableException(
                     "the archive or its obligations keep changing, so nothing is recorded; try again");
         }
-        Session session = turns.session(request.job().name());
-        var log = new ErasureLog(session);
+        var log = new ErasureLog(turns.session(request.job().name()));
         var total = new Subtraction(request.dryRun());
         String folder = environment.randomId();
-        CompletableFuture<Optional<Reply.Acted>> answer = (request.gone()
+        ErasureJobs jobs = request.gone() ? null : ErasureJobs.of(ledger, request, environment.randomId());
+        Refusal refusal = refusalOf(request, jobs);
+        if (refusal != null) {
+            return completedFuture(Reply.Acted.refused(refusal));
+        }
+        total.jobs.addAll(jobs == null ? List.of(request.job().name()) : jobs.names());
+        CompletableFuture<Optional<Reply.Acted>> answer = (jobs == null
                         ? accept(caller, request, total).thenCompose(done -> record(caller, request, id, null, total))
-                        : announce(caller, request, id, folder, total)
+                        : announce(caller, jobs, id, folder, total)
                                 .thenCompose(stored -> record(caller, request, id, stored, total)))
                 .exceptionally(Erasing::answerTo);
-        // An entry of unknown fate may yet open the erasure, so after a failure the next leader sweeps.
-        return answer.thenCompose(acted -> log.sweep(folder)
-                .thenCompose(swept -> acted.map(CompletableFuture::completedFuture)
-                        .orElseGet(() -> attempt(caller, request, id, attempt + 1))));
+        // An entry of unknown fate may yet open the erasure, so its selector is left to the next leader.
+        return answer.handle((_, failure) -> failure != null && total.submitted)
+                .thenCompose(unknown -> unknown ? Futures.done() : log.sweep(folder))
+                .thenCompose(swept -> answer)
+                .thenCompose(acted -> acted.map(CompletableFuture::completedFuture)
+                        .orElseGet(() -> attempt(caller, request, id, attempt + 1)));
+    }
+
+    /** Why no archive need be looked at. {@code jobs} is null under {@code --gone}. */
+    private @Nullable Refusal refusalOf(Request.Erase request, @Nullable ErasureJobs jobs) {
+        JobState own = ledger.state(request.job().name());
+        if (jobs == null) {
+            List<Obligation> open = own.custody().open();
+            return !open.isEmpty() && open.stream().allMatch(MoveRule.hasLeft(own.job(), ledger.custodies()))
+                    ? ErasureRule.moved(open.getLast())
+                    : null;
+        }
+        if (request.jobs().isEmpty() && !jobs.similar().isEmpty()) {
+            return ErasureRule.unnamed(own.job().name(), jobs.similar());
+        }
+        return jobs.missed(ledger.custodies()).map(ErasureRule::moved).orElse(null);
     }
 
     /** Empty if another attempt may do better. */
@@ -134,48 +156,38 @@ public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns
     }
 
     private CompletableFuture<StoredSelector> announce(
-            Caller caller, Request.Erase request, String id, String folder, Subtraction total) {
-        Session session = turns.session(request.job().name());
-        Selector selector = Selector.of(requireNonNull(request.selection()), session.job, environment.randomId());
-        List<String> jobs = sharing(session.state());
+            Caller caller, ErasureJobs named, String id, String folder, Subtraction total) {
+        List<String> jobs = named.names();
+        Session session = turns.session(jobs.getFirst());
+        Selector selector = named.selector();
         // Closing an erasure moves the fence, so all jobs do that before any subtracts.
         return Futures.inTurn(
-                        request.dryRun() || jobs.size() == 1 ? List.of() : jobs,
+                        total.dryRun || jobs.size() == 1 ? List.of() : jobs,
                         job -> ledger.hasOpenErasures()
                                 ? ifUnreadable(look(job, caller, true, _ -> Futures.done()), Futures::done)
                                 : Futures.done())
                 .thenCompose(tidied -> new ErasureLog(session).stage(id, folder, selector))
-                .thenCompose(stored -> subtract(jobs, caller, !request.dryRun() && jobs.size() == 1, scanned -> {
+                .thenCompose(stored -> subtract(named, caller, !total.dryRun && jobs.size() == 1, scanned -> {
                             total.fence = Math.min(total.fence, scanned.fence());
                             return new Announcement(scanned, selector, stored, total);
                         })
                         .thenApply(done -> stored));
     }
 
-    /** The first job also reads for the obligations whose own job has another archive, or cannot read this one. */
+    /** The first job also reads for the obligations of a job that cannot read their common files. */
     private CompletableFuture<Void> subtract(
-            List<String> jobs, Caller caller, boolean upkeep, Function<ScannedArchive, Announcement> announce) {
-        String first = jobs.getFirst();
-        Home archive = ledger.state(first).home(null);
-        return look(
-                        first,
-                        caller,
-                        upkeep,
-                        announce.andThen(own -> own.examine()
-                                .thenCompose(examined -> Futures.inTurn(
-                                        Stream.concat(
-                                                        Stream.of(own.scanned()
-                                                                .open()
-                                                                .custody()),
-                                                        ofOtherJobs(first, archive))
-                                                .toList(),
-                                        custody -> own.subtract(custody, archive)))))
-                .thenCompose(done -> Futures.inTurn(jobs.subList(1, jobs.size()), job -> {
-                    Function<ScannedArchive, CompletableFuture<Void>> step = announce.andThen(each -> each.examine()
-                            .thenCompose(
-                                    examined -> each.subtract(ledger.state(job).custody(), archive)));
-                    return ifUnreadable(look(job, caller, false, step), () -> look(first, caller, false, step));
-                }));
+            ErasureJobs jobs, Caller caller, boolean upkeep, Function<ScannedArchive, Announcement> announce) {
+        String first = jobs.names().getFirst();
+        return Futures.inTurn(jobs.all(), job -> {
+            String name = job.job().name();
+            Function<ScannedArchive, CompletableFuture<Void>> step = announce.andThen(each -> each.examine()
+                    .thenCompose(examined -> each.subtractOwn(ledger.state(name)))
+                    .thenCompose(done -> each.subtractGuests()));
+            CompletableFuture<Void> own = look(name, caller, upkeep, step);
+            return name.equals(first) || !jobs.firstReadsFor(job)
+                    ? own
+                    : ifUnreadable(own, () -> look(first, caller, false, step));
+        });
     }
 
     private static CompletableFuture<Void> ifUnreadable(
@@ -189,35 +201,47 @@ public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns
         if (ledger.findAct(id) != null) {
             return completedFuture(Optional.empty());
         }
+        Act repeated = repeatedBy(total);
+        if (repeated != null) {
+            return completedFuture(Optional.of(Statements.sign(Statements.signingKey(ledger), repeated)));
+        }
         if (!total.refusals.isEmpty()) {
             return completedFuture(Optional.of(Reply.Acted.refused(total.refusals.getFirst())));
         }
         String job = request.job().name();
         Session session = turns.session(job);
         Command.Stamp stamp = environment.stamp(caller.name());
-        List<String> redacted =
-                request.selection() == null ? List.of() : request.selection().redacted();
+
+        SelectedCount count = SelectedCount.of(total.counts);
         Act counted = ActRule.act(
                 new ActRule.Decree(id, Act.Type.ERASE, job, stamp.by(), stamp.at(), request.reason()),
                 List.copyOf(total.obligations),
                 request.selection() == null ? List.of() : request.selection().named(),
-                total.rows,
+                count.rows(),
                 List.of());
-        Act act = request.gone() && !total.obligations.isEmpty()
-                ? counted.stating(Statements.record(counted).accepting(List.copyOf(total.losing)))
-                : counted;
+        ActRecord stated = Statements.record(counted).erasing(total.jobs, count.exact());
+        Act act = counted.stating(
+                request.gone() && !total.obligations.isEmpty() ? stated.accepting(List.copyOf(total.losing)) : stated);
         if (request.dryRun()) {
             return completedFuture(Optional.of(new Reply.Acted(null, null, Statements.record(act), null)));
         }
         caller.requireWaiting();
+        total.submitted = true;
         var command = new ErasureCommand.Subtract(
                 total.fence,
                 act,
-                stored == null || !total.anyLeft
+                stored == null || (total.left.isEmpty() && total.obligations.isEmpty())
                         ? null
-                        : Erasure.announced(stored, job, session.state().home(null), !redacted.isEmpty()),
+                        : Erasure.announced(
+                                stored,
+                                job,
+                                session.state().home(null),
+                                requireNonNull(request.selection()),
+                                total.hasUnowedRows()),
                 List.copyOf(Sets.union(Set.of(job), total.sharers)),
                 total.remainders,
+                total.outdated,
+                total.again,
                 stamp);
         var evidence = new EvidenceRemoval(environment, ledger, session.log, session.state());
         return new ErasureLog(session)
@@ -255,25 +279,17 @@ public record Erasing(Environment environment, Ledger ledger, ArchiveTurns turns
         });
     }
 
-    /** The job's name, and then those of the others that owe rows in its archive, or see other files of it. */
-    private List<String> sharing(JobState own) {
-        return Stream.concat(
-                        Stream.of(own),
-                        ledger.others(own.job().name()).stream()
-                                .filter(other -> other.home(null).hasFolderOf(own.home(null))
-                                        && !Scopes.areSeparateArchives(own.job(), other.job())
-                                        && (!other.custody().open().isEmpty()
-                                                || Layout.seesOtherFiles(own.job(), other.job()))))
-                .map(state -> state.job().name())
-                .toList();
-    }
-
-    /** A forgotten job, or one whose archive has been migrated, can have its home here too. */
-    private Stream<Custody> ofOtherJobs(String job, Home archive) {
-        return Stream.concat(
-                ledger.others(job).stream()
-                        .filter(other -> !other.home(null).hasFolderOf(archive))
-                        .map(JobState::custody),
-                Stream.of(ledger.custodies().getLast()));
+    /** The act of an open erasure that has the same selection, and no fewer jobs. A twin of it would outlive its withdrawal. */
+    private @Nullable Act repeatedBy(Subtraction total) {
+        String id = total.repeated;
+        Act act = id == null || total.dryRun || !ErasureRule.isOpenForAll(id, ledger.custodies())
+                ? null
+                : ledger.findAct(id);
+        return act != null
+                        && total.sharers.stream()
+                                .flatMap(job -> Stream.ofNullable(ledger.find(job)))
+                                .allMatch(job -> job.custody().erasure(act.id()) != null)
+                ? act
+                : null;
     }
 }

@@ -59,10 +59,12 @@ record ErasureLog(Session session) {
      * Records whether some jobs have finished these erasures. An erasure closes for all of its jobs at once, when the last has
      * finished it, so that a withdrawal is of all its rows or none.
      */
-    CompletableFuture<Void> finish(List<String> jobs, Map<String, Boolean> finished) {
-        boolean news = copiesOf(jobs::contains)
-                .anyMatch(each -> each.finished() != finished.getOrDefault(each.id(), each.finished()));
-        CompletableFuture<?> noted = news ? append(new ErasureCommand.FinishErasures(jobs, finished)) : Futures.done();
+    CompletableFuture<Void> finish(List<ErasureCommand.FinishErasures> notes, Map<String, Boolean> finished) {
+        CompletableFuture<?> noted = Futures.inTurn(
+                notes,
+                note -> copiesOf(note.jobs()::contains).allMatch(each -> each.equals(note.applyTo(each)))
+                        ? Futures.done()
+                        : append(note).thenRun(() -> {}));
         return noted.thenCompose(done -> {
             Set<String> closing =
                     new TreeSet<>(Maps.filterValues(finished, is -> is).keySet());
@@ -94,7 +96,10 @@ record ErasureLog(Session session) {
         Environment environment = session.environment;
         return !session.ledger.unswept().containsKey(folder)
                 ? Futures.done()
-                : session.offLoop(() -> ScratchRemoval.run(environment.store(), environment.workFolder(), folder))
+                : environment
+                        .onLoop(CompletableFuture.supplyAsync(
+                                () -> ScratchRemoval.run(environment.store(), environment.workFolder(), folder),
+                                environment.readers()))
                         .thenCompose(deleted -> append(new Command.Swept(folder)))
                         .handle((_, _) -> true)
                         .thenRun(() -> {});

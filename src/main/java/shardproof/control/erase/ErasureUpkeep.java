@@ -1,8 +1,12 @@
 package shardproof.control.erase;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -14,12 +18,14 @@ import shardproof.control.runtime.TaskFailures;
 import shardproof.control.scans.ListingSnapshot;
 import shardproof.control.tasks.Session;
 import shardproof.job.FileRole;
-import shardproof.job.Layout;
 import shardproof.ledger.ErasureCommand;
 import shardproof.ledger.JobState;
+import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Erasure;
 import shardproof.rules.custody.Home;
+import shardproof.rules.custody.MoveRule;
 import shardproof.rules.custody.OpenErasures;
+import shardproof.rules.custody.OutdatingRule;
 import shardproof.task.SelectedSums;
 
 /** Gives new records their remainders, and closes the erasures that have been carried out. */
@@ -42,12 +48,39 @@ public record ErasureUpkeep(ScannedArchive scanned, String caller) {
         }
         ErasedRows rows = scanned.search();
         var log = new ErasureLog(scanned.session());
-        return rows.find(scanned.open().custody().open())
+        // The job of their new home answers for the obligations that a release has moved.
+        return rows.find(scanned.open().custody().open().stream()
+                        .filter(MoveRule.hasLeft(
+                                        scanned.job().job(),
+                                        scanned.session().ledger.custodies())
+                                .negate())
+                        .toList())
                 .thenCompose(found -> rows.pending().thenCompose(pending -> {
                     Map<String, Boolean> finished = new TreeMap<>();
                     scanned.open().all().forEach(each -> finished.put(each.id(), isDone(each, found, pending)));
-                    return record(rows.made(), log).thenCompose(recorded -> log.finish(seenWhole(found), finished));
+                    return record(rows.made(), log)
+                            .thenCompose(recorded -> Futures.each(seenWhole(found), job -> note(job, found, finished)))
+                            .thenCompose(notes -> log.finish(notes, finished));
                 }));
+    }
+
+    /** The records of another job are looked for only once an erasure is done. */
+    private CompletableFuture<ErasureCommand.FinishErasures> note(
+            String job, ErasedRows.Found own, Map<String, Boolean> finished) {
+        Custody custody = scanned.session().ledger.state(job).custody();
+        Set<String> done = Maps.filterEntries(
+                        finished, each -> each.getValue() && custody.erasure(each.getKey()) != null)
+                .keySet();
+        return (done.isEmpty() || job.equals(scanned.job().job().name())
+                        ? completedFuture(own)
+                        : scanned.search(custody).find(custody.open()))
+                .thenApply(found -> new ErasureCommand.FinishErasures(
+                        List.of(job),
+                        finished,
+                        Maps.toMap(
+                                done,
+                                id -> OutdatingRule.byErasure(
+                                        custody, id, Lists.transform(found.records(), ErasedRows.Picked::record)))));
     }
 
     private CompletableFuture<?> record(List<ErasedRows.Made> made, ErasureLog log) {
@@ -60,23 +93,32 @@ public record ErasureUpkeep(ScannedArchive scanned, String caller) {
                 null,
                 List.of(),
                 Lists.transform(made, ErasedRows.Made::remainder),
+                Set.of(),
+                Set.of(),
                 scanned.session().environment.stamp(caller));
         return new Tallies(scanned)
                 .ofRemainders(scanned.open().custody(), made)
                 .thenCompose(tallies -> log.subtract(command, tallies));
     }
 
-    /** The scanned job, and the others that have no rows but in the files that it has seen. */
+    /** The scanned job, and those that cannot or need not look: their rows were moved into its archive, or they owe none and read it alike. */
     private List<String> seenWhole(ErasedRows.Found found) {
         // Only rows show that the archive at this path is still the one that the jobs shared.
         boolean proved = found.hasRows() || scanned.open().custody().erasures().isEmpty();
         JobState own = scanned.job();
         Home here = own.home(null);
         Stream<JobState> others = scanned.session().ledger.others(own.job().name()).stream()
-                .filter(other -> !Layout.seesOtherFiles(own.job(), other.job()))
                 .filter(other -> other.custody().open().isEmpty()
-                        ? here.hasFolderOf(other.home(null))
-                        : proved && other.custody().open().stream().allMatch(owed -> here.hasFolderOf(owed.home())));
+                        ? here.covers(other.home(null))
+                                && own.job().columns().containsAll(other.job().columns())
+                                && here.settings()
+                                        .ofReading()
+                                        .equals(other.job().archiveSettings().ofReading())
+                                && (own.job().range() == null
+                                        || own.job().range().equals(other.job().range()))
+                        : proved
+                                && !here.hasFolderOf(other.home(null))
+                                && other.custody().open().stream().allMatch(owed -> here.holds(owed.home())));
         return Stream.concat(Stream.of(own), others)
                 .map(each -> each.job().name())
                 .toList();
@@ -97,10 +139,12 @@ public record ErasureUpkeep(ScannedArchive scanned, String caller) {
         String id = erasure.id();
 
         boolean gone = pending.lost().contains(id)
-                ? answersFor(erasure)
+                ? erasure.checkByte() == null
+                        && answersFor(erasure)
                         && pending.left().isEmpty()
-                        && found.records().stream().noneMatch(each -> open.precedes(each.record(), id))
                 : !pending.left().containsKey(id);
-        return gone && open.custody().lineage(found.unproved()).stream().noneMatch(each -> open.precedes(each, id));
+        return gone
+                && found.records().stream().noneMatch(each -> open.precedes(each.record(), id))
+                && open.custody().lineage(found.unproved()).stream().noneMatch(each -> open.precedes(each, id));
     }
 }

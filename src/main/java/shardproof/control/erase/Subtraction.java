@@ -1,7 +1,7 @@
 package shardproof.control.erase;
 
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -10,9 +10,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import shardproof.common.Refusal;
-import shardproof.job.Job;
-import shardproof.job.Layout;
 import shardproof.rules.custody.Custody;
 import shardproof.rules.custody.Heir;
 import shardproof.rules.custody.Obligation;
@@ -22,6 +21,18 @@ import shardproof.rules.custody.Proofs;
 final class Subtraction {
     final List<Heir> remainders = new ArrayList<>();
     final Map<String, String> tallies = new TreeMap<>();
+
+    /** The ids of the records that an acceptance outdates. */
+    final Set<String> outdated = new TreeSet<>();
+
+    /** The ids of the open erasures whose lost selectors this one replaces. */
+    final Set<String> again = new TreeSet<>();
+
+    /** How many rows it has yet to change in the files of each job. */
+    final List<SelectedCount.Part> left = new ArrayList<>();
+
+    /** How many owed rows of each job it changes. */
+    final List<SelectedCount.Part> owed = new ArrayList<>();
     /** The ids of the obligations that owe less. */
     final Set<String> obligations = new LinkedHashSet<>();
 
@@ -29,17 +40,30 @@ final class Subtraction {
     final Set<String> sharers = new LinkedHashSet<>();
 
     final List<Refusal> refusals = new ArrayList<>();
-    long rows;
+
+    /** What each job has counted. */
+    final List<SelectedCount.Part> counts = new ArrayList<>();
+
+    /** The ids of the obligations that have been found. None is reduced in two archives. */
+    final Set<String> found = new HashSet<>();
+
+    /** The id of an open erasure that has this very selection. */
+    @Nullable
+    String repeated;
 
     /** Those of the {@link #obligations} that may have lost rows, under {@code --gone}. */
     final Set<String> losing = new TreeSet<>();
-    /** Whether any selected row is not yet as the erasure leaves it. */
-    boolean anyLeft;
+
     /** {@link Fence#obligations} from before the first job was looked at. */
     long fence = Long.MAX_VALUE;
 
-    private final boolean dryRun;
-    private final Map<Job, Long> selected = new HashMap<>();
+    /** The names of the jobs in whose archives it looks. */
+    final List<String> jobs = new ArrayList<>();
+
+    /** Whether its entry has been handed to the log. */
+    boolean submitted;
+
+    final boolean dryRun;
 
     Subtraction(boolean dryRun) {
         this.dryRun = dryRun;
@@ -57,14 +81,8 @@ final class Subtraction {
         custody.open().stream().map(Obligation::id).filter(reduced::contains).forEach(obligations::add);
     }
 
-    boolean hasCounted(Job job) {
-        return selected.keySet().stream().anyMatch(counted -> !Layout.seesOtherFiles(counted, job));
-    }
-
-    /** Takes the selected rows of one job's files, in place of the counts that those include. */
-    void count(Job job, long found) {
-        selected.keySet().removeIf(counted -> !Layout.seesOtherFiles(job, counted));
-        selected.put(job, found);
-        rows = selected.values().stream().mapToLong(Long::longValue).sum();
+    /** Whether it selects rows whose going no digest would show. */
+    boolean hasUnowedRows() {
+        return SelectedCount.of(owed).rows() < SelectedCount.of(left).rows();
     }
 }

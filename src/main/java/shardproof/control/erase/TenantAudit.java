@@ -59,7 +59,10 @@ public record TenantAudit(Map<String, Long> rowsLeft, Map<Integer, String> damag
             if (rows.archiveRows() != null
                     && (rows.differs() || !rows.unproved().isEmpty())) {
                 List<Obligation> failed = rows.unproved().isEmpty() ? rows.open() : rows.unproved();
-                damaged.put(rows.shard(), tallies.among(custody.lineage(failed)).keySet());
+                // An earlier obligation's tally would call the rows of a later one surplus.
+                damaged.put(
+                        rows.shard(),
+                        tallies.among(custody.lineage(failed.getLast())).keySet());
             }
         }
         damaged.values().removeIf(Set::isEmpty);

@@ -138,6 +138,7 @@ public final class ArchiveProofs {
         if (shard >= job.job().shardCount() || !isReleased(shard)) {
             return records.stream()
                     .filter(known::gives)
+                    .filter(record -> !isOutdated(record))
                     .findFirst()
                     .map(record -> new Prover.Proof(record, Prover.Way.DIGEST, List.of(), Meanings.TODAY))
                     .orElse(null);
@@ -189,7 +190,14 @@ public final class ArchiveProofs {
                             misread,
                             whole != null
                                     && whole.pick() != null
-                                    && !whole.pick().erased().isEmpty()));
+                                    && !whole.pick().erased().isEmpty(),
+                            whole == null
+                                    && !isReleased(shard)
+                                    && open.reversed().stream()
+                                            .limit(1)
+                                            .flatMap(last -> Stream.ofNullable(owed.proofOf(last.id())))
+                                            .anyMatch(proof -> proof.way() != Prover.Way.UNCHANGED_FILES
+                                                    && isOutdated(proof.by()))));
                 })
                 .thenApply(this::withRepairAdvice)
                 .thenApply(rows -> new Found(
@@ -266,6 +274,10 @@ public final class ArchiveProofs {
     /** The same bytes at the same paths are the same rows, however the job reads them now. */
     private boolean isAtHome(Provable record) {
         return record.home().path().equals(job.job().archivePath());
+    }
+
+    private boolean isOutdated(Provable record) {
+        return new SurplusRule(custody).isOutdated(record) && !ErasedRows.isVerifiedAnew(job, record);
     }
 
     private boolean isReleased(int shard) {

@@ -157,21 +157,38 @@ public final class ErasedRows {
                                 .toList()));
     }
 
-    /** Gives each record a remainder, if a new erasure changes any of its rows. They were picked without it. */
-    public CompletableFuture<?> subtract(List<Picked> records, StoredSelector added) {
+    /** Gives each record a remainder, if a new erasure changes any of its rows. They were picked without it. It completes with the number of changed rows, by each shard's record with the most. */
+    public CompletableFuture<Long> subtract(List<Picked> records, StoredSelector added) {
+        Map<Integer, Long> changed = new HashMap<>();
         return Futures.each(
-                records,
-                picked -> sums.after(
-                                Remainder.of(picked.record()), picked.record().shard(), picked.pick(), added)
-                        .thenCombine(
-                                sums.sum(picked.pick(), List.of(added)),
-                                (resting, selected) -> remainderOf(picked.record(), selected, resting, Set.of())));
+                        records,
+                        picked -> sums.after(
+                                        Remainder.of(picked.record()),
+                                        picked.record().shard(),
+                                        picked.pick(),
+                                        added)
+                                .thenCombine(sums.sum(picked.pick(), List.of(added)), (resting, selected) -> {
+                                    int shard = picked.record().shard();
+                                    changed.merge(
+                                            shard, selected.changeOf(shard).rows(), Math::max);
+                                    return remainderOf(picked.record(), selected, resting, Set.of());
+                                }))
+                .thenApply(done ->
+                        changed.values().stream().mapToLong(Long::longValue).sum());
     }
 
     /** All rows in a record's scope as they are now, under its own terms, with the open erasures applied. */
     public CompletableFuture<ProofSums> inScopeOf(Provable record) {
         var pick = new ProofTask.Pick(readings.own(record).getFirst(), null);
         return files.sum(pick, List.of(record)).thenCombine(sums.sum(pick, open.selectors()), ProofSums::less);
+    }
+
+    /** The shard's stored rows that have these keys. It finds none by keys that scratch has lost. */
+    public CompletableFuture<Digest> withKeys(Provable ofShard, SourceKeys keys) {
+        return files.sum(
+                        new ProofTask.Pick(scanned(), null, new ProofTask.Keys(keys, false), List.of()),
+                        List.of(ofShard))
+                .thenApply(found -> found.rowsOf(ofShard.shard()));
     }
 
     /** What the open erasures take from those rows. */
@@ -197,12 +214,12 @@ public final class ErasedRows {
     private boolean mayHaveRemainder(Provable record) {
         var surplus = new SurplusRule(custody);
         return surplus.admits(record)
-                || isVerifiedAnew(record)
+                || isVerifiedAnew(job, record)
                 || (surplus.hasUncomparedRows(record) && ErasedBase.of(custody, record) != null);
     }
 
     /** Whether erased rows are back on both sides of a shard that was never released. */
-    private boolean isVerifiedAnew(Provable record) {
+    static boolean isVerifiedAnew(JobState job, Provable record) {
         ShardState state = record.shard() < job.shards().size() ? job.shard(record.shard()) : null;
         Decision.Basis basis = state == null || state.verdict() != Verdict.VERIFIED || state.release() != null
                 ? null
@@ -210,7 +227,7 @@ public final class ErasedRows {
         return basis != null && basis.source().rows().equals(record.digest());
     }
 
-    /** Empty if the open erasures leave rows that nothing has compared. */
+    /** Empty if the open erasures leave rows that nothing has compared, or other rows than they did before. */
     private CompletableFuture<Optional<Picked>> catchUp(Prover.Proof proof) {
         ProofTask.Pick pick = requireNonNullElse(proof.pick(), new ProofTask.Pick(scanned(), null));
         if (!pick.erased().isEmpty()) {
@@ -230,7 +247,9 @@ public final class ErasedRows {
         return known.isPresent()
                 ? completedFuture(known)
                 : sums.afterAll(Remainder.of(record), record.shard(), pick)
-                        .thenApply(resting -> Optional.of(remainderOf(record, selected, resting, Set.of())));
+                        .thenApply(resting -> ErasureRule.contradicts(custody, record, rest, resting)
+                                ? Optional.empty()
+                                : Optional.of(remainderOf(record, selected, resting, Set.of())));
     }
 
     /** A withdrawal is to add back what was taken from the base and from the later rows, whatever the archive held. */

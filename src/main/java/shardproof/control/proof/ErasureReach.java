@@ -24,7 +24,6 @@ import shardproof.rules.custody.ErasureRule;
 import shardproof.rules.custody.Home;
 import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.Provable;
-import shardproof.rules.custody.Scopes;
 
 /**
  * Finds the open erasures of other jobs that apply to a scanned one. There is one rule: an erasure applies in the home of a
@@ -42,7 +41,7 @@ record ErasureReach(ScanStage sides, ScanStage.Archive archive, Map<String, Home
                     List<Erasure> others = keeper.erasures().stream()
                             .filter(each -> !known.contains(each.id()))
                             .toList();
-                    return others.isEmpty() || liesBeside(keeper)
+                    return others.isEmpty()
                             ? Futures.done()
                             : reaches(keeper).thenAccept(reaches -> {
                                 if (reaches) {
@@ -54,17 +53,20 @@ record ErasureReach(ScanStage sides, ScanStage.Archive archive, Map<String, Home
                 .thenApply(done -> new OpenErasures(List.copyOf(all), own.custody()));
     }
 
-    /** Whether the keeper's job has another archive below this one's top folder. */
-    private boolean liesBeside(Custody keeper) {
-        return sides.session().ledger.states().stream()
-                .anyMatch(other -> other.custody().equals(keeper)
-                        && other.home(null).hasFolderOf(job().home(null))
-                        && Scopes.areSeparateArchives(job().job(), other.job()));
+    /** Whether the scanned job reads only files of this home. A job that names the home says what it skips today. */
+    private boolean liesWithin(Home home, Custody keeper) {
+        Home own = job().home(null);
+        return home.covers(own)
+                || (home.hasFolderOf(own)
+                        && sides.session().ledger.states().stream()
+                                .anyMatch(other -> other.home(null).covers(own)
+                                        && !other.temporary()
+                                        && other.custody().equals(keeper)));
     }
 
     private CompletableFuture<Boolean> reaches(Custody keeper) {
         List<Provable> here = witnesses(keeper)
-                .filter(each -> moving.getOrDefault(each.id(), each.home()).hasFolderOf(job().home(null)))
+                .filter(each -> liesWithin(moving.getOrDefault(each.id(), each.home()), keeper))
                 .sorted(Comparator.comparingLong(
                         each -> requireNonNull(each.digest()).count()))
                 .toList();

@@ -123,7 +123,11 @@ public final class HomeProofs {
                                 .thenAccept(node -> Stream.of(
                                                 each.getKey(),
                                                 each.getValue().proof().by())
-                                        .forEach(record -> homes.put(record.id(), archive.withNode(node.sha256()))))))
+                                        .forEach(record -> homes.put(
+                                                record.id(),
+                                                archive.withNode(node.sha256())
+                                                        .succeeding(
+                                                                each.getKey().home()))))))
                 .thenApply(stored -> homes);
     }
 

@@ -96,7 +96,8 @@ final class Prover {
 
         void learn(ProofTask.Pick pick, ProofSums found) {
             sums.put(pick, found);
-            if (pick.takesAll()) {
+            // Under other settings than their own, files may give no rows at all.
+            if (pick.takesAll() && !pick.reading().ownSettings()) {
                 counts.putIfAbsent(
                         scopeOf(pick), found.rowsOf(lineage.getFirst().shard()).count());
             }
@@ -289,6 +290,9 @@ final class Prover {
         for (Search search : open()) {
             ProofRule.withFilesToTry(search.lineage).stream()
                     .filter(eligible)
+                    // Its last files may have held only a remainder that is gone since.
+                    .filter(record ->
+                            !files.areArchived() || !erasures.custody().isOutdated(record))
                     .skip(turn)
                     .findFirst()
                     .ifPresent(record -> tried.put(search, record));

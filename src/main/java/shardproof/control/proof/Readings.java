@@ -6,9 +6,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import shardproof.common.BadInputException;
 import shardproof.format.Meanings;
 import shardproof.job.Job;
 import shardproof.job.SideSettings;
+import shardproof.row.Column;
 import shardproof.rules.Placing;
 import shardproof.rules.Terms;
 import shardproof.rules.custody.Provable;
@@ -39,22 +42,48 @@ final class Readings {
     /** Under the record's columns and range, for the rows to which {@code placing} gives its shard. */
     List<ProofTask.Reading> within(Provable record, Placing placing) {
         Terms terms = record.terms();
-        return terms.key().contains(placing.column())
-                ? hashedAs(record, table(terms, placing), !job.columns().containsAll(terms.columns()))
-                : List.of();
+        if (!terms.key().contains(placing.column())) {
+            return List.of();
+        }
+        if (job.columns().containsAll(terms.columns())) {
+            return hashedAs(record, table(terms, placing, SideSettings.NONE), false);
+        }
+        List<ProofTask.Reading> readings =
+                new ArrayList<>(hashedAs(record, table(terms, placing, terms.archiveSettings()), true));
+        atHome(record, placing).ifPresent(table -> readings.addAll(hashedAs(record, table, true)));
+        return readings;
+    }
+
+    /** A migration may have stored the rows under other names or in other units. Empty if their home has the same. */
+    private Optional<Job> atHome(Provable record, Placing placing) {
+        Terms terms = record.terms();
+        SideSettings home =
+                SideSettings.NONE.plusColumns(record.home().settings().forColumns(Column.names(terms.columns())));
+        try {
+            return home.equals(SideSettings.NONE.plusColumns(terms.archiveSettings()))
+                    ? Optional.empty()
+                    : Optional.of(table(terms, placing, home));
+        } catch (BadInputException ofOtherColumns) {
+            return Optional.empty();
+        }
     }
 
     /** For all of the shard's rows, in all the columns of {@code present}. */
     List<ProofTask.Reading> whole(Provable record, Terms present) {
         return present.columns().containsAll(record.terms().columns())
-                ? hashedAs(record, table(present, Placing.of(job)), false)
+                ? hashedAs(record, table(present, Placing.of(job), SideSettings.NONE), false)
                 : List.of();
     }
 
     /** The one that the job's own scans use. */
     ProofTask.Reading scanned(Terms present, String hashKey) {
         return new ProofTask.Reading(
-                table(present, Placing.of(job)), false, hashKey, present.slots(), Meanings.TODAY, false);
+                table(present, Placing.of(job), SideSettings.NONE),
+                false,
+                hashKey,
+                present.slots(),
+                Meanings.TODAY,
+                false);
     }
 
     /** An earlier version did not record it, and then let no edit give a released row another shard. */
@@ -81,9 +110,7 @@ final class Readings {
                 placing.scheme());
     }
 
-    private Job table(Terms terms, Placing placing) {
-        SideSettings settings =
-                job.columns().containsAll(terms.columns()) ? SideSettings.NONE : terms.archiveSettings();
+    private Job table(Terms terms, Placing placing, SideSettings settings) {
         List<?> identity = List.of(
                 terms.columns(), terms.optional(), terms.key(), String.valueOf(terms.range()), placing, settings);
         return tables.computeIfAbsent(identity, _ -> jobOf(terms, placing, "/unused/", settings));

@@ -120,10 +120,7 @@ final class ProofStage {
         Home moved = found.rows().unproved().isEmpty()
                 ? null
                 : MoveRule.destination(
-                        job.job(),
-                        job.restored(),
-                        found.rows().open(),
-                        sides.session().ledger.custodies());
+                        job.job(), found.rows().open(), sides.session().ledger.custodies());
         if (moved != null && !job.temporary()) {
             throw TaskFailedException.finding(new Refusal(
                     Code.ARCHIVE_ABSENT,

@@ -27,8 +27,10 @@ import shardproof.rules.Release;
 import shardproof.rules.RemainingSource;
 import shardproof.rules.Rereading;
 import shardproof.rules.TopUp;
+import shardproof.rules.custody.Heir;
 import shardproof.rules.custody.OpenErasures;
 import shardproof.rules.custody.Provable;
+import shardproof.rules.custody.Remainder;
 import shardproof.rules.custody.TopUpRule;
 import shardproof.task.CompareResult;
 import shardproof.task.CompareTask;
@@ -130,11 +132,26 @@ final class TopUpStage {
             return erasedRows
                     .get()
                     .pendingBeside(later.keys())
-                    .thenApply(erased -> new Candidate(
-                            found,
-                            later,
-                            rule.bases(found.shard(), compared.archive(), later.rows(), erasures, erased)));
+                    .thenApply(erased -> rule.bases(found.shard(), compared.archive(), later.rows(), erasures, erased))
+                    .thenCompose(bases -> bases.isEmpty()
+                            ? withinAccepted(found.shard(), compared.archive(), later)
+                            : completedFuture(bases))
+                    .thenApply(bases -> new Candidate(found, later, bases));
         });
+    }
+
+    /** Where an acceptance has taken the later rows in, the base is the rest of its rows. The archive must show that they are there. */
+    private CompletableFuture<List<Provable>> withinAccepted(int shard, Digest archive, CompareResult.Later later) {
+        Provable whole = rule.adopting(shard, archive).orElse(null);
+        return whole == null
+                ? completedFuture(List.of())
+                : erasedRows
+                        .get()
+                        .withKeys(whole, later.keys())
+                        .thenApply(stored -> stored.equals(later.rows())
+                                ? List.of(Heir.remainder(
+                                        whole.id(), whole, archive.minus(stored), whole.home(), Remainder.NONE))
+                                : List.of());
     }
 
     private CompletableFuture<CompareResult.Later> later(ShardComparison found) {

@@ -54,6 +54,10 @@ record GroupStatistics(RowGroupReader.Place place) implements RowReader.Statisti
     }
 
     private static boolean isEarly(ColumnType type, byte[] value) {
+        if (value.length < Encoding.HEADER_BYTES + Long.BYTES) {
+            // An infinite bound is not followed by a number, and may hide any early value.
+            return true;
+        }
         long number = Encoding.longAt(value, Encoding.HEADER_BYTES);
         return type != ColumnType.INT
                 && number

@@ -189,7 +189,9 @@ public final class AuditRule {
         Obligation lost = rows.lostRelease();
         String finding = lost != null
                 ? "the archive no longer holds exactly the released rows of the obligation " + lost.id()
-                : "the archive holds all released rows, but also rows or values that no verdict covers";
+                : rows.outdated()
+                        ? "the archive holds the rows from before an erase, so delete them again or accept them with erase --gone"
+                        : "the archive holds all released rows, but also rows or values that no verdict covers";
         return finding + ": "
                 + (rows.changedFiles().isEmpty() ? NO_FILE_CHANGED : rows.changedFiles() + KEEP_LATER_ROWS);
     }

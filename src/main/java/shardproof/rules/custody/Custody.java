@@ -60,6 +60,7 @@ public final class Custody {
      * @param actVolumes the names in the evidence of the last volumes of acts that have left the ledger
      * @param shelvedActs the ids of those acts. Formats before 10 kept none.
      * @param watched only in a bundle, and in the temporary jobs that audit it
+     * @param outdated the ids of the records that acts have outdated, as {@link OutdatingRule} says
      */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     public record Stored(
@@ -71,8 +72,10 @@ public final class Custody {
             List<Counted> tallies,
             List<String> actVolumes,
             Set<String> shelvedActs,
-            List<VanishedSourceRule.Watched> watched) {
+            List<VanishedSourceRule.Watched> watched,
+            Set<String> outdated) {
         public Stored {
+            outdated = ImmutableSortedSet.copyOf(Objects.requireNonNullElse(outdated, Set.<String>of()));
             obligations = List.copyOf(Objects.requireNonNullElse(obligations, List.of()));
             heirs = List.copyOf(Objects.requireNonNullElse(heirs, List.of()));
             acts = List.copyOf(Objects.requireNonNullElse(acts, List.of()));
@@ -86,7 +89,17 @@ public final class Custody {
 
         /** One without erasures or tallies. */
         public Stored(List<Obligation> obligations, List<Heir> heirs, List<Act> acts, List<Release> shelvedReleases) {
-            this(obligations, heirs, acts, shelvedReleases, List.of(), List.of(), List.of(), Set.of(), List.of());
+            this(
+                    obligations,
+                    heirs,
+                    acts,
+                    shelvedReleases,
+                    List.of(),
+                    List.of(),
+                    List.of(),
+                    Set.of(),
+                    List.of(),
+                    Set.of());
         }
 
         Stored with(List<Obligation> otherObligations, List<Heir> otherHeirs) {
@@ -99,32 +112,92 @@ public final class Custody {
                     tallies,
                     actVolumes,
                     shelvedActs,
-                    watched);
+                    watched,
+                    outdated);
         }
 
         Stored withErasures(List<Erasure> others) {
             return new Stored(
-                    obligations, heirs, acts, shelvedReleases, others, tallies, actVolumes, shelvedActs, watched);
+                    obligations,
+                    heirs,
+                    acts,
+                    shelvedReleases,
+                    others,
+                    tallies,
+                    actVolumes,
+                    shelvedActs,
+                    watched,
+                    outdated);
         }
 
         Stored withTallies(List<Counted> others) {
             return new Stored(
-                    obligations, heirs, acts, shelvedReleases, erasures, others, actVolumes, shelvedActs, watched);
+                    obligations,
+                    heirs,
+                    acts,
+                    shelvedReleases,
+                    erasures,
+                    others,
+                    actVolumes,
+                    shelvedActs,
+                    watched,
+                    outdated);
         }
 
         Stored withActs(List<Act> others, List<String> volumes) {
             return new Stored(
-                    obligations, heirs, others, shelvedReleases, erasures, tallies, volumes, shelvedActs, watched);
+                    obligations,
+                    heirs,
+                    others,
+                    shelvedReleases,
+                    erasures,
+                    tallies,
+                    volumes,
+                    shelvedActs,
+                    watched,
+                    outdated);
         }
 
         Stored withShelvedActs(Set<String> others) {
             return new Stored(
-                    obligations, heirs, acts, shelvedReleases, erasures, tallies, actVolumes, others, watched);
+                    obligations,
+                    heirs,
+                    acts,
+                    shelvedReleases,
+                    erasures,
+                    tallies,
+                    actVolumes,
+                    others,
+                    watched,
+                    outdated);
         }
 
         Stored withWatched(List<VanishedSourceRule.Watched> others) {
             return new Stored(
-                    obligations, heirs, acts, shelvedReleases, erasures, tallies, actVolumes, shelvedActs, others);
+                    obligations,
+                    heirs,
+                    acts,
+                    shelvedReleases,
+                    erasures,
+                    tallies,
+                    actVolumes,
+                    shelvedActs,
+                    others,
+                    outdated);
+        }
+
+        Stored withOutdated(Set<String> others) {
+            return new Stored(
+                    obligations,
+                    heirs,
+                    acts,
+                    shelvedReleases,
+                    erasures,
+                    tallies,
+                    actVolumes,
+                    shelvedActs,
+                    watched,
+                    others);
         }
     }
 
@@ -395,7 +468,8 @@ public final class Custody {
                 united(other.tallies(), stored.tallies, Counted::rows, (_, own) -> own),
                 united(stored.actVolumes, other.actVolumes(), name -> name, (own, _) -> own),
                 Sets.union(stored.shelvedActs, other.stored.shelvedActs),
-                united(stored.watched, other.watched(), each -> String.valueOf(each.shard()), (own, _) -> own)));
+                united(stored.watched, other.watched(), each -> String.valueOf(each.shard()), (own, _) -> own),
+                Sets.union(stored.outdated, other.stored.outdated)));
         for (Erasure erasure : all.erasures()) {
             String id = erasure.id();
             if (all.hasWithdrawn(id)) {
@@ -412,15 +486,36 @@ public final class Custody {
         return union(new Custody(NONE.stored.withActs(List.of(act), List.of()).withErasures(List.of(erasure))));
     }
 
-    /** Notes, by id, whether the job has finished its open erasures. */
-    public Custody finishing(Map<String, Boolean> finished) {
-        return new Custody(stored.withErasures(Lists.transform(
-                stored.erasures, each -> each.withFinished(finished.getOrDefault(each.id(), each.finished())))));
+    /** The same custody with each open erasure changed. */
+    public Custody replacingErasures(UnaryOperator<Erasure> change) {
+        return new Custody(
+                stored.withErasures(stored.erasures.stream().map(change).toList()));
+    }
+
+    /** Whether an act has outdated this very record. Another with the same rows may be current. */
+    public boolean isOutdated(Provable record) {
+        return stored.outdated.contains(record.id());
+    }
+
+    /** Marks those of these ids that are its own records', and forgets the marks of records that are gone. */
+    public Custody outdating(Set<String> ids) {
+        Set<String> all = Sets.filter(Sets.union(stored.outdated, ids), id -> provable(id) != null);
+        return all.equals(stored.outdated) ? this : new Custody(stored.withOutdated(all));
+    }
+
+    /** Once an acceptance has outdated these records. */
+    public Custody accepting(Set<String> ids) {
+        return ids.isEmpty()
+                ? this
+                : new Custody(stored.with(stored.obligations, RemainderRule.afterAccepting(this, ids))).outdating(ids);
     }
 
     /** The erasure's remainders stand for good, and those that they supersede go. */
     public Custody closing(String erasure) {
-        return erasure(erasure) == null ? this : ending(erasure, RemainderRule.afterClosing(stored.heirs, erasure));
+        Erasure open = erasure(erasure);
+        return open == null
+                ? this
+                : outdating(open.outdates()).ending(erasure, RemainderRule.afterClosing(stored.heirs, erasure));
     }
 
     /** Takes those of the tallies, given by their rows, that are its own records'. */
@@ -435,6 +530,7 @@ public final class Custody {
     /** Without the remainders and tallies that closed erasures have superseded. */
     public Custody pruned() {
         return new Custody(stored.with(stored.obligations, RemainderRule.withoutSuperseded(this)))
+                .outdating(Set.of())
                 .withLive(stored.tallies);
     }
 
@@ -583,7 +679,11 @@ public final class Custody {
 
     /** The same custody, in which heirs have other ids. */
     Custody renaming(UnaryOperator<String> name) {
-        return new Custody(stored.with(stored.obligations, Lists.transform(stored.heirs, heir -> heir.renaming(name))));
+        return new Custody(stored.with(stored.obligations, Lists.transform(stored.heirs, heir -> heir.renaming(name)))
+                        .withOutdated(stored.outdated.stream()
+                                .flatMap(id -> Stream.of(id, name.apply(id)))
+                                .collect(ImmutableSet.toImmutableSet())))
+                .outdating(Set.of());
     }
 
     private Custody withLive(List<Counted> all) {

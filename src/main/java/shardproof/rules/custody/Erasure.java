@@ -1,8 +1,14 @@
 package shardproof.rules.custody;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.ImmutableSortedSet;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import shardproof.job.Selection;
 import shardproof.task.StoredSelector;
 
 /**
@@ -13,6 +19,9 @@ import shardproof.task.StoredSelector;
  * @param redacts false if its rows will be deleted
  * @param verifiedBefore by shard of the job that keeps this copy, the generation of a VERIFIED that did not need the erasure
  * @param finished whether the job that keeps this copy had nothing left to erase when it last looked
+ * @param outdates the ids of that job's records which may have had selected rows then
+ * @param checkByte {@link Selection#checkByte} if it selected rows that nobody owes. No digest shows when those are gone, so if the
+ *     selector is lost, the erasure stays open until it has been announced again.
  */
 public record Erasure(
         StoredSelector selector,
@@ -20,13 +29,25 @@ public record Erasure(
         Home archive,
         boolean redacts,
         Map<Integer, Long> verifiedBefore,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean finished) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean finished,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> outdates,
+        @Nullable Integer checkByte) {
     public Erasure {
         verifiedBefore = ImmutableSortedMap.copyOf(verifiedBefore);
+        outdates = ImmutableSortedSet.copyOf(requireNonNullElse(outdates, Set.<String>of()));
     }
 
-    public static Erasure announced(StoredSelector selector, String job, Home archive, boolean redacts) {
-        return new Erasure(selector, job, archive, redacts, Map.of(), false);
+    /** {@code unowed} tells whether it selects rows that no obligation has. */
+    public static Erasure announced(StoredSelector selector, String job, Home archive, Selection rows, boolean unowed) {
+        return new Erasure(
+                selector,
+                job,
+                archive,
+                !rows.set().isEmpty(),
+                Map.of(),
+                false,
+                Set.of(),
+                unowed ? rows.checkByte() : null);
     }
 
     /** That of its act. */
@@ -36,10 +57,15 @@ public record Erasure(
 
     /** The copy that a further job keeps. */
     public Erasure with(Map<Integer, Long> verified) {
-        return new Erasure(selector, job, archive, redacts, verified, false);
+        return new Erasure(selector, job, archive, redacts, verified, false, Set.of(), checkByte);
     }
 
-    Erasure withFinished(boolean now) {
-        return new Erasure(selector, job, archive, redacts, verifiedBefore, now);
+    public Erasure withFinished(boolean now, Set<String> outdated) {
+        return new Erasure(selector, job, archive, redacts, verifiedBefore, now, outdated, checkByte);
+    }
+
+    /** Once a later erasure of the same rows answers for those that nobody owes. */
+    public Erasure announcedAgain() {
+        return new Erasure(selector, job, archive, redacts, verifiedBefore, finished, outdates, null);
     }
 }

@@ -1,5 +1,6 @@
 package shardproof.rules.custody;
 
+import com.google.common.collect.Sets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -87,6 +88,23 @@ public final class ErasureRule {
                                 !each.open().isEmpty() && each.hasClosed(erasure) && !each.hasWithdrawn(erasure));
     }
 
+    /**
+     * Whether the same erasures have left other rows of the record before. Their selectors are then read in another way than they were,
+     * and a second remainder would free rows that nobody has named.
+     */
+    public static boolean contradicts(Custody custody, Provable record, Digest rest, Remainder resting) {
+        return custody.heirsOf(record).stream()
+                .filter(heir -> heir.isReadAs(record.terms(), record.hashKey()))
+                .anyMatch(heir -> {
+                    Set<String> earlier = Remainder.of(heir).erasures();
+                    Digest further = resting.takenBy(Sets.difference(resting.erasures(), earlier));
+                    return !Remainder.of(record).erasures().containsAll(earlier)
+                            && resting.erasures().containsAll(earlier)
+                            && further != null
+                            && !rest.plus(further).equals(heir.digest());
+                });
+    }
+
     /** Only such a record can tell one archive from another. */
     public static boolean hasRows(Provable record) {
         Digest rows = record.digest();
@@ -100,6 +118,24 @@ public final class ErasureRule {
                 "the archive does not hold the rows of " + ObligationText.describe(owed)
                         + ". Audit that job and put back what is lost, or accept what has happened with erase --gone"
                         + (owed.kind() == Obligation.Kind.RELEASE ? "" : " or withdraw"));
+    }
+
+    /** The old folder is meant to be empty, so whatever it lacks says nothing of the rows. */
+    public static Refusal moved(Obligation owed) {
+        return new Refusal(
+                Code.ARCHIVE_ABSENT,
+                "this archive was released as a source, and the rows of " + ObligationText.describe(owed)
+                        + " were proved in " + owed.home().path()
+                        + ". Give that as archive.path and verify first, or announce the erasure with that archive's job in --jobs");
+    }
+
+    /** Nothing but the operator can tell further months of a table from another table, or from a copy. */
+    public static Refusal unnamed(String job, List<String> similar) {
+        return new Refusal(
+                Code.JOBS_NEEDED,
+                "other jobs may have parts of this table: " + String.join(", ", similar)
+                        + ". Name all jobs whose rows will be erased with --jobs, such as --jobs " + job + ","
+                        + similar.getFirst() + ", or give --jobs " + job + " for none of those");
     }
 
     public static Refusal misplaced(int shard) {

@@ -1,7 +1,16 @@
 package shardproof.rules.custody;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import shardproof.common.Shared;
 import shardproof.job.Job;
@@ -17,16 +26,23 @@ import shardproof.rules.Terms;
  * @param settings give the profile, and each column's name in this archive's files
  * @param place the pin of its top folder; null if there was none yet
  * @param node the archive's node, or a manifest that has it, whose files gave the last proof; null if none is known
+ * @param vacated the top folders of the earlier homes from which releases have moved the rows here
  */
 public record Home(
         String path,
         SideSettings settings,
         @Nullable String place,
-        @Nullable String node) {
-
+        @Nullable String node,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> vacated) {
     public Home {
         path = Shared.copyOf(path);
         settings = Shared.copyOf(settings);
+        vacated = ImmutableSortedSet.copyOf(Objects.requireNonNullElse(vacated, Set.<String>of()));
+    }
+
+    /** One to which no release has moved the rows. */
+    public Home(String path, SideSettings settings, @Nullable String place, @Nullable String node) {
+        this(path, settings, place, node, Set.of());
     }
 
     public static Home of(Job job, @Nullable String place, @Nullable String node) {
@@ -52,7 +68,12 @@ public record Home(
     }
 
     public Home withNode(@Nullable String other) {
-        return new Home(path, settings, place, other);
+        return new Home(path, settings, place, other, vacated);
+    }
+
+    /** As the home of rows whose earlier one is released as a source. */
+    public Home succeeding(Home earlier) {
+        return new Home(path, settings, place, node, Sets.union(earlier.vacated, Set.of(earlier.folder())));
     }
 
     /** Whether both name one archive and read it alike, whichever files it had. */
@@ -63,5 +84,41 @@ public record Home(
     /** Whether both have one top folder. A folder within it may be skipped, and be another archive. */
     public boolean hasFolderOf(Home other) {
         return folder().equals(other.folder()) && (place == null || other.place == null || place.equals(other.place));
+    }
+
+    /**
+     * Whether every file of the other is one of its own. An archive has all files below its top folder, except those that it skips,
+     * and those under another value of a folder {@code name=value} that its pattern spells out.
+     */
+    public boolean covers(Home other) {
+        return holds(other)
+                && Objects.equals(settings.table(), other.settings.table())
+                && other.settings.skip().containsAll(settings.skip());
+    }
+
+    /** Whether its pattern leads to all folders of the other, whatever either skips. */
+    public boolean holds(Home other) {
+        return hasFolderOf(other)
+                && other.speltOut().entrySet().containsAll(speltOut().entrySet());
+    }
+
+    /** Whether no file belongs to both. */
+    public boolean isApartFrom(Home other) {
+        return folder().equals(other.folder())
+                ? !hasFolderOf(other)
+                        || !Maps.difference(speltOut(), other.speltOut())
+                                .entriesDiffering()
+                                .isEmpty()
+                : !Locations.overlap(folder(), other.folder()) || skips(other.folder()) || other.skips(folder());
+    }
+
+    /** By their depth, the folders {@code name=value} of its pattern that have no placeholder. */
+    private Map<Integer, String> speltOut() {
+        List<String> names = Splitter.on('/').splitToList(Locations.renamed(path, Map.of(), false));
+        return IntStream.range(0, names.size())
+                .boxed()
+                .filter(depth ->
+                        names.get(depth).indexOf('=') > 0 && !names.get(depth).contains("{*}"))
+                .collect(Collectors.toMap(depth -> depth, names::get));
     }
 }

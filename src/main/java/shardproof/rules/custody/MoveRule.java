@@ -1,7 +1,12 @@
 package shardproof.rules.custody;
 
+import com.google.common.base.Suppliers;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import shardproof.job.Job;
@@ -14,20 +19,36 @@ public final class MoveRule {
     /**
      * The one home of these obligations; null unless they have all left the job's archive in that way.
      *
-     * @param restored whether the job comes from a bundle
      * @param custodies those of all jobs
      */
-    public static @Nullable Home destination(
-            Job job, boolean restored, Collection<Obligation> owed, List<Custody> custodies) {
-        String archive = Locations.topFolder(job.archivePath());
+    public static @Nullable Home destination(Job job, Collection<Obligation> owed, List<Custody> custodies) {
         List<Home> homes = owed.stream().map(Obligation::home).toList();
-        boolean elsewhere = !homes.isEmpty()
-                && !homes.getFirst().folder().equals(archive)
-                && homes.stream().allMatch(homes.getFirst()::isArchiveOf);
-        // A bundle lacks the other job's release. But only such a release moves a home while its job keeps its path.
-        boolean unedited = restored
-                && owed.stream().allMatch(each -> each.terms().archivePath().equals(job.archivePath()));
-        return elsewhere && (unedited || isReleasedSource(archive, custodies.stream())) ? homes.getFirst() : null;
+        return !homes.isEmpty()
+                        && homes.stream().allMatch(homes.getFirst()::isArchiveOf)
+                        && owed.stream().allMatch(hasLeft(job, custodies))
+                ? homes.getFirst()
+                : null;
+    }
+
+    /** Tells the job's obligations that have left its archive in that way. */
+    public static Predicate<Obligation> hasLeft(Job job, List<Custody> custodies) {
+        String archive = Locations.topFolder(job.archivePath());
+        Supplier<Set<String>> successors = Suppliers.memoize(() -> successorsOf(archive, job.name(), custodies));
+        return owed -> !owed.home().folder().equals(archive)
+                && (owed.home().vacated().contains(archive)
+                        || successors.get().contains(owed.home().folder()));
+    }
+
+    /** A home from before ledger format 10 does not say what it has vacated, so the releases of other jobs have to tell. */
+    private static Set<String> successorsOf(String archive, String job, List<Custody> custodies) {
+        return !isReleasedSource(archive, custodies.stream())
+                ? Set.of()
+                : custodies.stream()
+                        .flatMap(custody -> custody.obligations().stream())
+                        .filter(other -> other.kind() == Obligation.Kind.RELEASE
+                                && !other.job().equals(job))
+                        .map(other -> Locations.topFolder(other.terms().archivePath()))
+                        .collect(Collectors.toSet());
     }
 
     /** Whether a release of any job has let files of this folder go. The ledger replays this, so it may change only with its format. */

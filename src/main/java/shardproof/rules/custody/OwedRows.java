@@ -15,6 +15,7 @@ import shardproof.reconcile.Digest;
  * @param changedFiles names the files that have changed since the last proof, if the shard {@link #differs}
  * @param misread whether some rows give their digest only if Trino's timestamps are read as 0.6.0 read them
  * @param erasing whether the rows give {@code whole} only once the open erasures are carried out
+ * @param outdated whether a shard without a release holds rows in whose place an act has put others
  */
 public record OwedRows(
         int shard,
@@ -24,7 +25,8 @@ public record OwedRows(
         @Nullable Long archiveRows,
         String changedFiles,
         boolean misread,
-        boolean erasing) {
+        boolean erasing,
+        boolean outdated) {
     public OwedRows(
             int shard,
             List<Obligation> open,
@@ -32,7 +34,7 @@ public record OwedRows(
             @Nullable Provable whole,
             @Nullable Long archiveRows,
             String changedFiles) {
-        this(shard, open, proved, whole, archiveRows, changedFiles, false, false);
+        this(shard, open, proved, whole, archiveRows, changedFiles, false, false, false);
     }
 
     public List<Obligation> unproved() {
@@ -49,13 +51,13 @@ public record OwedRows(
         return lostRelease() != null || hasOtherRows();
     }
 
-    /** Whether the shard is released, and all its rows together are those of no obligation or heir. */
+    /** Whether the shard's rows are outdated, or it is released and all its rows together are those of no obligation or heir. */
     public boolean hasOtherRows() {
-        return archiveRows != null && !isWhole() && open.stream().anyMatch(OwedRows::isRelease);
+        return outdated || (archiveRows != null && !isWhole() && open.stream().anyMatch(OwedRows::isRelease));
     }
 
     public OwedRows withChangedFiles(String names) {
-        return new OwedRows(shard, open, proved, whole, archiveRows, names, misread, erasing);
+        return new OwedRows(shard, open, proved, whole, archiveRows, names, misread, erasing, outdated);
     }
 
     private boolean isWhole() {

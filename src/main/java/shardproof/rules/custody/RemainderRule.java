@@ -42,7 +42,7 @@ final class RemainderRule {
                 Set<String> parents = heir.of().stream()
                         .flatMap(id -> replaced.getOrDefault(id, Set.of(id)).stream())
                         .collect(Collectors.toSet());
-                next = successor(heir, erasure, parents, kept);
+                next = successor(heir, erasure, parents, kept, custody);
                 replaced.put(heir.id(), next == null ? parents : Set.of(next.id()));
             }
             if (next != null) {
@@ -50,13 +50,26 @@ final class RemainderRule {
                 kept.putIfAbsent(next.id(), next);
             }
         }
+        return reached(custody, heirs);
+    }
+
+    /** The remainders that an acceptance has outdated lack rows that may be owed again, so they go, with the verdicts that rest on them. */
+    static List<Heir> afterAccepting(Custody custody, Set<String> outdated) {
+        return reached(
+                custody,
+                custody.heirs().stream()
+                        .filter(heir -> heir.remainder() == null || !outdated.contains(heir.id()))
+                        .toList());
+    }
+
+    private static List<Heir> reached(Custody custody, List<Heir> heirs) {
         Custody all = Custody.of(custody.obligations(), heirs);
         Set<Provable> reached = Set.copyOf(all.lineage(all.obligations()));
         return all.heirs().stream().filter(reached::contains).toList();
     }
 
     private static @Nullable Heir successor(
-            Heir heir, String erasure, Set<String> parents, Map<String, Provable> kept) {
+            Heir heir, String erasure, Set<String> parents, Map<String, Provable> kept, Custody custody) {
         Digest taken = Remainder.of(heir).taken().get(erasure);
         if (taken == null) {
             return null;
@@ -68,7 +81,9 @@ final class RemainderRule {
                         heir.home().withNode(null),
                         Remainder.of(heir).withdrawing(erasure))
                 .standingFor(parents);
-        return parents.stream().map(kept::get).allMatch(parent -> parent == null || parent.hasRowsOf(next))
+        return parents.stream()
+                        .map(kept::get)
+                        .allMatch(parent -> parent == null || (parent.hasRowsOf(next) && !custody.isOutdated(parent)))
                 ? null
                 : next;
     }
@@ -100,7 +115,7 @@ final class RemainderRule {
     static List<Custody.Counted> liveTallies(Custody custody, List<Custody.Counted> all) {
         Set<String> superseded = custody.forebears(Remainder::isFinal);
         Set<String> live = custody.lineage(custody.open()).stream()
-                .filter(record -> !superseded.contains(record.id()))
+                .filter(record -> !superseded.contains(record.id()) && !custody.isOutdated(record))
                 .map(Provable::rowsId)
                 .collect(Collectors.toSet());
         return all.stream().filter(each -> live.contains(each.rows())).toList();

@@ -63,7 +63,7 @@ public final class RestoreRule {
     private static Custody withoutGenerations(Custody given) {
         return new Custody(given.stored()
                 .withErasures(given.erasures().stream()
-                        .map(each -> each.with(Map.of()).withFinished(each.finished()))
+                        .map(each -> each.with(Map.of()).withFinished(each.finished(), each.outdates()))
                         .toList()));
     }
 

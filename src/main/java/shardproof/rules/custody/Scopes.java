@@ -3,7 +3,6 @@ package shardproof.rules.custody;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import shardproof.job.Job;
-import shardproof.job.Layout;
 import shardproof.job.Locations;
 import shardproof.job.RangeBounds;
 import shardproof.job.SideSettings;
@@ -26,16 +25,6 @@ public final class Scopes {
                 || (shard != owed.shard()
                         && Placing.of(job).equals(owed.terms().placing())
                         && readAlike(job, job.shardColumn(), owed));
-    }
-
-    /**
-     * Of two jobs with one top folder, whether each has an archive of its own there. They do if each sees files that the other
-     * does not, unless they are waves of one table: the same key, and ranges that share no row.
-     */
-    public static boolean areSeparateArchives(Job one, Job other) {
-        return Layout.seesOtherFiles(one, other)
-                && Layout.seesOtherFiles(other, one)
-                && !(one.key().equals(other.key()) && haveDisjointRanges(one, other.range(), other.columns()));
     }
 
     /**
@@ -83,7 +72,8 @@ public final class Scopes {
         return name.isEmpty() ? pattern.substring(Locations.topFolder(pattern).length(), at) : name;
     }
 
-    private static boolean haveDisjointRanges(Job job, Job.@Nullable Range other, List<Column> columns) {
+    /** Whether no value lies both in the range of the job and in another over these columns. */
+    public static boolean haveDisjointRanges(Job job, Job.@Nullable Range other, List<Column> columns) {
         Job.Range own = job.range();
         if (own == null || other == null || !own.column().equals(other.column())) {
             return false;

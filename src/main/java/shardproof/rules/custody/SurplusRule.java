@@ -14,7 +14,7 @@ import shardproof.reconcile.Digest;
 import shardproof.rules.TopUp;
 
 /**
- * Which records say what a shard may hold. One with rows that were erased for good, or that nothing has compared, still proves
+ * Which records say what a shard may hold. One that an act has outdated, or with rows that nothing has compared, still proves
  * that no row is lost. But it excuses no surplus row, so it is no base of a top-up and gets no further remainder.
  */
 public record SurplusRule(Custody custody) {
@@ -33,15 +33,26 @@ public record SurplusRule(Custody custody) {
                 .allMatch(base -> isTopUpWithoutRows(base) || hasUncomparedRows(base));
     }
 
-    /** Whether a remainder lacks some of the record's rows, and would even if all open erasures were withdrawn. */
-    public boolean isSuperseded(Provable record) {
+    /** Whether an act has put other rows in the place of the record's, and nothing has admitted them since. */
+    public boolean isOutdated(Provable record) {
+        return isReplaced(record)
+                && recordsWith(record.shard(), record.digest()).allMatch(this::isReplaced);
+    }
+
+    /** Acts before ledger format 10 marked no record, and nor does an erasure that a restore closes, so remainders tell too. */
+    private boolean isReplaced(Provable record) {
+        return custody.isOutdated(record) || isSuperseded(record);
+    }
+
+    /** Whether a remainder has other rows than the record, and would even if all open erasures were withdrawn. */
+    private boolean isSuperseded(Provable record) {
         Digest rows = record.digest();
         Traverser<Provable> twins =
                 Traverser.forGraph(each -> Iterables.filter(custody.heirsOf(each), heir -> isTwin(heir, each)));
         return rows != null
                 && Streams.stream(twins.breadthFirst(record))
                         .flatMap(twin -> leftOf(twin, Remainder.of(record).erasures()))
-                        .anyMatch(left -> !left.equals(rows) && left.count() <= rows.count());
+                        .anyMatch(left -> !left.equals(rows));
     }
 
     /** Under other terms the same rows have another digest, but an heir that holds them all and no more has just those. */
@@ -66,7 +77,7 @@ public record SurplusRule(Custody custody) {
     }
 
     private boolean isCurrent(Provable record) {
-        return !isSuperseded(record) && !hasUncomparedRows(record);
+        return !isReplaced(record) && !hasUncomparedRows(record);
     }
 
     /** It has the digest of its own base, and so cannot vouch for that. */

@@ -2,6 +2,7 @@ package shardproof.rules.custody;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import shardproof.reconcile.Digest;
@@ -61,6 +62,18 @@ public record TopUpRule(Custody custody, Terms terms, String hashKey) {
                 .filter(base -> erasures.allow(base, change.by(), pending.lost()))
                 .toList();
         return remainders.isEmpty() ? bases(shard, archive, later) : remainders;
+    }
+
+    /** The record that has all of the archive's rows, if it may have taken in later rows before any verdict compared them. */
+    public Optional<Provable> adopting(int shard, Digest archive) {
+        return bases(shard, archive, Digest.EMPTY).stream()
+                .filter(TopUpRule::wasAccepted)
+                .findFirst();
+    }
+
+    /** Whether the record stems from rows that {@code erase --gone} has taken as they were. */
+    public static boolean wasAccepted(Provable record) {
+        return Remainder.isFinal(record) && !Remainder.of(record).uniqueKeys();
     }
 
     /** Null unless the record is that of a top-up. */

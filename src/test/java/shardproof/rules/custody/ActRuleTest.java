@@ -109,6 +109,7 @@ class ActRuleTest {
                         12,
                         null,
                         null,
+                        List.of(),
                         List.of()));
     }
 

@@ -23,17 +23,17 @@ class MoveRuleTest {
     void onlyAReleaseOfTheArchiveExplainsAnotherHome(Obligation.Kind kind, boolean moved) {
         List<Custody> all = List.of(Custody.of(List.of(MOVED, Owings.owed(MOVING, kind, 0)), List.of()));
 
-        assertThat(MoveRule.destination(JOB, false, List.of(MOVED), all)).isEqualTo(moved ? COLD : null);
+        assertThat(MoveRule.destination(JOB, List.of(MOVED), all)).isEqualTo(moved ? COLD : null);
         assertThat(Stream.of(List.of(MOVED, STAYED), List.of(STAYED), List.<Obligation>of()))
-                .allMatch(owed -> MoveRule.destination(JOB, false, owed, all) == null);
+                .allMatch(owed -> MoveRule.destination(JOB, owed, all) == null);
     }
 
     @Test
-    void inABundleSoDoesAJobThatHasKeptItsPath() {
+    void withoutThatReleaseOnlyTheHomeItselfCanTell() {
         Job edited = JOB.withArchive("/other/", false, null, SideSettings.NONE);
-
-        assertThat(MoveRule.destination(JOB, true, List.of(MOVED), List.of())).isEqualTo(COLD);
-        assertThat(MoveRule.destination(edited, true, List.of(MOVED), List.of()))
-                .isNull();
+        List<Obligation> released = List.of(STAYED.with(COLD.succeeding(STAYED.home()), null, STAYED.state()));
+        assertThat(MoveRule.destination(JOB, released, List.of()).path()).isEqualTo(COLD.path());
+        assertThat(MoveRule.destination(edited, released, List.of())).isNull();
+        assertThat(MoveRule.destination(JOB, List.of(MOVED), List.of())).isNull();
     }
 }

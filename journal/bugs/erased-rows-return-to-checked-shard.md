@@ -1,0 +1,13 @@
+# Erased rows came back into a checked shard unnoticed
+
+**Found by** a tester of erasures (a model).
+
+**How it showed.** The source was deleted on a `check`. An erased tenant came back from a backup, and the audit passed.
+
+**Cause.** Only released shards were tested for superseded digests.
+
+**Fix.** Any shard fails whose last obligation is proved by an outdated digest.
+
+**Cost.** A part of the erased rows still looks like late rows in such a shard.
+
+**Test.** `OutdatedRowsTest.erasedRowsThatReturnToACheckedShardFailUntilTheyGoOrAreAccepted`.

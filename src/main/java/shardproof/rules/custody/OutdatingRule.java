@@ -1,0 +1,100 @@
+package shardproof.rules.custody;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Which records an act outdates. An outdated digest is neither a whole shard nor a base of a top-up, until a later verdict or
+ * acceptance has the same rows. A record is outdated unless the act has examined it, so no digest of an earlier time is missed.
+ */
+public final class OutdatingRule {
+    private OutdatingRule() {}
+
+    /**
+     * What an acceptance records.
+     *
+     * @param remainders each stands in directly for all obligations that it proves
+     * @param outdated the ids of those obligations and of their earlier heirs
+     */
+    public record Accepted(List<Heir> remainders, Set<String> outdated) {}
+
+    /**
+     * The ids of the records that may have rows of an erasure, in the shards that it has changed.
+     *
+     * @param found the records that were proved in an archive without any such row
+     */
+    public static Set<String> byErasure(Custody custody, String erasure, List<Provable> found) {
+        List<Heir> remainders = custody.heirs().stream()
+                .filter(heir -> RemainderRule.restsOn(heir, erasure))
+                .toList();
+        Traverser<Provable> upwards = Traverser.forGraph(record -> RemainderRule.restsOn(record, erasure)
+                ? List.of()
+                : parentsOf(custody, record).toList());
+        OpenErasures open = OpenErasures.of(custody);
+        Set<String> examined = idsOf(Stream.concat(
+                remainders.stream(),
+                Streams.stream(upwards.breadthFirst(found)).filter(record -> !open.precedes(record, erasure))));
+        return idsOf(remainders.stream()
+                .map(Heir::shard)
+                .distinct()
+                .flatMap(shard -> custody.lineage(custody.open(shard)).stream())
+                .filter(record ->
+                        record.digest() != null && !examined.contains(record.id()) && !custody.isOutdated(record)));
+    }
+
+    /** A remainder that a withdrawal would drop outdates nothing yet. The erasure on which it rests does that when it closes. */
+    public static Accepted byAcceptance(Custody custody, List<Heir> remainders) {
+        Set<String> covered = new HashSet<>();
+        List<Heir> widened = new ArrayList<>();
+        for (Heir heir : remainders) {
+            Remainder resting = Remainder.of(heir);
+            Set<String> proved =
+                    resting.takenBy(resting.erasures()) == null ? Set.of() : obligationsProvedBy(custody, heir);
+            covered.addAll(proved);
+            widened.add(heir.alsoOf(proved));
+        }
+        Map<Boolean, List<Obligation>> open =
+                custody.open().stream().collect(Collectors.partitioningBy(owed -> covered.contains(owed.id())));
+        Set<String> spared = idsOf(custody.lineage(requireNonNull(open.get(false))).stream());
+        return new Accepted(
+                widened,
+                idsOf(custody.lineage(requireNonNull(open.get(true))).stream()
+                        .filter(record -> record.digest() != null && !spared.contains(record.id()))));
+    }
+
+    /** A verdict that holds only a remainder of an open erasure proves nothing once that is withdrawn, so it leads no further. */
+    private static Set<String> obligationsProvedBy(Custody custody, Heir remainder) {
+        Set<String> resting = Remainder.of(remainder).erasures();
+        Traverser<Provable> upwards = Traverser.forGraph(record -> parentsOf(custody, record)
+                .filter(parent -> (record.remainder() == null ? Set.<String>of() : resting)
+                        .containsAll(Remainder.of(parent).erasures()))
+                .flatMap(parent -> Stream.concat(
+                        Stream.of(parent),
+                        custody.lineage(custody.open(parent.shard())).stream()
+                                .filter(twin -> parent.remainder() == null
+                                        && twin.remainder() == null
+                                        && twin.hasRowsOf(parent))))
+                .toList());
+        return idsOf(Streams.stream(upwards.breadthFirst(remainder)).filter(Obligation.class::isInstance));
+    }
+
+    private static Stream<Provable> parentsOf(Custody custody, Provable record) {
+        return record instanceof Heir heir
+                ? heir.of().stream().flatMap(id -> Stream.ofNullable(custody.provable(id)))
+                : Stream.empty();
+    }
+
+    private static Set<String> idsOf(Stream<? extends Provable> records) {
+        return records.map(Provable::id).collect(Collectors.toCollection(TreeSet::new));
+    }
+}

@@ -1,0 +1,294 @@
+package shardproof.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.parquet.format.ConvertedType;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.api.Reply;
+import shardproof.api.ShardStatus;
+import shardproof.certificate.ActRecord;
+import shardproof.common.BadInputException;
+import shardproof.common.Code;
+import shardproof.format.TestColumn;
+import shardproof.format.TestFile;
+import shardproof.job.Selection;
+import shardproof.reconcile.Verdict;
+
+/** An erasure frees rows only in the jobs that read its files or were named, and each of those reads the selection as it reads its rows. */
+class ErasureJobsTest extends OnErasures {
+    private static final List<String> FAILED = List.of("0 released-rows-differ");
+    private static final Selection BEFORE_2020 =
+            new Selection(List.of(), List.of(), new Selection.Value("created", "2020-01-01T00:00:00Z"), List.of());
+
+    /** One instant of 2017, and two of 2023. */
+    private static final List<Long> SECONDS = List.of(1_500_000_000L, 1_700_000_000L, 1_700_000_001L);
+
+    @ParameterizedTest
+    @ValueSource(strings = {"lake/", "lake/{*}/wave=WAVE/", "lake/wave=WAVE/{*}/"})
+    void eachJobReadsTheBoundInItsOwnUnit(String path) throws Exception {
+        Wave second = new Wave(2, path, "millis", "created").release();
+        Wave first = new Wave(1, path, "micros", "created").release();
+        ActRecord act = path.contains("WAVE") ? recorded(askAmong(BEFORE_2020, "wave-2")) : erase(BEFORE_2020);
+        assertThat(Arrays.asList(act.rows(), act.exact(), act.jobs()))
+                .containsExactly(2L, null, List.of("wave-1", "wave-2"));
+        first.keepFrom(1);
+        passes(0);
+        second.keepFrom(2);
+        assertThat(new Auditor(site).findings()).isEqualTo(FAILED);
+        second.keepFrom(1);
+        passes();
+    }
+
+    @Test
+    void soDoesAJobWhoseArchiveWasRewrittenInAnotherUnit() throws Exception {
+        new Wave(1, "lake/", "micros", "created").release();
+        erase(BEFORE_2020);
+        var moved = new Wave(1, "moved/", "millis", "created");
+        moved.keepFrom(0);
+        assertThat(Site.verdicts(site.verify())).containsOnly(Verdict.VERIFIED);
+        passes(1);
+        moved.keepFrom(3);
+        assertThat(new Auditor(site).findings()).isEqualTo(FAILED);
+        moved.keepFrom(1);
+        passes();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aJobWithOtherNamesCountsAndFinishesItsOwnRows(boolean firstHasNone) throws Exception {
+        Wave second = new Wave(2, "lake/", "micros", "born").release();
+        Wave first = new Wave(1, "lake/", "micros", "created").release();
+        Selection ids = firstHasNone ? matching("id", 20) : matching("id", 10, 20);
+        assertThat(erase(new Selection(ids.columns(), ids.lines(), BEFORE_2020.before(), List.of()))
+                        .rows())
+                .isEqualTo(ids.lines().size());
+        first.keepFrom(firstHasNone ? 0 : 1);
+        passes(0);
+        second.keepFrom(0);
+        passes(1);
+        second.keepFrom(1);
+        passes();
+    }
+
+    @Test
+    void anOptionalColumnIsFoundUnderItsNewName() throws Exception {
+        var wave = new Wave(1, "lake/", "micros", "created");
+        wave.write();
+        site.write("job.yaml", wave.job() + "optional: [created]");
+        site.verifyAndRelease();
+        erase(BEFORE_2020);
+        new Wave(1, "lake/", "micros", "born").keepFrom(0);
+        site.verifyAs(wave.job().replace("[created]", "[created, born]") + "optional: [created]");
+        passes(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"lake/{*}/table=WAVE/", "lake/table=WAVE/{*}/"})
+    void aSimilarJobHasToBeNamedOrLeftOut(String path) throws Exception {
+        Wave other = new Wave(2, path, "micros", "created").release();
+        new Wave(1, path, "micros", "created").release();
+        Reply.Acted refused = askAmong(BEFORE_2020);
+        assertThat(refused.code()).isEqualTo(Code.JOBS_NEEDED);
+        assertThat(refused.refusal()).contains("wave-2");
+        assertThatThrownBy(() -> askAmong(BEFORE_2020, "wave-3")).isInstanceOf(BadInputException.class);
+        assertThat(recorded(askAmong(BEFORE_2020, "wave-1")).rows()).isEqualTo(1);
+        other.keepFrom(0);
+        passes();
+        other.keepFrom(1);
+        assertThat(new Auditor(site).findings()).isEqualTo(FAILED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soHasAJobThatDoesNotSayInWhichUnitItsFilesHoldTheColumn(boolean named) throws Exception {
+        var other = new Wave(2, "lake/", named ? "micros" : "millis", "created");
+        String narrow =
+                other.job().replace(", created: timestamp", "").replaceAll("units: .*", "uncompared: [created]}");
+        other.write();
+        site.write("job.yaml", narrow);
+        assertThat(site.verifyAndRelease().shards()).map(ShardStatus::released).containsOnly(true);
+        new Wave(1, "lake/", "micros", "created").release();
+        assertThat(askAmong(BEFORE_2020).code()).isEqualTo(Code.JOBS_NEEDED);
+        recorded(askAmong(BEFORE_2020, named ? "wave-2" : "wave-1"));
+
+        // Its digest does not cover the column, so the same selector may come to select other rows.
+        new Wave(2, "lake/", "millis", "created").keepFrom(0);
+        site.verifyAs(narrow);
+        other.keepFrom(3);
+        site.write("job.yaml", narrow);
+        assertThat(new Auditor(site).findings()).isEqualTo(FAILED);
+        other.keepFrom(named ? 1 : 0);
+        site.write("job.yaml", narrow);
+        assertThat(new Auditor(site).findings()).containsExactly("0 VERIFIED");
+    }
+
+    @Test
+    void aJobWhoseArchiveWasReleasedErasesNothingAtItsOldPath() throws Exception {
+        migrate("workspace", "body");
+        site.write("job.yaml", Site.JOB);
+        assertThat(askAmong(tenants(3)).code()).isEqualTo(Code.ARCHIVE_ABSENT);
+        site.delete("new/3");
+        assertThat(ask(null, true, false, 0).code()).isEqualTo(Code.ARCHIVE_ABSENT);
+        site.verifyAs(Site.JOB.replace("archive/workspace=", "new/"));
+        assertThat(recorded(ask(null, true, false, 0)).rows()).isEqualTo(3);
+        passes();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"workspace, body", "workspace, text", "tenant, text"})
+    void theJobOfTheNewArchiveErasesForBoth(String workspace, String body) throws Exception {
+        migrate(workspace, body);
+        assertThat(erase(matching(workspace, 3)).obligations()).hasSize(2);
+        site.delete("new/3");
+        passes();
+        site.write("job.yaml", Site.JOB);
+        passes();
+        site.delete("new/0");
+        assertThat(new Auditor(site).findings()).startsWith("0 released-rows-differ");
+    }
+
+    @Test
+    void aBundleFollowsOnlyAMoveByARelease() throws Exception {
+        var auditor = new Auditor(site);
+        migrate("workspace", "body");
+        site.write("job.yaml", Site.JOB);
+        assertThat(auditor.findings(auditor.bundle())).isEqualTo(PASSED);
+    }
+
+    @Test
+    void andNotATrialAtACopy() throws Exception {
+        var auditor = new Auditor(site);
+        releaseAll();
+        copy("body");
+        site.verifyAs(Site.JOB.replace("archive/workspace=", "new/"));
+        for (int shard = 0; shard < Site.SHARDS; shard++) {
+            site.delete(Site.archive(shard));
+        }
+        site.verifyAs(Site.JOB);
+        assertThat(auditor.findings(auditor.bundle())).startsWith("0 released-rows-differ");
+    }
+
+    @Test
+    void anInfiniteDateIsSelectedLikeAnyOther() throws Exception {
+        byte[] file = new TestFile(
+                        TestColumn.longs("id", 1L, 2L, 3L),
+                        TestColumn.ints("since", -Integer.MAX_VALUE, 17_000, 20_000)
+                                .as(ConvertedType.DATE))
+                .bytes();
+        site.write("in/part.parquet", file);
+        site.write("out/part.parquet", file);
+        site.verifyAs("""
+                name: notes
+                columns: {id: int, since: date}
+                key: [id]
+                shards: {count: 1, column: id, rule: modulo}
+                source: {path: in/}
+                archive: {path: out/}
+                """);
+        assertThat(erase(new Selection(List.of(), List.of(), new Selection.Value("since", "2020-01-01"), List.of()))
+                        .rows())
+                .isEqualTo(2);
+    }
+
+    /** Releases the site's archive into another, under a job with these names for two of its columns. */
+    private void migrate(String workspace, String body) throws IOException {
+        releaseAll();
+        copy(body);
+        site.write("job.yaml", """
+                name: migration
+                columns: {WS: int, id: int, title: string, BODY: string}
+                key: [WS, id]
+                shards: {count: 1, column: WS, rule: modulo}
+                source: {path: archive/, names: {WS: workspace, BODY: body}}
+                archive: {path: 'new/{WS}/'}
+                """.replace("WS", workspace).replace("BODY", body));
+        site.verify();
+        for (String file : site.deletable(0)) {
+            site.delete(file);
+        }
+    }
+
+    private void copy(String body) throws IOException {
+        for (int workspace = 0; workspace < Site.WORKSPACES; workspace++) {
+            List<Row> rows = Row.all(workspace);
+            site.write(
+                    "new/" + workspace + "/part.parquet",
+                    new TestFile(
+                                    TestColumn.longs(
+                                            "id", rows.stream().map(Row::id).toArray()),
+                                    TestColumn.text(
+                                            "title",
+                                            rows.stream().map(Row::title).toArray()),
+                                    TestColumn.text(
+                                            body, rows.stream().map(Row::body).toArray()))
+                            .bytes());
+        }
+    }
+
+    /** A job of three rows, whose archive stores their times as plain integers. */
+    private final class Wave {
+        private final int number;
+        private final String path;
+        private final String unit;
+        private final String stored;
+
+        Wave(int number, String path, String unit, String stored) {
+            this.number = number;
+            this.path = path.replace("WAVE", Integer.toString(number));
+            this.unit = unit;
+            this.stored = stored;
+        }
+
+        String job() {
+            return """
+                    name: wave-%d
+                    columns: {id: int, created: timestamp}
+                    key: [id]
+                    shards: {count: 1, column: id, rule: modulo}
+                    range: {column: id, from: %d, before: %d}
+                    source: {path: export-%d/, units: {created: micros}}
+                    archive: {path: '%s', units: {created: %s}, names: {created: [%s]}}
+                    """.formatted(number, 10 * number, 10 * number + 10, number, path, unit, stored);
+        }
+
+        void write() throws IOException {
+            site.write("export-" + number + "/part.parquet", file(List.of(2, 1, 0), "created", 1_000_000));
+            keepFrom(0);
+        }
+
+        Wave release() throws IOException {
+            write();
+            site.verify();
+            site.delete(site.deletable(0).getFirst());
+            return this;
+        }
+
+        /** Leaves the archive its rows from this one on, and makes this the site's job. */
+        void keepFrom(int first) throws IOException {
+            site.write(
+                    path.replace("{*}", "eu") + number + ".parquet",
+                    file(List.of(0, 1, 2).subList(first, 3), stored, unit.equals("millis") ? 1_000 : 1_000_000));
+            site.write("job.yaml", job());
+        }
+
+        private byte[] file(List<Integer> rows, String name, long perSecond) {
+            return new TestFile(
+                            TestColumn.longs(
+                                    "id",
+                                    rows.stream().map(row -> 10L * number + row).toArray()),
+                            TestColumn.longs(
+                                    name,
+                                    rows.stream()
+                                            .map(row -> SECONDS.get(row) * perSecond)
+                                            .toArray()))
+                    .bytes();
+        }
+    }
+}

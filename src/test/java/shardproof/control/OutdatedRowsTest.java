@@ -1,0 +1,143 @@
+package shardproof.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static shardproof.control.Site.archive;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.reconcile.Verdict;
+
+/** No archive from before an act passes after it, and no sound flow is lost by that. */
+class OutdatedRowsTest extends OnErasures {
+    @Test
+    void aBackupFromBetweenTwoVerdictsFailsAfterAnErasure() throws Exception {
+        releaseAll();
+        for (int id : List.of(4, 5)) {
+            writeLate(0, id);
+            site.verify();
+        }
+        erase(tenants(3));
+        site.delete(archive(3));
+        passes();
+        site.write(archive(3), Row.all(3));
+        site.delete(archive(0) + "-5");
+        fails();
+    }
+
+    @Test
+    void aBaseThatTheErasureHasLeftUntouchedStaysOne() throws Exception {
+        releaseAll();
+        writeLate(0, 4);
+        site.verify();
+        erase(matching("id", 4));
+        site.delete(archive(0) + "-4");
+        site.delete(Site.source(0) + "-4");
+        new Auditor(site).audit(List.of(0));
+        assertThat(ledger().hasOpenErasures()).isFalse();
+        writeLate(0, 5);
+        assertThat(site.verify().shards().getFirst().topUp().baseRows()).isEqualTo(6);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void erasedRowsThatReturnToACheckedShardFailUntilTheyGoOrAreAccepted(boolean accepted) throws Exception {
+        check();
+        erase(tenants(3));
+        site.delete(archive(3));
+        passes();
+        site.write(archive(3), Row.all(3));
+        fails();
+        if (accepted) {
+            gone(3);
+            passes();
+        }
+        site.delete(archive(3));
+        assertThat(audit().lastAudit().passed()).isEqualTo(!accepted);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 3", "true, 3", "false, 2", "true, 2"})
+    void restoredRowsAreOwedAgainAlthoughATopUpCameInBetween(boolean byTenant, int restored) throws Exception {
+        releaseAll();
+        passes();
+        site.delete(archive(3));
+        accept(byTenant);
+        writeLate(0, 4);
+        releaseAll();
+        passes();
+        site.write(archive(3), Row.range(3, 1, restored));
+        accept(byTenant);
+        passes();
+        site.delete(archive(3));
+        assertThat(damaged()).containsExactly("3 " + restored + " 0");
+
+        site.write(Site.source(0), Row.range(0, 1, 4));
+        assertThat(Site.verdicts(site.verify()).getFirst()).isNotEqualTo(Verdict.VERIFIED);
+    }
+
+    @Test
+    void soAreSomeOfACheckedShard() throws Exception {
+        check();
+        site.delete(archive(3));
+        accept(false);
+        passes();
+        site.write(archive(3), Row.range(3, 1, 2));
+        accept(false);
+        site.write(archive(0) + "-4", Row.range(0, 4, 4));
+        passes();
+        site.delete(archive(3));
+        fails();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, verified", "true, verified", "true, followed", "false, unseen", "true, unseen"})
+    void anAcceptedLossBlocksNoTopUp(boolean byTenant, String late) throws Exception {
+        releaseAll();
+        passes();
+        writeLate(3, 9);
+        if (!late.equals("unseen")) {
+            site.verify();
+        }
+        site.write(archive(3), Row.range(3, 1, 2));
+        accept(byTenant);
+        if (late.equals("followed")) {
+            writeLate(0, 9);
+        }
+        site.write(Site.source(3) + "-9", List.of(Row.of(3, 9).withBody("other")));
+        assertThat(Site.verdicts(site.verify()).getFirst()).isNotEqualTo(Verdict.VERIFIED);
+        site.write(Site.source(3) + "-9", Row.range(3, 9, 9));
+        assertThat(site.verify().shards().getFirst().topUp().baseRows()).isEqualTo(5);
+        releaseAll();
+        passes();
+        site.delete(archive(3) + "-9");
+        fails();
+    }
+
+    @Test
+    void anOlderTallyCallsNoReleasedRowSurplus() throws Exception {
+        releaseAll();
+        passes();
+        writeLate(0, 4);
+        releaseAll();
+        site.delete(archive(3));
+        assertThat(damaged()).noneMatch(tenant -> tenant.startsWith("0 "));
+    }
+
+    private void check() throws IOException {
+        site.verify(0);
+        assertThat(site.check(0, null).refusal()).isNull();
+        site.delete("source/shard=0");
+    }
+
+    private void accept(boolean byTenant) {
+        recorded(byTenant ? ask(tenants(3), true, false) : ask(null, true, false, 0));
+    }
+
+    private void fails() throws InterruptedException {
+        assertThat(audit().shards().getFirst().verdict()).isNotEqualTo(Verdict.VERIFIED);
+    }
+}

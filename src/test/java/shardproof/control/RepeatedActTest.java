@@ -1,0 +1,80 @@
+package shardproof.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static shardproof.control.Site.archive;
+
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import shardproof.api.Api;
+import shardproof.api.Caller;
+import shardproof.api.JobStatus;
+import shardproof.api.Request;
+import shardproof.certificate.ActRecord;
+import shardproof.job.Selection;
+import shardproof.worker.Worker;
+
+/** An act that is asked for again is the same act. */
+class RepeatedActTest extends OnErasures {
+    @Test
+    void theSelectionOfAnOpenErasureGetsThatErasure() throws Exception {
+        releaseAll();
+        ActRecord first = erase(tenants(3, 4));
+        assertThat(erase(tenants(4, 3))).isEqualTo(first);
+        recorded(withdraw(first));
+        site.delete(archive(3));
+        assertThat(audit().lastAudit().passed()).isFalse();
+        site.write(archive(3), Row.all(3));
+        assertThat(erase(tenants(3, 4)).id()).isNotEqualTo(first.id());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void withoutItsSelectorAnErasureOfRowsThatNobodyOwesWaitsForItsRepeat(boolean repeatedFirst) throws Exception {
+        site.verify();
+        site.deletable(0);
+        Selection rows = matching("body", "body 0/1", "body 1/1");
+        erase(rows);
+        site.write(archive(0), Row.range(0, 2, 3));
+        Files.delete(holding("body 0/1").getFirst());
+        erase(matching("body", "body 9/1"));
+        assertThat(audit().erasures())
+                .map(JobStatus.OpenErasure::rowsLeft)
+                .hasSize(1)
+                .containsOnlyNulls();
+        if (repeatedFirst) {
+            erase(rows);
+        }
+        site.write(archive(1), Row.range(1, 2, 3));
+        if (!repeatedFirst) {
+            erase(rows);
+        }
+        passes();
+    }
+
+    @Test
+    void anEraseWhoseCallerLeavesKeepsNoValue() throws Exception {
+        var leader = new LoneLeader(site);
+        Api api = new DirectApi(leader.control, request -> request);
+        site.use(api);
+        try (var _ = Worker.start("worker", api, site.store, site.path("spool"), 2)) {
+            releaseAll();
+            var left = new AtomicBoolean();
+            site.store.always(WatchedStore.Moment.AFTER_LISTING, "archive/", () -> left.set(true));
+            var request = new Request.Erase(
+                    site.job(), "a request", matching("body", "body 3/2"), false, List.of(), false, Map.of());
+            assertThat(leader.control.handle(new Caller("leaving", left::get), request))
+                    .failsWithin(Duration.ofMinutes(1));
+            assertThat(holding("work", "body 3/2")).isEmpty();
+            recorded(site.call(request));
+            assertThat(holding("work", "body 3/2")).hasSize(1);
+        } finally {
+            leader.close();
+        }
+    }
+}
